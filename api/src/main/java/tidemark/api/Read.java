@@ -1,0 +1,14 @@
+package tidemark.api;
+
+import tidemark.core.Scheduler;
+import tidemark.sql.Call;
+
+/**
+ * A client's read.
+ *
+ * @param token 0 for none
+ * @param pinnedTs the one snapshot that it must reflect, or 0 for any that is recent enough
+ */
+public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
+  public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
+}

@@ -1,0 +1,58 @@
+package tidemark.core;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one index from {@code low} up to, but not including, {@code high}. Keys compare as
+ * unsigned bytes, and none starts with 0xFF.
+ */
+public record KeyRange(int indexId, byte[] low, byte[] high) {
+  public static KeyRange all(int indexId) {
+    return prefix(indexId, new byte[0]);
+  }
+
+  /** Every key that starts with these whole columns. */
+  public static KeyRange prefix(int indexId, byte[] columns) {
+    byte[] high = Arrays.copyOf(columns, columns.length + 1);
+    high[columns.length] = (byte) 0xFF;
+    return new KeyRange(indexId, columns, high);
+  }
+
+  public boolean contains(byte[] bytes, int offset, int length) {
+    int end = offset + length;
+    return Arrays.compareUnsigned(low, 0, low.length, bytes, offset, end) <= 0
+        && Arrays.compareUnsigned(bytes, offset, end, high, 0, high.length) < 0;
+  }
+
+  public boolean contains(byte[] key) {
+    return contains(key, 0, key.length);
+  }
+
+  public boolean overlaps(KeyRange other) {
+    return indexId == other.indexId
+        && Arrays.compareUnsigned(low, other.high) < 0
+        && Arrays.compareUnsigned(other.low, high) < 0;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varLong(indexId).bytes(low).bytes(high);
+  }
+
+  public static KeyRange readFrom(ByteReader in) {
+    return new KeyRange(in.varInt(), in.bytes(), in.bytes());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyRange range
+        && indexId == range.indexId
+        && Arrays.equals(low, range.low)
+        && Arrays.equals(high, range.high);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * indexId + Arrays.hashCode(low)) + Arrays.hashCode(high);
+  }
+}

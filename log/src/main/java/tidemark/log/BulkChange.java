@@ -1,0 +1,23 @@
+package tidemark.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.sql.Call;
+
+/**
+ * What one commit did to one table, when that is too many rows to list. It belongs to every
+ * partition, and its commit has no {@link RowChange} for the table.
+ *
+ * @param ranges between them they hold every old and new key, in every index of the table
+ * @param reorderedIndexes those in which a key appeared or moved, so that a cache must fetch again
+ * @param statement if not null, its {@code RowRewrite} turns the table as it was just before this
+ *     commit into the table just after
+ */
+public record BulkChange(
+    long commitTs,
+    long changedColumns,
+    List<KeyRange> ranges,
+    List<Integer> reorderedIndexes,
+    @Nullable Call statement)
+    implements LogRecord {}

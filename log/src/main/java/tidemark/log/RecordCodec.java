@@ -1,0 +1,97 @@
+package tidemark.log;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.log.RowChange.IndexKeys;
+import tidemark.sql.Call;
+
+/** The bytes of a log record, on disk and on the wire. */
+final class RecordCodec {
+  private static final int BULK = Frame.PARTITIONS;
+  private static final int SCHEMA = BULK + 1;
+
+  private RecordCodec() {}
+
+  static byte[] encode(List<? extends LogRecord> records) {
+    ByteWriter out = new ByteWriter(64 * records.size());
+    for (LogRecord record : records) {
+      write(record, out);
+    }
+    return out.toBytes();
+  }
+
+  static void write(LogRecord record, ByteWriter out) {
+    out.int64(record.commitTs());
+    switch (record) {
+      case RowChange change -> {
+        // Adding one makes "all columns" a single byte.
+        out.int8(change.partition()).varLong(change.changedColumns() + 1);
+        out.list(change.keys(), RecordCodec::writeKeys);
+        writeOptional(change.oldRow(), out);
+        writeOptional(change.newRow(), out);
+      }
+      case BulkChange bulk -> {
+        out.int8(BULK).varLong(bulk.changedColumns()).list(bulk.ranges(), KeyRange::writeTo);
+        out.list(bulk.reorderedIndexes(), (id, to) -> to.varLong(id));
+        out.bool(bulk.statement() != null);
+        if (bulk.statement() != null) {
+          bulk.statement().writeTo(out);
+        }
+      }
+      case SchemaChange schema -> out.int8(SCHEMA).bytes(schema.catalog());
+    }
+  }
+
+  static LogRecord read(ByteReader in) {
+    long commitTs = in.int64();
+    int kind = in.int8();
+    if (kind < Frame.PARTITIONS) {
+      long columns = in.varLong() - 1;
+      List<IndexKeys> keys = in.list(RecordCodec::readKeys);
+      return new RowChange(commitTs, kind, columns, keys, readOptional(in), readOptional(in));
+    }
+    return switch (kind) {
+      case BULK ->
+          new BulkChange(
+              commitTs,
+              in.varLong(),
+              in.list(KeyRange::readFrom),
+              in.list(ByteReader::varInt),
+              in.bool() ? Call.readFrom(in) : null);
+      case SCHEMA -> new SchemaChange(commitTs, in.bytes());
+      default -> throw ByteReader.malformed();
+    };
+  }
+
+  private static void writeKeys(IndexKeys keys, ByteWriter out) {
+    boolean moved = !Arrays.equals(keys.oldKey(), keys.newKey());
+    out.varLong((long) keys.indexId() << 1 | (moved ? 1 : 0));
+    writeOptional(keys.oldKey(), out);
+    if (moved) {
+      writeOptional(keys.newKey(), out);
+    }
+  }
+
+  private static IndexKeys readKeys(ByteReader in) {
+    int header = in.varInt();
+    byte[] oldKey = readOptional(in);
+    return new IndexKeys(header >>> 1, oldKey, (header & 1) == 0 ? oldKey : readOptional(in));
+  }
+
+  private static void writeOptional(byte @Nullable [] bytes, ByteWriter out) {
+    if (bytes == null) {
+      out.varLong(0);
+    } else {
+      out.varLong(bytes.length + 1L).raw(bytes);
+    }
+  }
+
+  private static byte @Nullable [] readOptional(ByteReader in) {
+    int length = in.varInt();
+    return length == 0 ? null : in.raw(length - 1);
+  }
+}

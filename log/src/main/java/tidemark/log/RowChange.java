@@ -1,0 +1,34 @@
+package tidemark.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one commit did to one row. A changed primary key is a delete and an insert.
+ *
+ * <p>The partition, the columns and the keys are the change's summary, which reaches a site even
+ * when the rows do not. Both rows are null in a summary.
+ *
+ * @param changedColumns a bit a column, the top one for 63 and later; all for an insert or delete
+ * @param keys one for each of the table's indexes, the primary first
+ */
+public record RowChange(
+    long commitTs,
+    int partition,
+    long changedColumns,
+    List<IndexKeys> keys,
+    byte @Nullable [] oldRow,
+    byte @Nullable [] newRow)
+    implements LogRecord {
+
+  /** Where the row stood in one index, before and after. */
+  public record IndexKeys(int indexId, byte @Nullable [] oldKey, byte @Nullable [] newKey) {}
+
+  public boolean isSummary() {
+    return oldRow == null && newRow == null;
+  }
+
+  public RowChange summary() {
+    return new RowChange(commitTs, partition, changedColumns, keys, null, null);
+  }
+}

@@ -1,0 +1,10 @@
+package tidemark.sql;
+
+import java.util.List;
+
+/**
+ * An ordering of a table's rows.
+ *
+ * @param columns the indexed columns, by position. A secondary key goes on with the primary key.
+ */
+public record Index(int id, String name, List<Integer> columns, boolean unique) {}

@@ -1,0 +1,10 @@
+package tidemark.sql;
+
+/** Tells which rows of its ranges one call depends on. It may claim too many, never too few. */
+public interface ScanFilters {
+  /** The columns that a scan uses, a bit each. The top bit stands for column 63 and all later. */
+  long columns(int scan);
+
+  /** False only if the scan certainly discards this row. Never throws. */
+  boolean mayKeep(int scan, byte[] row, int offset, int length);
+}
