@@ -19,6 +19,7 @@
     <module>sql</module>
     <module>log</module>
     <module>api</module>
+    <module>testkit</module>
     <module>store</module>
     <module>feed</module>
     <module>home</module>
