@@ -42,6 +42,14 @@ public final class ByteWriter {
     return this;
   }
 
+  /** The low {@code bytes} bytes of the value, the highest first. */
+  public ByteWriter bigEndian(long value, int bytes) {
+    reserve(Long.BYTES);
+    LONGS.set(buffer, size, value << (Long.SIZE - 8 * bytes));
+    size += bytes;
+    return this;
+  }
+
   /** Seven bits a byte, so small values that are not negative are short. */
   public ByteWriter varLong(long value) {
     reserve(10);

@@ -1,34 +1,129 @@
 package tidemark.core;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A column type. In memory a value is null or a {@code Boolean}, {@code Long} (every integer type;
- * a date as days and a timestamp as microseconds, both since 2000-01-01), {@code Double}, {@code
- * BigDecimal}, {@code String} or {@code UUID}; an array parameter is a {@code List} of those.
+ * a date as days and a timestamp as microseconds, both since 2000-01-01, with the extremes of
+ * {@code Long} for the infinities), {@code Double}, {@code BigDecimal} (never of negative scale),
+ * {@code String} or {@code UUID}; an array parameter is a {@code List} of those.
  */
 public enum SqlType {
   /** A parameter whose type the planner is to infer. */
-  UNKNOWN(0),
-  BOOLEAN(16),
-  SMALLINT(21),
-  INTEGER(23),
-  BIGINT(20),
-  DOUBLE(701),
-  NUMERIC(1700),
-  TEXT(25),
-  VARCHAR(1043),
-  DATE(1082),
-  TIMESTAMP(1114),
-  TIMESTAMPTZ(1184),
-  UUID(2950);
+  UNKNOWN(0, "unknown", "unknown", -2),
+  BOOLEAN(16, "boolean", "bool", 1),
+  SMALLINT(21, "smallint", "int2", 2),
+  INTEGER(23, "integer", "int4", 4),
+  BIGINT(20, "bigint", "int8", 8),
+  DOUBLE(701, "double precision", "float8", 8),
+  NUMERIC(1700, "numeric", "numeric", -1),
+  TEXT(25, "text", "text", -1),
+  VARCHAR(1043, "character varying", "varchar", -1),
+  DATE(1082, "date", "date", 4),
+  TIMESTAMP(1114, "timestamp without time zone", "timestamp", 8),
+  TIMESTAMPTZ(1184, "timestamp with time zone", "timestamptz", 8),
+  UUID(2950, "uuid", "uuid", 16),
+  BOOLEAN_ARRAY(1000, BOOLEAN),
+  SMALLINT_ARRAY(1005, SMALLINT),
+  INTEGER_ARRAY(1007, INTEGER),
+  BIGINT_ARRAY(1016, BIGINT),
+  DOUBLE_ARRAY(1022, DOUBLE),
+  NUMERIC_ARRAY(1231, NUMERIC),
+  TEXT_ARRAY(1009, TEXT),
+  VARCHAR_ARRAY(1015, VARCHAR),
+  DATE_ARRAY(1182, DATE),
+  TIMESTAMP_ARRAY(1115, TIMESTAMP),
+  TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
+  UUID_ARRAY(2951, UUID);
+
+  private static final SqlType[] ALL = values();
 
   private final int oid;
+  private final String sqlName;
+  private final String catalogName;
+  private final int length;
+  private final @Nullable SqlType element;
 
-  SqlType(int oid) {
+  SqlType(int oid, String sqlName, String catalogName, int length) {
+    this(oid, sqlName, catalogName, length, null);
+  }
+
+  SqlType(int oid, SqlType element) {
+    this(oid, element.sqlName + "[]", "_" + element.catalogName, -1, element);
+  }
+
+  SqlType(int oid, String sqlName, String catalogName, int length, @Nullable SqlType element) {
     this.oid = oid;
+    this.sqlName = sqlName;
+    this.catalogName = catalogName;
+    this.length = length;
+    this.element = element;
+  }
+
+  /** The type with PostgreSQL's number {@code oid}, or null if Tidemark has none. */
+  public static @Nullable SqlType ofOid(int oid) {
+    for (SqlType type : ALL) {
+      if (type.oid == oid) {
+        return type;
+      }
+    }
+    return null;
   }
 
   /** PostgreSQL's number for this type. */
   public int oid() {
     return oid;
+  }
+
+  /** The name in messages, such as {@code double precision}. */
+  public String sqlName() {
+    return sqlName;
+  }
+
+  /** The name in {@code pg_type}, such as {@code float8}, which also names a cast's column. */
+  public String catalogName() {
+    return catalogName;
+  }
+
+  /** The size that a RowDescription gives: negative if it varies. */
+  public int length() {
+    return length;
+  }
+
+  public boolean isInteger() {
+    return this == SMALLINT || this == INTEGER || this == BIGINT;
+  }
+
+  public boolean isNumber() {
+    return isInteger() || this == NUMERIC || this == DOUBLE;
+  }
+
+  public boolean isText() {
+    return this == TEXT || this == VARCHAR;
+  }
+
+  public boolean isTemporal() {
+    return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
+
+  public boolean isArray() {
+    return element != null;
+  }
+
+  /** The type of an array's elements. */
+  public SqlType element() {
+    return Objects.requireNonNull(element, sqlName);
+  }
+
+  /** The type of an array of this type. That of unknown values is an array of text. */
+  public SqlType array() {
+    SqlType wanted = this == UNKNOWN ? TEXT : this;
+    for (SqlType type : ALL) {
+      if (type.element == wanted) {
+        return type;
+      }
+    }
+    throw ValueErrors.unsupported("an array of arrays");
   }
 }

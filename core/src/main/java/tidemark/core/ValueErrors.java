@@ -1,0 +1,46 @@
+package tidemark.core;
+
+/** The errors that values cause, with PostgreSQL's codes. */
+final class ValueErrors {
+  private static final int MAX_QUOTED_CHARS = 200;
+
+  private ValueErrors() {}
+
+  static SqlException nulInText() {
+    return new SqlException("22021", "invalid byte sequence for encoding \"UTF8\": 0x00");
+  }
+
+  static SqlException invalidUtf8() {
+    return new SqlException("22021", "invalid byte sequence for encoding \"UTF8\"");
+  }
+
+  static SqlException syntax(SqlType type, String text) {
+    String state = type.isTemporal() ? "22007" : "22P02";
+    return new SqlException(
+        state, "invalid input syntax for type " + type.sqlName() + ": " + quote(text));
+  }
+
+  static SqlException outOfRange(SqlType type) {
+    return new SqlException(
+        type.isTemporal() ? "22008" : "22003", type.sqlName() + " out of range");
+  }
+
+  static SqlException outOfRange(SqlType type, String text) {
+    return new SqlException(
+        type.isTemporal() ? "22008" : "22003",
+        "value " + quote(text) + " is out of range for type " + type.sqlName());
+  }
+
+  static SqlException divisionByZero() {
+    return new SqlException("22012", "division by zero");
+  }
+
+  static SqlException unsupported(String construct) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+  }
+
+  static String quote(String text) {
+    boolean cut = text.length() > MAX_QUOTED_CHARS;
+    return '"' + (cut ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text) + '"';
+  }
+}
