@@ -31,8 +31,12 @@ final class ValueErrors {
         "value " + quote(text) + " is out of range for type " + type.sqlName());
   }
 
-  static SqlException divisionByZero() {
-    return new SqlException("22012", "division by zero");
+  static SqlException numericOverflow() {
+    return new SqlException("22003", "value overflows numeric format");
+  }
+
+  static SqlException nonFiniteNumeric() {
+    return unsupported("a numeric NaN or infinity");
   }
 
   static SqlException unsupported(String construct) {

@@ -1,0 +1,95 @@
+package tidemark.core;
+
+import java.util.Arrays;
+
+/** A compiled {@code LIKE} pattern. Matching takes at most the product of the two lengths. */
+public final class Like {
+  private static final int ANY_ONE = -1;
+  private static final int ANY_RUN = -2;
+
+  /** Code points and wildcards. */
+  private final int[] pattern;
+
+  private final String prefix;
+  private final boolean exact;
+
+  private Like(int[] pattern) {
+    this.pattern = pattern;
+    int literals = 0;
+    while (literals < pattern.length && pattern[literals] >= 0) {
+      literals++;
+    }
+    prefix = new String(pattern, 0, literals);
+    exact = literals == pattern.length;
+  }
+
+  /**
+   * Compiles a pattern whose escape is one character (a backslash by default) or empty for none.
+   */
+  public static Like compile(String pattern, String escape) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw new SqlException("22025", "escape string must be empty or one character");
+    }
+    int[] points = pattern.codePoints().toArray();
+    int size = 0;
+    int position = 0;
+    while (position < points.length) {
+      int next = points[position++];
+      if (!escape.isEmpty() && next == escape.codePointAt(0)) {
+        if (position == points.length) {
+          throw new SqlException("22025", "LIKE pattern must not end with escape character");
+        }
+        points[size++] = points[position++];
+      } else {
+        points[size++] =
+            switch (next) {
+              case '_' -> ANY_ONE;
+              case '%' -> ANY_RUN;
+              default -> next;
+            };
+      }
+    }
+    return new Like(Arrays.copyOf(points, size));
+  }
+
+  /** The text that every match starts with. */
+  public String prefix() {
+    return prefix;
+  }
+
+  /** Whether it has no wildcard, and so matches only {@link #prefix}. */
+  public boolean isExact() {
+    return exact;
+  }
+
+  public boolean matches(String text) {
+    int step = 0;
+    int position = 0;
+    // After a mismatch, only the latest % needs to take one more character.
+    int stepAfterRun = -1;
+    int runEnd = 0;
+    while (position < text.length()) {
+      int next = text.codePointAt(position);
+      if (step < pattern.length && pattern[step] == ANY_RUN) {
+        stepAfterRun = ++step;
+        runEnd = position;
+        if (step == pattern.length) {
+          return true;
+        }
+      } else if (step < pattern.length && (pattern[step] == next || pattern[step] == ANY_ONE)) {
+        step++;
+        position += Character.charCount(next);
+      } else if (stepAfterRun >= 0) {
+        runEnd += Character.charCount(text.codePointAt(runEnd));
+        position = runEnd;
+        step = stepAfterRun;
+      } else {
+        return false;
+      }
+    }
+    while (step < pattern.length && pattern[step] == ANY_RUN) {
+      step++;
+    }
+    return step == pattern.length;
+  }
+}

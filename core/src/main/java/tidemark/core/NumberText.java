@@ -1,0 +1,180 @@
+package tidemark.core;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The text of integers, numerics and doubles. */
+final class NumberText {
+  private static final int MAX_NUMERIC_CHARS =
+      Arithmetic.MAX_WHOLE_DIGITS + Arithmetic.MAX_SCALE + 16;
+
+  private NumberText() {}
+
+  static long parseInteger(SqlType type, String text) {
+    String number = TextFormat.trim(text);
+    int start = afterSign(number, 0);
+    if (start == number.length() || afterDigits(number, start) != number.length()) {
+      throw ValueErrors.syntax(type, text);
+    }
+    long value;
+    try {
+      value = Long.parseLong(number);
+    } catch (NumberFormatException e) {
+      throw ValueErrors.outOfRange(type, text);
+    }
+    if (!Arithmetic.fits(type, value)) {
+      throw ValueErrors.outOfRange(type, text);
+    }
+    return value;
+  }
+
+  static BigDecimal parseNumeric(String text) {
+    String number = TextFormat.trim(text);
+    if (!isDecimal(number)) {
+      throw special(number) != null
+          ? ValueErrors.nonFiniteNumeric()
+          : ValueErrors.syntax(SqlType.NUMERIC, text);
+    }
+    if (number.length() > MAX_NUMERIC_CHARS) {
+      throw ValueErrors.numericOverflow();
+    }
+    try {
+      return Arithmetic.checked(new BigDecimal(number));
+    } catch (NumberFormatException exponentTooLarge) {
+      throw ValueErrors.numericOverflow();
+    }
+  }
+
+  static double parseDouble(String text) {
+    String number = TextFormat.trim(text);
+    if (!isDecimal(number)) {
+      Double special = special(number);
+      if (special == null) {
+        throw ValueErrors.syntax(SqlType.DOUBLE, text);
+      }
+      return special;
+    }
+    double value = Double.parseDouble(number);
+    if (Double.isInfinite(value) || (value == 0 && !isZero(number))) {
+      throw ValueErrors.outOfRange(SqlType.DOUBLE, text);
+    }
+    return value;
+  }
+
+  static void writeInteger(ByteWriter out, long value) {
+    if (value == Long.MIN_VALUE) {
+      TextFormat.write(out, Long.toString(value));
+    } else if (value < 0) {
+      writeDigits(out.int8('-'), -value, 1);
+    } else {
+      writeDigits(out, value, 1);
+    }
+  }
+
+  /** Writes a value that is not negative, with leading zeros up to {@code width} digits. */
+  static void writeDigits(ByteWriter out, long value, int width) {
+    if (value >= 100_000_000) {
+      writeDigits(out, value / 100_000_000, width - 8);
+      writeDigits(out, value % 100_000_000, 8);
+      return;
+    }
+    // Up to eight digits are packed in one long, so that they take one write.
+    long packed = 0;
+    int count = 0;
+    for (int rest = (int) value; rest != 0 || count < width; rest /= 10) {
+      packed |= (long) ('0' + rest % 10) << (8 * count++);
+    }
+    out.bigEndian(packed, count);
+  }
+
+  static String formatDouble(double value) {
+    if (!Double.isFinite(value)) {
+      return Double.toString(value);
+    }
+    String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
+    double magnitude = Math.abs(value);
+    if (magnitude >= 1e-3 && magnitude < 1e7) {
+      String plain = Double.toString(value);
+      return plain.endsWith(".0") ? plain.substring(0, plain.length() - 2) : plain;
+    }
+    BigDecimal decimal = shortest(magnitude).stripTrailingZeros();
+    int exponent = decimal.precision() - decimal.scale() - 1;
+    if (exponent >= -4 && exponent < 15) {
+      return sign + decimal.toPlainString();
+    }
+    return sign
+        + decimal.scaleByPowerOfTen(-exponent).toPlainString()
+        + (exponent < 0 ? "e-" : "e+")
+        + (Math.abs(exponent) < 10 ? "0" : "")
+        + Math.abs(exponent);
+  }
+
+  /**
+   * The shortest decimal that is strictly nearer to this double than to any other. Java's own
+   * choice differs in two places: it may lie exactly halfway (1e23), and it has at least two
+   * digits.
+   */
+  private static BigDecimal shortest(double value) {
+    if (value == 0 || (value >= Double.MIN_NORMAL && value < 0x1p53)) {
+      return BigDecimal.valueOf(value);
+    }
+    BigDecimal exact = new BigDecimal(value);
+    BigDecimal low = exact.add(new BigDecimal(Math.nextDown(value))).divide(BigDecimal.TWO);
+    BigDecimal high = exact.add(new BigDecimal(Math.ulp(value)).divide(BigDecimal.TWO));
+    for (int digits = 1; ; digits++) {
+      for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+        BigDecimal candidate = exact.round(new MathContext(digits, mode));
+        if (candidate.compareTo(low) > 0 && candidate.compareTo(high) < 0) {
+          return candidate;
+        }
+      }
+    }
+  }
+
+  private static @Nullable Double special(String number) {
+    return switch (Comparisons.lower(number)) {
+      case "nan", "+nan", "-nan" -> Double.NaN;
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> null;
+    };
+  }
+
+  private static boolean isDecimal(String number) {
+    int start = afterSign(number, 0);
+    int end = afterDigits(number, start);
+    int digits = end - start;
+    if (number.startsWith(".", end)) {
+      int point = end;
+      end = afterDigits(number, point + 1);
+      digits += end - point - 1;
+    }
+    if (digits > 0 && number.regionMatches(true, end, "e", 0, 1)) {
+      int exponent = afterSign(number, end + 1);
+      end = afterDigits(number, exponent);
+      digits = end - exponent;
+    }
+    return digits > 0 && end == number.length();
+  }
+
+  private static boolean isZero(String decimal) {
+    return decimal.chars().takeWhile(c -> c != 'e' && c != 'E').allMatch(c -> c <= '0');
+  }
+
+  private static int afterSign(String text, int position) {
+    return text.startsWith("-", position) || text.startsWith("+", position)
+        ? position + 1
+        : position;
+  }
+
+  static int afterDigits(String text, int position) {
+    int end = position;
+    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+      end++;
+    }
+    return end;
+  }
+}
