@@ -13,10 +13,14 @@ public interface Network {
   enum Service {
     /** The log, probes and membership. */
     FEED,
-    /** Requests to the database, and their replies. */
+    /** Requests to the database. */
     HOME,
+    /** The database's replies. */
+    HOME_REPLY,
     /** Requests between the caches of a site, and their replies. */
-    SITE
+    SITE,
+    /** Figures for the status page. */
+    STATUS
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

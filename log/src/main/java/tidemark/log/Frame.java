@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Keys;
 
 /**
  * Every record of the log after {@code afterTs} and up to {@code closedTs}, in commit order. It
@@ -14,7 +15,7 @@ import tidemark.core.ByteWriter;
  * @param encoded the records, one after another, so that frames join by concatenation
  */
 public record Frame(long afterTs, long closedTs, long withheld, byte[] encoded) {
-  public static final int PARTITIONS = 64;
+  public static final int PARTITIONS = Keys.PARTITIONS;
 
   public static Frame of(long afterTs, long closedTs, List<? extends LogRecord> records) {
     return new Frame(afterTs, closedTs, 0, RecordCodec.encode(records));

@@ -1,0 +1,67 @@
+package tidemark.log;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.sql.RowRewrite;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+
+/** A {@link BulkChange} as one index sees it. */
+public final class IndexBulk {
+  private static final long ALL_COLUMNS = -1;
+
+  private final long commitTs;
+  private final long changedColumns;
+  private final boolean reordered;
+  private final @Nullable RowRewrite rewrite;
+
+  /** Low key to high key, of ranges that do not overlap. */
+  private final TreeMap<byte[], byte[]> spans = new TreeMap<>(Arrays::compareUnsigned);
+
+  IndexBulk(BulkChange change, int indexId, @Nullable RowRewrite rewrite) {
+    this.commitTs = change.commitTs();
+    this.changedColumns = change.changedColumns();
+    this.reordered = change.reorderedIndexes().contains(indexId);
+    this.rewrite = reordered ? null : rewrite;
+    change.ranges().stream()
+        .filter(range -> range.indexId() == indexId)
+        .sorted(Comparator.comparing(KeyRange::low, Arrays::compareUnsigned))
+        .forEachOrdered(this::addSpan);
+  }
+
+  private void addSpan(KeyRange range) {
+    Map.Entry<byte[], byte[]> last = spans.lastEntry();
+    if (last == null || Arrays.compareUnsigned(last.getValue(), range.low()) < 0) {
+      spans.put(range.low(), range.high());
+    } else if (Arrays.compareUnsigned(last.getValue(), range.high()) < 0) {
+      spans.put(last.getKey(), range.high());
+    }
+  }
+
+  public long commitTs() {
+    return commitTs;
+  }
+
+  /** How to repeat the change on this index's rows, or null if they must be fetched again. */
+  public @Nullable RowRewrite rewrite() {
+    return rewrite;
+  }
+
+  /** False only if no row in the range changed. */
+  public boolean mayTouch(KeyRange range) {
+    Map.Entry<byte[], byte[]> span = spans.lowerEntry(range.high());
+    return span != null
+        && Arrays.compareUnsigned(span.getValue(), range.low()) > 0
+        && (rewrite == null || rewrite.maySelect(range));
+  }
+
+  boolean affects(Scanned scanned, ScanFilters filters) {
+    boolean inPlace = !reordered && changedColumns != ALL_COLUMNS;
+    return (!inPlace || (changedColumns & filters.columns(scanned.scan())) != 0)
+        && mayTouch(scanned.range());
+  }
+}

@@ -1,0 +1,69 @@
+package tidemark.log;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tidemark.log.RowChange.IndexKeys;
+import tidemark.sql.ScanFilters;
+
+/**
+ * What one commit did at one key of one index. A row that moves within an index leaves one key and
+ * arrives at another.
+ *
+ * @param before the row, {@link #ABSENT} or {@link #UNKNOWN}
+ * @param after likewise
+ */
+public record KeyChange(
+    long commitTs, int indexId, byte[] key, long changedColumns, byte[] before, byte[] after) {
+
+  /** No row has the key. */
+  public static final byte[] ABSENT = new byte[0];
+
+  /** A row has the key, but only a summary of the change has arrived. */
+  public static final byte[] UNKNOWN = new byte[0];
+
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean isAbsent(byte[] row) {
+    return row == ABSENT;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean isUnknown(byte[] row) {
+    return row == UNKNOWN;
+  }
+
+  /** Gives each key that a row change touched. */
+  public static void forEach(RowChange change, Consumer<KeyChange> action) {
+    long ts = change.commitTs();
+    long columns = change.changedColumns();
+    byte[] before = Objects.requireNonNullElse(change.oldRow(), UNKNOWN);
+    byte[] after = Objects.requireNonNullElse(change.newRow(), UNKNOWN);
+    for (IndexKeys keys : change.keys()) {
+      byte[] oldKey = keys.oldKey();
+      byte[] newKey = keys.newKey();
+      if (oldKey != null && Arrays.equals(oldKey, newKey)) {
+        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, after));
+        continue;
+      }
+      if (oldKey != null) {
+        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, ABSENT));
+      }
+      if (newKey != null) {
+        action.accept(new KeyChange(ts, keys.indexId(), newKey, columns, ABSENT, after));
+      }
+    }
+  }
+
+  /** Whether a scan over a range that holds this key could give something else because of it. */
+  boolean affects(ScanFilters filters, int scan) {
+    boolean inPlace = !isAbsent(before) && !isAbsent(after);
+    if (inPlace && (changedColumns & filters.columns(scan)) == 0) {
+      return false;
+    }
+    return mayKeep(before, filters, scan) || mayKeep(after, filters, scan);
+  }
+
+  private static boolean mayKeep(byte[] row, ScanFilters filters, int scan) {
+    return isUnknown(row) || (!isAbsent(row) && filters.mayKeep(scan, row, 0, row.length));
+  }
+}
