@@ -8,4 +8,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidemark-core</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,90 @@
+package tidemark.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormatsTest {
+  private static final ZoneId BERLIN = TimeZones.parse("europe/berlin");
+
+  @Provide
+  Arbitrary<Samples.Typed> values() {
+    return Samples.ofOneType(3);
+  }
+
+  @Provide
+  Arbitrary<String> noise() {
+    return Arbitraries.strings().withChars("0123456789-+.:/eT {},\"\\nBC").ofMaxLength(24);
+  }
+
+  @Property(tries = 3000)
+  void bothFormatsReadWhatTheyWrite(@ForAll("values") Samples.Typed typed) {
+    assertRoundTrips(typed.type(), typed.values().getFirst());
+    List<Object> array = new ArrayList<>(typed.values());
+    array.add(null);
+    assertRoundTrips(typed.type().array(), array);
+  }
+
+  @Property(tries = 5000)
+  void anyInputGivesAValueOrASqlError(
+      @ForAll SqlType type, @ForAll("noise") String text, @ForAll byte[] bytes) {
+    for (Supplier<Object> parse :
+        List.<Supplier<Object>>of(
+            () -> TextFormat.parse(type, text, BERLIN),
+            () -> BinaryFormat.parse(type, bytes, 0, bytes.length))) {
+      try {
+        assertRoundTrips(type, parse.get());
+      } catch (SqlException e) {
+        assertTrue(e.state().matches("22...|08P01|0A000|42804"), e.state());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DATE          | 2027-01-01 +01             | 2027-01-01
+          TIMESTAMP     | 2027-01-01T10:00:00.120Z   | 2027-01-01 10:00:00.12
+          TIMESTAMPTZ   | 2027-07-01 10:00:00+00:00  | 2027-07-01 12:00:00+02
+          TIMESTAMPTZ   | 2027-03-28 02:30           | 2027-03-28 03:30:00+02
+          TIMESTAMPTZ   | 2027-10-31 02:30           | 2027-10-31 02:30:00+01
+          INTEGER_ARRAY | {"1", 2,NULL}              | {1,2,NULL}
+          BOOLEAN       | Yes                        | t
+          NUMERIC       | 1.50e3                     | 1500
+          DOUBLE        | 1e23                       | 9.999999999999999e+22
+          DOUBLE        | 0.00001                    | 1e-05
+          """)
+  void textIsReadAsClientsSendIt(SqlType type, String input, String output) {
+    assertEquals(output, TextFormat.format(type, TextFormat.parse(type, input, BERLIN), BERLIN));
+  }
+
+  @Test
+  void textMustBeUtf8WithNoZeroByte() {
+    for (byte[] bad : new byte[][] {{'a', (byte) 0xC3}, {'a', 0}}) {
+      assertEquals(
+          "22021", assertThrows(SqlException.class, () -> TextFormat.utf8(bad, 0, 2)).state());
+    }
+  }
+
+  private static void assertRoundTrips(SqlType type, Object value) {
+    assertEquals(value, TextFormat.parse(type, TextFormat.format(type, value, BERLIN), BERLIN));
+    ByteWriter binary = new ByteWriter();
+    BinaryFormat.write(binary, type, value);
+    assertEquals(value, BinaryFormat.parse(type, binary.array(), 0, binary.size()));
+  }
+}

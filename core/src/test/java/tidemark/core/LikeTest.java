@@ -1,0 +1,32 @@
+package tidemark.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+
+class LikeTest {
+  @Property(tries = 5000)
+  void matchesAsTheEquivalentRegularExpression(
+      @ForAll @Chars({'a', 'b', '%', '_'}) @StringLength(max = 6) String pattern,
+      @ForAll @Chars({'a', 'b'}) @StringLength(max = 6) String letters) {
+    String text = letters.replace("b", "😀");
+    String wide = pattern.replace("b", "😀");
+    Like like = Like.compile(wide, "\\");
+    assertEquals(text.matches(wide.replace("_", ".").replace("%", ".*")), like.matches(text));
+    assertTrue(!like.matches(text) || text.startsWith(like.prefix()));
+  }
+
+  @Test
+  void anEscapedWildcardIsALiteral() {
+    Like like = Like.compile("100#%", "#");
+    assertTrue(like.isExact());
+    assertEquals("100%", like.prefix());
+    assertFalse(like.matches("1000"));
+  }
+}
