@@ -9,6 +9,9 @@ public non-sealed interface Query extends Plan {
   /** Runs the query, and adds each range that it reads to {@code scanned}. */
   ResultRows execute(Call call, RowSource source, List<Scanned> scanned);
 
+  /** Runs a query that reads no table, which alone may call the session's functions. */
+  ResultRows executeInSession(Call call, SessionFunctions session);
+
   ScanFilters filters(Call call);
 
   /** The range that the call reads first, or null if it reads none. */

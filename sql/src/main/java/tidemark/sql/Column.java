@@ -1,0 +1,33 @@
+package tidemark.sql;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
+
+/**
+ * A column of a table.
+ *
+ * @param defaultSql the text of its {@code DEFAULT} expression
+ * @param sequenceId where its values come from, unless {@code generation} is {@code NONE}
+ * @param missingValue its value in rows that were stored before it was added
+ */
+public record Column(
+    String name,
+    DeclaredType declared,
+    boolean notNull,
+    @Nullable String defaultSql,
+    Generation generation,
+    int sequenceId,
+    @Nullable Object missingValue) {
+
+  /** Whether a sequence numbers the column, and whether a statement may give a value instead. */
+  public enum Generation {
+    NONE,
+    SERIAL,
+    BY_DEFAULT,
+    ALWAYS
+  }
+
+  public SqlType type() {
+    return declared.type();
+  }
+}
