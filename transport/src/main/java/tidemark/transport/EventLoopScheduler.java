@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -61,8 +62,17 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   /** Once the scheduler is closed, tasks are dropped. */
   @Override
   public void execute(Runnable task) {
+    executeOn(loop, task);
+  }
+
+  /** Another of the node's loops, under the same rules as {@link #execute}. */
+  Executor guarding(EventLoop other) {
+    return task -> executeOn(other, task);
+  }
+
+  private void executeOn(EventLoop target, Runnable task) {
     try {
-      loop.execute(() -> guarded(task));
+      target.execute(() -> guarded(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("dropped a task after shutdown", e);
     }

@@ -1,0 +1,43 @@
+package tidemark.transport;
+
+import tidemark.api.Peer;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+
+/** The first thing that a dialling node says: its protocol version, who it is and whom it wants. */
+final class Hello {
+  static final int MAX_BYTES = 1024;
+  static final int PROTOCOL_VERSION = 1;
+
+  private Hello() {}
+
+  static Envelope write(Peer self, Peer wanted) {
+    ByteWriter out = new ByteWriter().varLong(PROTOCOL_VERSION).string(wanted.name());
+    self.writeTo(out);
+    return new Envelope(Envelope.HELLO, out.toBytes());
+  }
+
+  /** The caller. Throws 08P01, with the reason, if this node should not talk to it. */
+  static Peer read(Envelope hello, Peer self) {
+    if (hello.tag() != Envelope.HELLO || hello.body().length > MAX_BYTES) {
+      throw refusal("it did not start with a hello");
+    }
+    ByteReader in = new ByteReader(hello.body());
+    int version = in.varInt();
+    if (version != PROTOCOL_VERSION) {
+      throw refusal("it speaks protocol " + version + " and this node " + PROTOCOL_VERSION);
+    }
+    String wanted = in.string();
+    Peer caller = Peer.readFrom(in);
+    if (!wanted.equals(self.name())) {
+      throw refusal(caller.name() + " wants " + wanted + ", but this node is " + self.name());
+    }
+    return caller;
+  }
+
+  private static SqlException refusal(String reason) {
+    return new SqlException(SqlState.PROTOCOL_VIOLATION, reason.replaceAll("\\p{Cntrl}", "?"));
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import tidemark.api.Peer;
+
+/** Starts nodes and links for a test, stops them after it, and fails it if a task threw. */
+final class TestCluster implements AfterEachCallback {
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final LinkEmulator emulator = new LinkEmulator();
+
+  TestNode start(String name, String site) throws IOException {
+    return start(name, site, Credentials.insecure());
+  }
+
+  TestNode start(String name, String site, Credentials credentials) throws IOException {
+    return add(new TestNode(name, site, TestNode.freeAddress(), credentials));
+  }
+
+  TestNode restart(TestNode stopped) throws IOException {
+    Peer peer = stopped.peer;
+    return add(new TestNode(peer.name(), peer.site(), stopped.address, Credentials.insecure()));
+  }
+
+  Link link(LinkConditions conditions) {
+    return emulator.addLink("far", conditions);
+  }
+
+  private TestNode add(TestNode node) {
+    nodes.add(node);
+    return node;
+  }
+
+  static byte[] randomBytes(int length, long seed) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    nodes.forEach(TestNode::close);
+    emulator.close();
+    nodes.forEach(node -> assertEquals(List.of(), List.copyOf(node.bugs)));
+  }
+}
