@@ -1,0 +1,241 @@
+package tidemark.bench;
+
+import static tidemark.bench.TrafficOptions.require;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tidemark.bench.cluster.Cluster;
+import tidemark.bench.cluster.Node;
+import tidemark.bench.data.Database;
+import tidemark.bench.load.Generator;
+import tidemark.bench.load.LoadSettings;
+import tidemark.bench.load.Tokens;
+import tidemark.bench.model.Model;
+import tidemark.bench.report.Measure;
+import tidemark.bench.report.Result;
+import tidemark.bench.report.ScenarioChoice;
+import tidemark.bench.report.Second;
+import tidemark.bench.scenario.Scenario;
+import tidemark.bench.scenario.Stage;
+import tidemark.bench.workload.DataSet;
+import tidemark.bench.workload.Workload;
+
+/** {@code tidemark bench}. */
+@Command(
+    name = "bench",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    subcommands = {LoadCommand.class, ReportCommand.class},
+    description = {
+      "Drives a workload at a fixed rate, times it, and checks every answer against its label.",
+      "Loads the data first if need be. Exits with 1 if an answer is wrong."
+    },
+    footer = "%nExample: tidemark bench --dir D --scale 0.01 --warm-up 20 --duration 30")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand implements Callable<Integer> {
+  // Longer than the staleness bound, so that no answer predates the state that the model starts
+  // from.
+  private static final Duration SETTLING_TIME = Duration.ofMillis(2500);
+
+  @Spec private CommandSpec spec;
+  @Mixin private Connect connect;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description =
+          "The longest warm-up; a lone generator ends it once the caches are warm. Default: ${DEFAULT-VALUE}.")
+  private int warmUpSeconds = 180;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "The timed part. Default: 60, or what the scenario needs.")
+  private @Nullable Integer duration;
+
+  @Option(
+      names = "--scenario",
+      description = "steady (the default), slow, lag, stall, cut, bulk, hot, kill, restart or all.")
+  private String scenarioName = "steady";
+
+  @Option(
+      names = "--at",
+      paramLabel = "SITE",
+      description = "Where the scenario strikes. Default: the last site.")
+  private @Nullable String scenarioSite;
+
+  @Option(
+      names = "--bulk-rows",
+      paramLabel = "N",
+      description = "Rows in the bulk update. Default: ${DEFAULT-VALUE}.")
+  private int bulkRows = 300_000;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description =
+          "The tidemark script that causes faults, for a cluster started from another checkout.")
+  private Path launcher = Path.of(System.getProperty("tidemark.launcher", "./tidemark"));
+
+  @Option(
+      names = "--manual-faults",
+      description = "Prints a scenario's faults when they are due, and does not cause them.")
+  private boolean manualFaults;
+
+  @Mixin private TrafficOptions traffic;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "EPOCH_SECONDS",
+      description =
+          "With several generators: when all begin, by clocks that agree within a second.")
+  private @Nullable Long startAt;
+
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws Exception {
+    Cluster cluster = connect.cluster();
+    var choice =
+        new ScenarioChoice(
+            scenarioName,
+            scenarioSite == null ? cluster.userSites().getLast() : scenarioSite,
+            bulkRows);
+    require(cluster.sites().contains(choice.site()), "--at must be one of " + cluster.sites());
+    require(
+        warmUpSeconds >= 0 && timedSeconds(choice) >= 1,
+        "--warm-up cannot be negative, and --duration must be at least 1");
+    require(traffic.peers.isEmpty() || startAt != null, "--peers needs --start-at");
+
+    Database database = connect.database();
+    Optional<Database.Contents> loaded = database.contents(connect.workload);
+    DataSet data = connect.dataSet(loaded);
+    Workload workload = data.create();
+    Scenario.of(choice).validate(workload);
+    boolean labelled = database.labelsAnswers();
+    LoadSettings settings = traffic.settings(cluster, connect.login(), data, workload, labelled);
+
+    Database.Contents contents =
+        loaded.filter(found -> found.complete() && found.dataSet().equals(data)).orElse(null);
+    if (contents == null) {
+      require(traffic.peers.isEmpty(), data + " is not loaded; run bench load first");
+      LoadCommand.load(database, data, out());
+      contents = new Database.Contents(data, 0);
+    }
+    var model = new Model(workload.cells());
+    if (contents.runs() > 0 && settings.check()) {
+      out().println("reading what earlier runs changed");
+      database.survey(workload, model);
+    }
+    // The first generator counts the run just before it begins, when the others have read the
+    // count.
+    Instant start =
+        startAt == null ? Instant.now().plus(SETTLING_TIME) : Instant.ofEpochSecond(startAt);
+    require(
+        startAt == null || Instant.now().plus(SETTLING_TIME).isBefore(start),
+        "--start-at left too little time to prepare");
+    try (var generator =
+        new Generator(cluster, contents, workload, model, labelled, settings, out()::println)) {
+      long startNanos = generator.start(start);
+      if (settings.shard() == 0) {
+        database.setRuns(data, contents.runs() + 1);
+      }
+      var faults =
+          new Faults(launcher, manualFaults || settings.shard() != 0 ? null : connect.dir, out());
+      List<String> sites =
+          cluster.userSites().stream().filter(settings.shares()::containsKey).toList();
+      try (var timeline =
+          new Timeline(generator, sites, () -> watched(settings), startNanos, out())) {
+        int warmUp =
+            play(timeline, choice, new Stage(cluster, workload, generator, faults), faults);
+        List<Second> seconds = timeline.finish();
+        return output.emit(
+            new Result(
+                data,
+                describe(settings),
+                cluster.userSites(),
+                choice,
+                warmUp,
+                generator.verdict(),
+                generator.errorExamples(),
+                seconds),
+            out());
+      }
+    }
+  }
+
+  /** Returns how long the warm-up took. */
+  private int play(Timeline timeline, ScenarioChoice choice, Stage stage, Faults faults)
+      throws Exception {
+    timeline.awaitStart();
+    while (timeline.length() < warmUpSeconds && !(traffic.peers.isEmpty() && timeline.isWarm())) {
+      timeline.pass("warm-up", () -> {});
+    }
+    int warmUp = timeline.length();
+    Scenario scenario = Scenario.of(choice);
+    int timedSeconds = timedSeconds(choice);
+    scenario.act(0, stage);
+    for (int second = 1; second <= timedSeconds; second++) {
+      int next = second;
+      timeline.pass(
+          "timed",
+          () -> {
+            if (next < timedSeconds) {
+              scenario.act(next, stage);
+            }
+          });
+      faults.throwIfAnyFailed();
+    }
+    return warmUp;
+  }
+
+  private int timedSeconds(ScenarioChoice choice) {
+    int needed = Scenario.of(choice).seconds();
+    return duration == null ? needed : duration;
+  }
+
+  /** Read afresh each time, because a restarted node has a new process id. */
+  private List<Node> watched(LoadSettings settings) throws IOException {
+    var self =
+        new Node(
+            "bench-" + settings.shard(),
+            false,
+            Measure.GENERATORS,
+            "",
+            0,
+            0,
+            ProcessHandle.current().pid());
+    return Stream.concat(
+            Stream.of(self),
+            connect.cluster().nodes().stream()
+                .filter(node -> settings.shares().containsKey(node.site())))
+        .toList();
+  }
+
+  private static String describe(LoadSettings settings) {
+    return String.format(
+        Locale.ROOT,
+        "%.0f reads/s a site, %.0f writes/s, %s tokens",
+        settings.readsPerSite(),
+        settings.writes(),
+        settings.tokens() == Tokens.POOLED ? "pooled" : "per-user");
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

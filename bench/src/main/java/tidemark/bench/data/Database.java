@@ -1,0 +1,232 @@
+package tidemark.bench.data;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
+import tidemark.bench.model.Model;
+import tidemark.bench.model.TextRows;
+import tidemark.bench.pg.Login;
+import tidemark.bench.workload.DataSet;
+import tidemark.bench.workload.Workload;
+
+/**
+ * Loads a workload's tables and learns what earlier runs did to them. A row of the table {@code
+ * bench_data} names each loaded data set; tables without such a row are never dropped.
+ */
+public final class Database {
+  private static final int ROWS_PER_TRANSACTION = 20_000;
+  private static final int STILL_LOADING = -1;
+  private static final int MAX_ATTEMPTS = 50;
+
+  /** A loaded data set, and how many runs have written to it. */
+  public record Contents(DataSet dataSet, int runs) {
+    public boolean complete() {
+      return runs != STILL_LOADING;
+    }
+  }
+
+  private interface Job {
+    void run(Connection connection) throws SQLException, IOException;
+  }
+
+  private final InetSocketAddress address;
+  private final Login login;
+  private final int connections;
+
+  public Database(InetSocketAddress address, Login login, int connections) {
+    this.address = address;
+    this.login = login;
+    this.connections = connections;
+  }
+
+  /** Whether the server labels its answers, as Tidemark does and plain PostgreSQL does not. */
+  public boolean labelsAnswers() throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      return connection.unwrap(PGConnection.class).getParameterStatus("tidemark.token") != null;
+    }
+  }
+
+  public Optional<Contents> contents(String workload) throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      execute(
+          connection,
+          """
+          CREATE TABLE IF NOT EXISTS bench_data (workload text PRIMARY KEY,
+            scale double precision NOT NULL, seed bigint NOT NULL, runs integer NOT NULL)""");
+      try (PreparedStatement query =
+          connection.prepareStatement(
+              "SELECT scale, seed, runs FROM bench_data WHERE workload = ?")) {
+        query.setString(1, workload);
+        ResultSet row = query.executeQuery();
+        return row.next()
+            ? Optional.of(
+                new Contents(
+                    new DataSet(workload, row.getDouble(1), row.getLong(2)), row.getInt(3)))
+            : Optional.empty();
+      }
+    }
+  }
+
+  /** Replaces any earlier data of this workload. Tells {@code onRows} the running count of rows. */
+  public void load(DataSet dataSet, LongConsumer onRows) throws SQLException {
+    List<Workload.Table> tables = dataSet.create().tables();
+    createTables(dataSet, tables);
+    var rows = new AtomicLong();
+    List<Job> jobs = new ArrayList<>();
+    for (Workload.Table table : tables) {
+      int step = Math.max(1, ROWS_PER_TRANSACTION / table.rowsPerGroup());
+      for (int first = 0; first < table.groups(); first += step) {
+        IntStream groups = IntStream.range(first, Math.min(table.groups(), first + step));
+        jobs.add(connection -> onRows.accept(rows.addAndGet(copy(connection, table, groups))));
+      }
+    }
+    runInParallel(jobs);
+    setRuns(dataSet, 0);
+  }
+
+  private void createTables(DataSet dataSet, List<Workload.Table> tables) throws SQLException {
+    boolean ours = contents(dataSet.workload()).isPresent();
+    try (Connection connection = login.connect(address)) {
+      if (ours) {
+        setRuns(dataSet, STILL_LOADING);
+        for (Workload.Table table : tables) {
+          execute(connection, "DROP TABLE IF EXISTS " + table.name());
+        }
+      }
+      for (Workload.Table table : tables) {
+        for (String ddl : table.ddl()) {
+          execute(connection, ddl);
+        }
+      }
+      // Only now: if a table of the user's had one of these names, creating ours has failed.
+      execute(connection, "DELETE FROM bench_data WHERE workload = ?", dataSet.workload());
+      execute(
+          connection,
+          "INSERT INTO bench_data VALUES (?, ?, ?, ?)",
+          dataSet.workload(),
+          dataSet.scale(),
+          dataSet.seed(),
+          STILL_LOADING);
+    }
+  }
+
+  public void setRuns(DataSet dataSet, int runs) throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      execute(
+          connection,
+          "UPDATE bench_data SET runs = ? WHERE workload = ?",
+          runs,
+          dataSet.workload());
+    }
+  }
+
+  /** Enters in the model, as its starting state, whatever differs from the loaded data. */
+  public void survey(Workload workload, Model model) throws SQLException {
+    runInParallel(
+        workload.surveys().stream()
+            .<Job>map(
+                survey ->
+                    connection -> {
+                      List<String[]> rows = query(connection, survey.sql());
+                      synchronized (model) {
+                        model.apply(
+                            _ -> rows.forEach(row -> survey.adopt().accept(model, row)), 0, false);
+                      }
+                    })
+            .toList());
+  }
+
+  private static long copy(Connection connection, Workload.Table table, IntStream groups)
+      throws SQLException, IOException {
+    var text = new TextRows();
+    groups.forEach(group -> table.writer().write(group, text));
+    byte[] bytes = text.take();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY " + table.name() + " FROM STDIN", new ByteArrayInputStream(bytes));
+      } catch (SQLException e) {
+        // Both codes promise that nothing was done.
+        if (attempt == MAX_ATTEMPTS
+            || !("53000".equals(e.getSQLState()) || "40001".equals(e.getSQLState()))) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20L * attempt));
+      }
+    }
+  }
+
+  private void runInParallel(List<Job> jobs) throws SQLException {
+    Queue<Job> remaining = new ConcurrentLinkedQueue<>(jobs);
+    Callable<Boolean> worker =
+        () -> {
+          try (Connection connection = login.connect(address)) {
+            for (Job job = remaining.poll(); job != null; job = remaining.poll()) {
+              job.run(connection);
+            }
+            return true;
+          } finally {
+            remaining.clear();
+          }
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(connections, worker))) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted", e);
+    }
+  }
+
+  private static List<String[]> query(Connection connection, String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql);
+        ResultSet result = statement.executeQuery()) {
+      int columns = result.getMetaData().getColumnCount();
+      List<String[]> rows = new ArrayList<>();
+      while (result.next()) {
+        String[] row = new String[columns];
+        for (int column = 0; column < columns; column++) {
+          row[column] = result.getString(column + 1);
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  private static void execute(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.length; i++) {
+        statement.setObject(i + 1, parameters[i]);
+      }
+      statement.execute();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package tidemark.bench.load;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import tidemark.bench.model.Answer;
+import tidemark.bench.model.Ledger;
+import tidemark.bench.model.Read;
+import tidemark.bench.model.Write;
+import tidemark.bench.pg.Call;
+import tidemark.bench.pg.Reply;
+import tidemark.bench.pg.Request;
+import tidemark.bench.pg.SitePool;
+import tidemark.bench.report.Series;
+import tidemark.bench.report.Tally;
+
+/** Sends one thread's operations, times them, and hands their outcomes to the checker. */
+final class Client {
+  private final String site;
+  private final Shared shared;
+  private final SitePool readPool;
+  private final SitePool writePool;
+  private final FreshnessFloor freshness = new FreshnessFloor();
+  private Map<Series, Histogram> latencies = new HashMap<>();
+  private List<Answer> answers = new ArrayList<>();
+  private int inFlight;
+
+  Client(String site, Shared shared, SitePool readPool, SitePool writePool) {
+    this.site = site;
+    this.shared = shared;
+    this.readPool = readPool;
+    this.writePool = writePool;
+  }
+
+  void read(Read read, Series.Role role, Visits.Visit visit, long intendedNanos) {
+    long floor = freshness.value();
+    send(
+        readPool,
+        List.of(read.call()),
+        visit.token,
+        true,
+        intendedNanos,
+        reply -> {
+          switch (reply) {
+            case Reply.Answered answered -> {
+              time(role, read.kind(), answered.source(), intendedNanos);
+              if (shared.tokens() == Tokens.USER) {
+                visit.token = Math.max(visit.token, answered.label());
+              }
+              // Without labels, an answer is placed after every write sent so far, all of them in
+              // doubt.
+              long label = shared.labelled() ? answered.label() : System.currentTimeMillis() + 1;
+              answers.add(
+                  new Answer(
+                      read,
+                      answered.rows(),
+                      label,
+                      answered.token(),
+                      floor,
+                      answered.node(),
+                      answered.source()));
+            }
+            case Reply.Failed failed -> fail(role, read.kind(), failed, intendedNanos);
+          }
+        });
+  }
+
+  void write(Write write, Visits.Visit visit, long intendedNanos) {
+    Ledger ledger = shared.ledger();
+    if (!shared.labelled()) {
+      // With no commit timestamp to come, all that is known is that it was not sent earlier.
+      ledger.outcomeUnknown(ledger.sending(write));
+    }
+    Ledger.Entry entry = ledger.sending(write);
+    send(
+        writePool,
+        write.calls(),
+        visit.token,
+        false,
+        intendedNanos,
+        reply -> {
+          switch (reply) {
+            case Reply.Answered answered -> {
+              time(Series.Role.WRITE, write.kind(), Series.OK, intendedNanos);
+              onCommit(entry, write, answered);
+              visit.token = Math.max(visit.token, answered.label());
+              if (write.readBack() != null) {
+                read(write.readBack(), Series.Role.READ_BACK, visit, System.nanoTime());
+                readPool.flush();
+              }
+            }
+            case Reply.Failed failed -> {
+              fail(Series.Role.WRITE, write.kind(), failed, intendedNanos);
+              if (failed.outcomeUnknown()) {
+                ledger.outcomeUnknown(entry);
+              } else {
+                ledger.failed(entry);
+              }
+            }
+          }
+        });
+  }
+
+  private void onCommit(Ledger.Entry entry, Write write, Reply.Answered reply) {
+    if (shared.labelled() && reply.label() < entry.seenBefore() && shared.checker() != null) {
+      shared
+          .checker()
+          .reportWrong(
+              "%s%nthrough %s committed at %d, below the timestamp %d seen before it was sent"
+                  .formatted(write.calls(), reply.node(), reply.label(), entry.seenBefore()));
+    }
+    shared.ledger().committed(entry, reply.label());
+  }
+
+  private void send(
+      SitePool pool,
+      List<Call> calls,
+      long token,
+      boolean readOnly,
+      long intendedNanos,
+      Consumer<Reply> onReply) {
+    inFlight++;
+    // Writers with no user behind them have no token to hand over.
+    boolean keepsHigherToken = shared.tokens() == Tokens.POOLED || (!readOnly && token == 0);
+    pool.send(
+        new Request(
+            calls,
+            token,
+            keepsHigherToken,
+            readOnly,
+            intendedNanos,
+            reply -> {
+              inFlight--;
+              onReply.accept(reply);
+            }));
+  }
+
+  private void fail(Series.Role role, String kind, Reply.Failed failure, long intendedNanos) {
+    time(role, kind, failure.code(), intendedNanos);
+    shared.errorExamples().putIfAbsent(failure.code(), kind + ": " + failure.message());
+  }
+
+  void time(Series.Role role, String kind, String outcome, long sinceNanos) {
+    Tally.recordNanos(
+        latencies.computeIfAbsent(new Series(site, role, kind, outcome), _ -> Tally.newHistogram()),
+        System.nanoTime() - sinceNanos);
+  }
+
+  /** Called every few milliseconds. */
+  void handOver() {
+    freshness.sample(shared.ledger().highestConfirmed(), System.nanoTime());
+    if (!answers.isEmpty()) {
+      if (shared.checker() != null) {
+        shared.checker().submit(answers);
+      }
+      answers = new ArrayList<>(answers.size());
+    }
+  }
+
+  Map<Series, Histogram> takeLatencies() {
+    Map<Series, Histogram> taken = latencies;
+    latencies = new HashMap<>();
+    return taken;
+  }
+
+  int inFlight() {
+    return inFlight;
+  }
+}

@@ -1,0 +1,205 @@
+package tidemark.bench.load;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import tidemark.bench.cluster.Cluster;
+import tidemark.bench.data.Database;
+import tidemark.bench.model.Checker;
+import tidemark.bench.model.Ledger;
+import tidemark.bench.model.Model;
+import tidemark.bench.model.Read;
+import tidemark.bench.model.Verdict;
+import tidemark.bench.model.Write;
+import tidemark.bench.report.Series;
+import tidemark.bench.report.Tally;
+import tidemark.bench.workload.Workload;
+
+/**
+ * This process's part of a run: its threads of load, its checker, and its links to other
+ * generators.
+ */
+public final class Generator implements AutoCloseable {
+  private static final double OPERATIONS_PER_THREAD = 30_000;
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
+  private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(30);
+
+  private final LoadSettings settings;
+  private final Shared shared;
+  private final Checker checker;
+  private final Peers peers;
+  private final Map<Driver, Driver.Rates> drivers = new LinkedHashMap<>();
+  private final Thread checking =
+      Thread.ofPlatform().name("checker").daemon().unstarted(this::check);
+  private volatile boolean writesEnded;
+  private volatile boolean closed;
+
+  /** {@code model} holds the database's state before the run. */
+  public Generator(
+      Cluster cluster,
+      Database.Contents contents,
+      Workload workload,
+      Model model,
+      boolean labelled,
+      LoadSettings settings,
+      Consumer<String> log)
+      throws IOException {
+    this.settings = settings;
+    var ledger = new Ledger();
+    checker = new Checker(model, ledger, settings.shard(), settings.generators());
+    peers = new Peers(settings.peers(), settings.shard(), workload, checker, log);
+    var ids = new AtomicLong(Workload.FIRST_NEW_ID * (contents.runs() + 1) + settings.shard());
+    shared =
+        new Shared(
+            workload,
+            settings.tokens(),
+            labelled,
+            ledger,
+            settings.check() ? checker : null,
+            () -> ids.getAndAdd(settings.generators()),
+            new ConcurrentHashMap<>());
+    var random =
+        new SplittableRandom(
+            Objects.hash(contents.dataSet().seed(), contents.runs(), 1000 * settings.shard()));
+    settings.shares().forEach((site, share) -> addDrivers(cluster, site, share, random));
+  }
+
+  private void addDrivers(Cluster cluster, String site, double share, SplittableRandom random) {
+    boolean hasUsers = cluster.userSites().contains(site);
+    double reads = hasUsers ? settings.readsPerSite() : 0;
+    double userWrites =
+        hasUsers ? settings.writes() * Workload.USER_WRITE_SHARE / cluster.userSites().size() : 0;
+    double homeWrites =
+        site.equals(Cluster.HOME) ? settings.writes() * (1 - Workload.USER_WRITE_SHARE) : 0;
+    int threads =
+        hasUsers && settings.threads() > 0
+            ? settings.threads()
+            : (int) Math.max(1, Math.ceil((reads + homeWrites) * share / OPERATIONS_PER_THREAD));
+    double part = share / threads;
+    for (int i = 0; i < threads; i++) {
+      drivers.put(
+          new Driver(site, part, cluster, settings.pools(), shared, random.split()),
+          new Driver.Rates(reads * part, userWrites * part, homeWrites * part));
+    }
+  }
+
+  /** Connects, and returns the {@link System#nanoTime} at which traffic will begin. */
+  public long start(Instant startAt) throws IOException, InterruptedException {
+    peers.connect(startAt);
+    long startNanos = System.nanoTime() + Duration.between(Instant.now(), startAt).toNanos();
+    drivers.forEach((driver, rates) -> driver.start(rates, startNanos));
+    checking.start();
+    return startNanos;
+  }
+
+  private void check() {
+    boolean last;
+    do {
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      last = writesEnded;
+      peers.publish(checker.advance());
+    } while (!last && !closed);
+    peers.finish();
+    while (!closed) {
+      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
+      checker.advance();
+    }
+  }
+
+  /**
+   * Adds this generator's share of {@code count} reads without tokens. {@code reads} is called from
+   * several threads.
+   */
+  public void addReads(String site, double perSecond, long count, Supplier<Read> reads) {
+    driversAt(site).forEach(driver -> driver.addReads(perSecond, count, reads));
+  }
+
+  /** Only the first generator acts on this. */
+  public void addWrites(double perSecond, long count, Supplier<Write> writes) {
+    soleWriter().ifPresent(driver -> driver.addWrites(perSecond, count, writes));
+  }
+
+  /** Only the first generator acts on this. */
+  public void write(Write write) {
+    soleWriter().ifPresent(driver -> driver.write(write));
+  }
+
+  public void classifyReads(UnaryOperator<Read> classify) {
+    drivers.keySet().forEach(driver -> driver.classifyReads(classify));
+  }
+
+  private Optional<Driver> soleWriter() {
+    return settings.shard() == 0 ? driversAt(Cluster.HOME).findFirst() : Optional.empty();
+  }
+
+  private Stream<Driver> driversAt(String site) {
+    return drivers.keySet().stream().filter(driver -> driver.site().equals(site));
+  }
+
+  /** What has finished since the last call. */
+  public List<Tally> takeTallies() {
+    Map<Series, Histogram> merged = new HashMap<>();
+    for (var latencies : drivers.keySet().stream().map(Driver::takeLatencies).toList()) {
+      latencies
+          .join()
+          .forEach(
+              (series, histogram) ->
+                  merged.computeIfAbsent(series, _ -> Tally.newHistogram()).add(histogram));
+    }
+    return merged.entrySet().stream()
+        .map(entry -> Tally.of(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Stops the traffic, lets it finish, and checks the last answers. */
+  public void finish() throws InterruptedException {
+    BooleanSupplier drained =
+        () -> drivers.keySet().stream().filter(Driver::drain).toList().size() == drivers.size();
+    await(drained, DRAIN_TIME);
+    drivers.keySet().forEach(Driver::disconnect);
+    await(drained, DRAIN_TIME);
+    writesEnded = true;
+    await(() -> checker.answersWaiting() == 0, CHECKER_CATCH_UP_TIME);
+  }
+
+  private static void await(BooleanSupplier condition, Duration limit) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + limit.toNanos();
+    do {
+      Thread.sleep(50);
+    } while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0);
+  }
+
+  public Verdict verdict() {
+    return checker.verdict();
+  }
+
+  public Map<String, String> errorExamples() {
+    return new TreeMap<>(shared.errorExamples());
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    drivers.keySet().forEach(Driver::shutDown);
+    peers.close();
+  }
+}

@@ -1,0 +1,24 @@
+package tidemark.bench.load;
+
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.bench.model.Checker;
+import tidemark.bench.model.Ledger;
+import tidemark.bench.workload.Workload;
+
+/**
+ * What all of a generator's threads have in common.
+ *
+ * @param labelled whether the servers label their answers
+ * @param checker null if answers are not checked
+ * @param newIds gives ids that no other thread, generator or run uses
+ */
+record Shared(
+    Workload workload,
+    Tokens tokens,
+    boolean labelled,
+    Ledger ledger,
+    @Nullable Checker checker,
+    LongSupplier newIds,
+    Map<String, String> errorExamples) {}

@@ -1,0 +1,63 @@
+package tidemark.bench.pg;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Encodes the client's side of PostgreSQL's protocol 3. */
+final class Messages {
+  private static final int PROTOCOL_3 = 3 << 16;
+
+  private Messages() {}
+
+  static void startup(ByteBuf out, Login login) {
+    int start = out.writerIndex();
+    out.writeInt(0).writeInt(PROTOCOL_3);
+    for (String word :
+        List.of("user", login.user(), "database", login.database(), "DateStyle", "ISO", "")) {
+      string(out, word);
+    }
+    end(out, start);
+  }
+
+  static void parse(ByteBuf out, Sql sql) {
+    int start = begin(out, 'P');
+    string(out, sql.name());
+    string(out, sql.text());
+    out.writeShort(0);
+    end(out, start);
+  }
+
+  /** Bind and Execute on the unnamed portal, with text parameters and text results. */
+  static void execute(ByteBuf out, Call call) {
+    int start = begin(out, 'B');
+    out.writeByte(0);
+    string(out, call.sql().name());
+    out.writeShort(0).writeShort(call.parameters().length);
+    for (Object parameter : call.parameters()) {
+      byte[] text = parameter.toString().getBytes(StandardCharsets.UTF_8);
+      out.writeInt(text.length).writeBytes(text);
+    }
+    out.writeShort(0);
+    end(out, start);
+    out.writeByte('E').writeInt(9).writeByte(0).writeInt(0);
+  }
+
+  static void sync(ByteBuf out) {
+    out.writeByte('S').writeInt(4);
+  }
+
+  private static int begin(ByteBuf out, char type) {
+    out.writeByte(type).writeInt(0);
+    return out.writerIndex() - Integer.BYTES;
+  }
+
+  private static void end(ByteBuf out, int start) {
+    out.setInt(start, out.writerIndex() - start);
+  }
+
+  private static void string(ByteBuf out, String text) {
+    out.writeCharSequence(text, StandardCharsets.UTF_8);
+    out.writeByte(0);
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.bench.pg;
+
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Sends each request through a random live node of one site. Belongs to one event loop. */
+public final class SitePool {
+  private final List<NodePool> nodes = new ArrayList<>();
+  private final RandomGenerator random;
+
+  public SitePool(
+      Map<String, InetSocketAddress> addresses,
+      PoolSettings settings,
+      EventLoop loop,
+      RandomGenerator random) {
+    this.random = random;
+    addresses.forEach(
+        (name, address) -> nodes.add(new NodePool(name, address, settings, loop, this::send)));
+  }
+
+  /** A read may be held back until {@link #flush}. */
+  public void send(Request request) {
+    NodePool node = nodes.get(random.nextInt(nodes.size()));
+    if (!node.isUp()) {
+      List<NodePool> live = nodes.stream().filter(NodePool::isUp).toList();
+      if (live.isEmpty()) {
+        request.onReply().accept(new Reply.Failed(Reply.Failed.UNSENT, node.lastFailure()));
+        return;
+      }
+      node = live.get(random.nextInt(live.size()));
+    }
+    node.send(request);
+  }
+
+  public void flush() {
+    for (NodePool node : nodes) {
+      node.flush();
+    }
+  }
+
+  public void maintain(long nowNanos) {
+    nodes.forEach(node -> node.maintain(nowNanos));
+  }
+
+  public void close() {
+    nodes.forEach(NodePool::close);
+  }
+}

@@ -1,0 +1,18 @@
+package tidemark.bench.report;
+
+/** One figure of one node in one second. */
+public record Measure(String node, String site, boolean database, Name name, double value) {
+  /** The site under which a load generator's own process is measured. */
+  public static final String GENERATORS = "(bench)";
+
+  public enum Name {
+    CPU_SECONDS,
+    DATABASE_READS,
+    RESIDENT_BYTES,
+    WATERMARK_LAG_SECONDS;
+
+    public boolean isCounter() {
+      return this == CPU_SECONDS || this == DATABASE_READS;
+    }
+  }
+}

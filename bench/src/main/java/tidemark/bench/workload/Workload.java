@@ -1,0 +1,65 @@
+package tidemark.bench.workload;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import tidemark.bench.model.Model;
+import tidemark.bench.model.Read;
+import tidemark.bench.model.TextRows;
+import tidemark.bench.model.Write;
+import tidemark.bench.pg.Sql;
+
+/** A schema, its data as a function of scale and seed, its traffic, and the right answers. */
+public interface Workload {
+  double READS_PER_SITE = 240_000;
+  double WRITES = 30_000;
+  double USER_WRITE_SHARE = 0.05;
+
+  Sql BEGIN = new Sql("begin", "BEGIN");
+  Sql COMMIT = new Sql("commit", "COMMIT");
+
+  /** Ids of rows inserted by runs start here, above those of the loaded rows. */
+  long FIRST_NEW_ID = 1L << 32;
+
+  /**
+   * A table's rows come in {@code groups} of about {@code rowsPerGroup}, in key order where that is
+   * cheap.
+   */
+  record Table(String name, List<String> ddl, int groups, int rowsPerGroup, GroupWriter writer) {}
+
+  interface GroupWriter {
+    void write(int group, TextRows out);
+  }
+
+  /**
+   * A query for part of what earlier runs may have changed, and how to enter one of its rows in the
+   * model.
+   */
+  record Survey(String sql, BiConsumer<Model, String[]> adopt) {}
+
+  /** One thread's source of operations. {@code seconds} is the time since the run began. */
+  interface Traffic {
+    Read read(int user, double seconds);
+
+    Write homeWrite(double seconds);
+
+    /** A transaction made at a far site, which inserts a row with {@code newId}. */
+    Write userWrite(int user, long newId, double seconds);
+  }
+
+  List<Table> tables();
+
+  List<Sql> statements();
+
+  List<Survey> surveys();
+
+  int users();
+
+  /** How many cells the model needs. */
+  int cells();
+
+  Traffic traffic(RandomGenerator random);
+
+  /** The write that these {@link Write#words} stand for. */
+  Write write(long... words);
+}
