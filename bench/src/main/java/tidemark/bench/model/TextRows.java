@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 
 /** Rows in COPY's text format. Values must hold no tab, newline or backslash. */
 public final class TextRows {
+  public static final String NULL = "\\N";
+
   private final StringBuilder text = new StringBuilder();
 
   public void add(Object... values) {

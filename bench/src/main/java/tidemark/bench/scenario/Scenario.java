@@ -14,7 +14,7 @@ public interface Scenario {
   int CALM_SECONDS = 15;
 
   /** The forwarded reads a second that home allows a site by default. */
-  double HOME_BUDGET = 20_000;
+  double HOME_BUDGET = 30_000;
 
   int seconds();
 

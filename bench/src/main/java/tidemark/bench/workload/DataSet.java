@@ -13,6 +13,8 @@ public record DataSet(String workload, double scale, long seed) {
   public Workload create() {
     return switch (workload) {
       case "fernway" -> new Fernway(scale, seed);
+      case "brokerage" -> new Brokerage(scale, seed);
+      case "tracker" -> new Tracker(scale, seed);
       default -> throw new IllegalArgumentException("no workload is named " + workload);
     };
   }
