@@ -1,20 +1,20 @@
 package tidemark.transport;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 
 /** The shards of one parcel that have arrived so far. */
 final class Assembly {
   private final int parcelBytes;
   private final byte[][] data;
-  private int missing;
+  private final Map<Integer, byte[]> spares = new HashMap<>();
+  private int dataCount;
 
   Assembly(int parcelBytes) {
     this.parcelBytes = parcelBytes;
-    this.missing = Shard.dataShards(parcelBytes);
-    this.data = new byte[missing][];
+    this.data = new byte[Shard.dataShards(parcelBytes)][];
   }
 
   int parcelBytes() {
@@ -26,18 +26,23 @@ final class Assembly {
     if (shard.parcelBytes() != parcelBytes) {
       throw ByteReader.malformed();
     }
-    int index = shard.index() % data.length;
-    if (data[index] == null) {
-      data[index] = shard.payload();
-      missing--;
+    if (shard.index() >= data.length) {
+      spares.put(shard.index(), shard.payload());
+    } else if (data[shard.index()] == null) {
+      data[shard.index()] = shard.payload();
+      dataCount++;
     }
-    if (missing > 0) {
+    if (dataCount + spares.size() < data.length) {
       return null;
     }
-    ByteWriter whole = new ByteWriter(parcelBytes + data.length);
-    for (byte[] payload : data) {
-      whole.raw(payload);
+    if (!spares.isEmpty()) {
+      ReedSolomon.recover(data, spares);
     }
-    return Arrays.copyOf(whole.array(), parcelBytes);
+    byte[] whole = new byte[parcelBytes];
+    int size = shard.payload().length;
+    for (int i = 0; i < data.length; i++) {
+      System.arraycopy(data[i], 0, whole, i * size, Math.min(size, parcelBytes - i * size));
+    }
+    return whole;
   }
 }

@@ -59,14 +59,16 @@ final class QuicSender {
       return;
     }
     sampler.maybeSample();
-    boolean copyRequests = path.hasRoomForCopies();
+    boolean copyRequests = path.hasRoomForCopies() && !DatagramSender.SCHEME.equals("stream");
     List<Envelope> live = new ArrayList<>();
     List<Envelope> requests = new ArrayList<>();
     List<Envelope> others = new ArrayList<>();
     for (Envelope message : messages) {
       Lane lane = message.isMessage() ? message.lane() : Lane.REQUEST;
       int bytes = message.framedBytes();
-      if (lane == Lane.LIVE && bytes <= MAX_UNPACED_BYTES) {
+      if (lane == Lane.LIVE && DatagramSender.SCHEME.equals("stream")) {
+        sendOnBackstop(message);
+      } else if (lane == Lane.LIVE && bytes <= MAX_UNPACED_BYTES) {
         live.add(message);
       } else if (lane == Lane.REQUEST && copyRequests && bytes <= MAX_COPIED_REQUEST_BYTES) {
         requests.add(message);

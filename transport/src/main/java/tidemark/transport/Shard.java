@@ -8,7 +8,7 @@ import tidemark.core.ByteWriter;
 
 /**
  * One datagram's piece of an encoded {@link Parcel}. The parcel is cut into equal data shards, the
- * last padded with zeros. Shards with higher indexes are spares, which repeat the data shards.
+ * last padded with zeros. Shards with higher indexes are spares, made by {@link ReedSolomon}.
  */
 record Shard(long parcelId, int parcelBytes, int index, byte[] payload) {
   /** With this header and QUIC's, it fits one packet. */
@@ -33,11 +33,10 @@ record Shard(long parcelId, int parcelBytes, int index, byte[] payload) {
     int count = dataShards(parcel.length);
     int size = payloadBytes(parcel.length);
     List<Shard> shards = new ArrayList<>(count + spares);
+    byte[][] data = new byte[count][];
+    Arrays.setAll(data, i -> Arrays.copyOfRange(parcel, i * size, (i + 1) * size));
     for (int i = 0; i < count + spares; i++) {
-      byte[] payload =
-          i < count
-              ? Arrays.copyOfRange(parcel, i * size, (i + 1) * size)
-              : shards.get(i % count).payload();
+      byte[] payload = i < count ? data[i] : ReedSolomon.spare(data, i);
       shards.add(new Shard(parcelId, parcel.length, i, payload));
     }
     return shards;
@@ -47,7 +46,7 @@ record Shard(long parcelId, int parcelBytes, int index, byte[] payload) {
     return new ByteWriter(payload.length + 32)
         .varLong(parcelId)
         .varLong(parcelBytes)
-        .varLong(index)
+        .int8(index)
         .raw(payload)
         .toBytes();
   }
@@ -56,7 +55,7 @@ record Shard(long parcelId, int parcelBytes, int index, byte[] payload) {
     ByteReader in = new ByteReader(datagram);
     long parcelId = in.varLong();
     int parcelBytes = in.varInt();
-    int index = in.varInt();
+    int index = in.int8();
     if (parcelBytes == 0
         || parcelBytes > MAX_PARCEL_BYTES
         || in.remaining() != payloadBytes(parcelBytes)) {

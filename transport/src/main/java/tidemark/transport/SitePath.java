@@ -16,8 +16,14 @@ final class SitePath {
   private static final long LONG_QUEUE_NANOS = 25 * Scheduler.MILLIS;
 
   /** A link with no buffer shows congestion only as loss, well above what random loss reaches. */
-  private static final double CONGESTIVE_LOSS = 0.12;
+  static final double CONGESTIVE_LOSS = 0.12;
 
+  private static final double FIRST_LOSS = 0.01;
+
+  /** Losing this many packets and a third of those sent in one sample is not chance. */
+  private static final int BURST_PACKETS = 6;
+
+  private static final long BURST_MEMORY_NANOS = 30 * Scheduler.SECONDS;
   private static final int PACKETS_PER_LOSS_SAMPLE = 250;
   private static final double MIN_BULK_RATE = 128 << 10;
   private static final double FIRST_BULK_RATE = 4 << 20;
@@ -28,7 +34,7 @@ final class SitePath {
   private static final double HARD_BACK_OFF = 0.5;
 
   /** A sender that was late may catch up by this much. */
-  private static final long BURST_NANOS = 2 * Scheduler.MILLIS;
+  private static final long CATCH_UP_NANOS = 2 * Scheduler.MILLIS;
 
   private static final int MAX_SLICE_BYTES = 40 << 10;
 
@@ -49,12 +55,14 @@ final class SitePath {
   private long redundantBytes;
   private long packetsSent;
   private long packetsLost;
-  private double loss;
+  private double loss = FIRST_LOSS;
+  private long burstyUntilNanos;
 
   SitePath(long nowNanos) {
     nextSliceNanos = nowNanos;
     intervalStartNanos = nowNanos;
     holdUntilNanos = nowNanos;
+    burstyUntilNanos = nowNanos;
   }
 
   /** About a millisecond's worth of bulk. */
@@ -64,7 +72,7 @@ final class SitePath {
 
   /** Books the next turn on the link for a slice, and returns how long to wait for it. */
   synchronized long reserve(long nowNanos, int bytes) {
-    long waitNanos = Math.max(nextSliceNanos - nowNanos, -BURST_NANOS);
+    long waitNanos = Math.max(nextSliceNanos - nowNanos, -CATCH_UP_NANOS);
     nextSliceNanos = nowNanos + waitNanos + (long) (bytes / bulkRate * Scheduler.SECONDS);
     bulkBytes += bytes;
     return Math.max(waitNanos, 0);
@@ -77,6 +85,11 @@ final class SitePath {
     spareCredit -= allowed;
     redundantBytes += (long) allowed * bytesEach;
     return allowed;
+  }
+
+  /** Whether a parcel is worth sending again later, because losses come in bursts. */
+  synchronized boolean allowLateCopy(long nowNanos, int bytes) {
+    return burstyUntilNanos - nowNanos > 0 && hasRoomForCopies() && allowSpares(1, bytes) > 0;
   }
 
   synchronized boolean hasRoomForCopies() {
@@ -93,6 +106,9 @@ final class SitePath {
     leastQueueNanos = Math.min(leastQueueNanos, queueNanos);
     packetsSent += sent;
     packetsLost += lost;
+    if (lost >= BURST_PACKETS && lost * 3 >= sent) {
+      burstyUntilNanos = nowNanos + BURST_MEMORY_NANOS;
+    }
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos < INTERVAL_NANOS) {
       return;

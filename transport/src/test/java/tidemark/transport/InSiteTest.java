@@ -131,7 +131,7 @@ class InSiteTest {
   void aMalformedMessageIsDroppedAndAnyOtherExceptionIsABug() throws Exception {
     TestNode a = cluster.start("a", "eu");
     TestNode b = cluster.start("b", "eu");
-    b.run(() -> b.network.listen(Service.SITE, (_, message) -> checkFirstByte(message)));
+    b.listen(Service.SITE, (_, message) -> checkFirstByte(message));
     a.run(
         () -> {
           a.network.send(b.peer, Service.SITE, Lane.REQUEST, new byte[0]);

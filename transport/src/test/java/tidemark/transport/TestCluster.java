@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import tidemark.api.Peer;
 
 /** Starts nodes and links for a test, stops them after it, and fails it if a task threw. */
-final class TestCluster implements AfterEachCallback {
+final class TestCluster implements AfterEachCallback, AutoCloseable {
   private final List<TestNode> nodes = new ArrayList<>();
   private final LinkEmulator emulator = new LinkEmulator();
 
@@ -45,6 +45,11 @@ final class TestCluster implements AfterEachCallback {
 
   @Override
   public void afterEach(ExtensionContext context) {
+    close();
+  }
+
+  @Override
+  public void close() {
     nodes.forEach(TestNode::close);
     emulator.close();
     nodes.forEach(node -> assertEquals(List.of(), List.copyOf(node.bugs)));

@@ -106,6 +106,10 @@ final class TestNode implements AutoCloseable {
         });
   }
 
+  void listen(Service service, Network.Receiver receiver) {
+    run(() -> network.listen(service, receiver));
+  }
+
   void send(Peer to, Lane lane, byte[] message) {
     run(() -> network.send(to, Service.HOME, lane, message));
   }

@@ -1,0 +1,29 @@
+package tidemark.transport;
+
+/** How many spares a parcel needs on a link that loses packets independently. */
+final class Redundancy {
+  /**
+   * A lost log frame holds up a round trip's worth of frames. At 667 frames a second and 250 ms,
+   * this share of them stalls the log for 0.05% of the time.
+   */
+  private static final double TOLERATED_PARCEL_LOSS = 3e-6;
+
+  /** No measurement proves that a link is better than this. */
+  private static final double LEAST_LOSS = 0.001;
+
+  private Redundancy() {}
+
+  static int spares(int dataShards, double measuredLoss) {
+    double loss = Math.clamp(measuredLoss, LEAST_LOSS, SitePath.CONGESTIVE_LOSS);
+    // The negative binomial: the chance that exactly this many spares are needed.
+    double exactly = Math.pow(1 - loss, dataShards);
+    double failure = 1 - exactly;
+    int spares = 0;
+    while (failure > TOLERATED_PARCEL_LOSS && dataShards + spares < ReedSolomon.MAX_SHARDS) {
+      exactly *= loss * (dataShards + spares) / (spares + 1);
+      failure -= exactly;
+      spares++;
+    }
+    return spares;
+  }
+}
