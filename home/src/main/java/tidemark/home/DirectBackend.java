@@ -1,0 +1,135 @@
+package tidemark.home;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Backend;
+import tidemark.api.Database;
+import tidemark.api.HomeRoute;
+import tidemark.api.Network;
+import tidemark.api.Peer;
+import tidemark.api.Read;
+import tidemark.api.ReadResult;
+import tidemark.api.Source;
+import tidemark.api.Write;
+import tidemark.api.WriteOutcome;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.sql.Call;
+import tidemark.sql.Catalog;
+
+/** Serves a database replica's own clients. Nothing is cached: the leader runs every statement. */
+final class DirectBackend implements Backend, HomeRoute {
+  /** A proof of freshness is reused for this part of a read's bound, at most. */
+  private static final int PROOF_SHARE = 2;
+
+  private final Scheduler scheduler;
+  private final Database database;
+  private final List<Peer> replicas;
+  private final HomeClient home;
+  private long frameNanos;
+  private long proofSentNanos;
+  private @Nullable Floor proof;
+
+  DirectBackend(
+      Scheduler scheduler,
+      Network network,
+      Database database,
+      List<Peer> replicas,
+      RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.database = database;
+    this.replicas = List.copyOf(replicas);
+    this.home = new HomeClient(scheduler, network, this, () -> 1, random);
+    database.follow(_ -> frameNanos = scheduler.nowNanos());
+  }
+
+  @Override
+  public @Nullable Catalog catalogAt(long token) {
+    return database.history() != null && token <= database.closedTs() ? database.catalog() : null;
+  }
+
+  @Override
+  public void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply) {
+    home.catalog(floor(token, maxStalenessNanos), deadline(), reply);
+  }
+
+  @Override
+  public long nowMicros() {
+    return homeMicros();
+  }
+
+  @Override
+  public void read(Read read, Reply<ReadResult> reply) {
+    long sentNanos = scheduler.nowNanos();
+    Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
+    home.read(
+        new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
+        deadline(),
+        Reply.of(
+            answer -> {
+              if (!floor.proved() && sentNanos >= proofSentNanos) {
+                proofSentNanos = sentNanos;
+                proof = new Floor(answer.history(), 0, answer.floorTs(), true);
+              }
+              reply.succeed(answer.toResult(read.pinnedTs(), Source.HOME));
+            },
+            reply::fail));
+  }
+
+  private Floor floor(long token, long maxStalenessNanos) {
+    return proof != null && scheduler.nowNanos() - proofSentNanos < maxStalenessNanos / PROOF_SHARE
+        ? new Floor(proof.history(), token, Math.max(token, proof.ts()), true)
+        : new Floor(Floor.NO_HISTORY, token, token, false);
+  }
+
+  private long deadline() {
+    return scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
+  }
+
+  @Override
+  public void write(Write write, Reply<WriteOutcome> reply) {
+    home.write(write, reply);
+  }
+
+  @Override
+  public List<String> explain(Call call) {
+    return List.of("Runs on the leading database replica, uncached. Ask a cache for its ranges.");
+  }
+
+  @Override
+  public boolean isReady() {
+    return database.history() != null && silenceNanos() < Read.MAX_STALENESS_NANOS;
+  }
+
+  @Override
+  public List<Peer> replicas() {
+    return replicas;
+  }
+
+  @Override
+  public Peer leader() {
+    String name = database.leader();
+    for (Peer replica : replicas) {
+      if (replica.name().equals(name)) {
+        return replica;
+      }
+    }
+    return replicas.getFirst();
+  }
+
+  @Override
+  public long roundTripNanos() {
+    return 0;
+  }
+
+  @Override
+  public long silenceNanos() {
+    return frameNanos == 0 ? Long.MAX_VALUE : scheduler.nowNanos() - frameNanos;
+  }
+
+  @Override
+  public long homeMicros() {
+    return frameNanos == 0 ? 0 : database.closedTs() + silenceNanos() / 1_000;
+  }
+}

@@ -1,0 +1,99 @@
+package tidemark.home;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Fill;
+import tidemark.core.SqlException;
+import tidemark.log.BulkChange;
+import tidemark.log.Frame;
+import tidemark.log.KeyChange;
+import tidemark.log.LogRecord;
+import tidemark.log.ProvenResult;
+import tidemark.log.RecentChanges;
+import tidemark.log.RowChange;
+import tidemark.log.SchemaChange;
+import tidemark.sql.Call;
+import tidemark.sql.Catalog;
+import tidemark.sql.Mutation;
+import tidemark.sql.Query;
+import tidemark.sql.RowRewrite;
+
+/** What a reader of the log knows from it: the catalog, its plans, and the recent changes. */
+public final class LogView {
+  private final RecentChanges changes;
+  private Plans plans;
+
+  public LogView(long startTs, Catalog catalog, long budgetBytes) {
+    this.changes = new RecentChanges(startTs, budgetBytes);
+    this.plans = new Plans(catalog);
+  }
+
+  /**
+   * Takes in the next frame.
+   *
+   * @param onKeyChange hears of each row change, once every earlier record has been taken in
+   * @return whether the catalog changed
+   */
+  public boolean apply(Frame frame, Consumer<KeyChange> onKeyChange) {
+    long versionBefore = catalog().version();
+    Consumer<KeyChange> record = onKeyChange.andThen(changes::append);
+    for (LogRecord next : frame.records()) {
+      switch (next) {
+        case RowChange change -> KeyChange.forEach(change, record);
+        case BulkChange bulk -> changes.append(bulk, rewriteOf(bulk));
+        case SchemaChange schema -> {
+          plans = new Plans(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
+          changes.append(schema);
+          changes.retainIndexes(id -> catalog().tableOfIndex(id) != null);
+        }
+      }
+    }
+    changes.close(frame.closedTs());
+    return catalog().version() != versionBefore;
+  }
+
+  private @Nullable RowRewrite rewriteOf(BulkChange bulk) {
+    Call call = bulk.statement();
+    // A commit that also changed the schema may have run its statement under another catalog.
+    if (call == null || bulk.commitTs() == catalog().version()) {
+      return null;
+    }
+    return plans.plan(call.shape()) instanceof Mutation mutation ? mutation.asRewrite(call) : null;
+  }
+
+  public RecentChanges changes() {
+    return changes;
+  }
+
+  /** Every commit up to this has been taken in, at least as a summary. */
+  public long provenTs() {
+    return changes.closedTs();
+  }
+
+  public Catalog catalog() {
+    return plans.catalog();
+  }
+
+  /** The call's plan, or null if it is no query under this catalog. Home then has the last word. */
+  public @Nullable Query query(Call call) {
+    try {
+      return plans.plan(call.shape()) instanceof Query query ? query : null;
+    } catch (SqlException e) {
+      return null;
+    }
+  }
+
+  /** A fill as a result to keep, or null if it was made under another catalog. */
+  public @Nullable ProvenResult adopt(Query query, Call call, Fill fill) {
+    return fill.catalogVersion() == catalog().version()
+        ? new ProvenResult(
+            query, call, fill.rows(), fill.scanned(), fill.fromTs(), fill.throughTs())
+        : null;
+  }
+
+  /** A kept result, to pass on. */
+  public Fill toFill(ProvenResult result) {
+    return new Fill(
+        result.rows(), result.scanned(), catalog().version(), result.fromTs(), result.throughTs());
+  }
+}

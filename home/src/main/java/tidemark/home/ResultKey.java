@@ -1,0 +1,36 @@
+package tidemark.home;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Keys;
+import tidemark.sql.Call;
+import tidemark.sql.Query;
+
+/** What makes two reads the same. Plans belong to one catalog, so keys do too. */
+public final class ResultKey {
+  private final Query query;
+  private final byte[] arguments;
+  private final String timeZone;
+  private final int hash;
+
+  public ResultKey(Query query, Call call) {
+    this.query = query;
+    this.arguments = call.arguments();
+    this.timeZone = query.usesTimeZone() ? call.timeZone() : "";
+    this.hash = (int) Keys.hash(arguments, 0, arguments.length) + call.shape().sql().hashCode();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ResultKey key
+        && hash == key.hash
+        && query.equals(key.query)
+        && Arrays.equals(arguments, key.arguments)
+        && timeZone.equals(key.timeZone);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}
