@@ -1,6 +1,8 @@
 package tidemark.api;
 
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.sql.Call;
 
 /**
@@ -11,4 +13,14 @@ import tidemark.sql.Call;
  */
 public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
   public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
+
+  public boolean isPinnedBelow(long ts) {
+    return pinnedTs != 0 && pinnedTs < ts;
+  }
+
+  public static SqlException pinnedTooEarly() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the transaction's snapshot is older than this read may be; run the transaction again");
+  }
 }

@@ -61,6 +61,10 @@ final class DirectBackend implements Backend, HomeRoute {
 
   @Override
   public void read(Read read, Reply<ReadResult> reply) {
+    if (read.isPinnedBelow(read.token())) {
+      reply.fail(Read.pinnedTooEarly());
+      return;
+    }
     long sentNanos = scheduler.nowNanos();
     Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
     home.read(

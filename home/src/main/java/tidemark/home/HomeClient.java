@@ -118,6 +118,10 @@ public final class HomeClient {
 
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
     long nowNanos = scheduler.nowNanos();
+    if (nowNanos >= deadlineNanos) {
+      reply.fail(refusal());
+      return;
+    }
     if (nowNanos < rationedUntilNanos) {
       if (!ration.isOpen((double) siteBudget / siteSize.getAsInt(), nowNanos)) {
         reply.fail(overBudget());

@@ -46,6 +46,10 @@ public final class IndexBulk {
     return commitTs;
   }
 
+  long changedColumns() {
+    return changedColumns;
+  }
+
   /** How to repeat the change on this index's rows, or null if they must be fetched again. */
   public @Nullable RowRewrite rewrite() {
     return rewrite;

@@ -32,6 +32,9 @@ public final class RecentChanges {
 
   private static final int MAX_BULKS_PER_INDEX = 128;
 
+  /** What a check found: a write to these columns, seen in this index. */
+  public record Match(int indexId, long changedColumns) {}
+
   /** Follows a chain from its newest change. Returns false to stop. */
   private interface Walker {
     boolean visit(KeyChange change);
@@ -55,6 +58,7 @@ public final class RecentChanges {
   private long lastChangeTs;
   private long lastBulkTs;
   private int stepsLeft;
+  private @Nullable Match lastMatch;
 
   public RecentChanges(long startTs, long budgetBytes) {
     this.startTs = startTs;
@@ -144,12 +148,14 @@ public final class RecentChanges {
       for (IndexBulk bulk : bulks) {
         if (bulk.commitTs() <= through[0] && bulk.affects(one, filters)) {
           through[0] = bulk.commitTs() - 1;
+          lastMatch = new Match(one.range().indexId(), bulk.changedColumns());
         }
       }
       Walker lowerOnMatch =
           change -> {
             if (change.commitTs() <= through[0] && change.affects(filters, one.scan())) {
               through[0] = change.commitTs() - 1;
+              lastMatch = new Match(change.indexId(), change.changedColumns());
             }
             return through[0] >= neededTs;
           };
@@ -158,6 +164,13 @@ public final class RecentChanges {
       }
     }
     return through[0];
+  }
+
+  /** The write that a check last matched, once; null if it matched none. */
+  public @Nullable Match takeLastMatch() {
+    Match match = lastMatch;
+    lastMatch = null;
+    return match;
   }
 
   /** How far the log is known in full from a timestamp on. */

@@ -1,0 +1,255 @@
+package tidemark.cache;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Backend;
+import tidemark.api.Feed;
+import tidemark.api.History;
+import tidemark.api.Network;
+import tidemark.api.Peer;
+import tidemark.api.Read;
+import tidemark.api.ReadResult;
+import tidemark.api.Source;
+import tidemark.api.Write;
+import tidemark.api.WriteOutcome;
+import tidemark.core.KeyRange;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.home.Floor;
+import tidemark.home.HomeClient;
+import tidemark.home.HomeRead;
+import tidemark.home.LogView;
+import tidemark.home.ResultStore;
+import tidemark.log.Frame;
+import tidemark.sql.Call;
+import tidemark.sql.Catalog;
+import tidemark.sql.Query;
+
+/**
+ * A cache. It follows the log, works out each read's floor where the read enters, and sends writes
+ * home. All of it runs on the node's scheduler thread.
+ */
+public final class CacheNode implements Backend {
+  private final Scheduler scheduler;
+  private final Feed feed;
+  private final CacheSettings settings;
+  private final Placement placement;
+  private final Neighbours neighbours;
+  private final HomeClient home;
+  private final LogWait logWait;
+  private final Activity activity;
+  private final Resolver resolver;
+  private final Map<Source, LongAdder> reads = new EnumMap<>(Source.class);
+  private final LongAdder refused;
+  private final LongAdder shed;
+  private @Nullable Holdings holdings;
+
+  public CacheNode(
+      Scheduler scheduler,
+      Network network,
+      Feed feed,
+      RandomGenerator random,
+      Metrics metrics,
+      CacheSettings settings) {
+    this.scheduler = scheduler;
+    this.feed = feed;
+    this.settings = settings;
+    this.placement = new Placement(scheduler, network.self());
+    this.neighbours = new Neighbours(scheduler, network, placement, random);
+    this.home = new HomeClient(scheduler, network, feed, placement::size, random);
+    this.logWait = new LogWait(scheduler, feed);
+    this.activity = new Activity(metrics);
+    Forwarder forwarder = new Forwarder(scheduler, feed, home, neighbours, placement);
+    this.resolver = new Resolver(scheduler, forwarder, logWait, activity);
+    for (Source source : Source.values()) {
+      String label = source.name().toLowerCase(Locale.ROOT);
+      reads.put(source, metrics.counter("tidemark_reads_total", "Reads answered", "source", label));
+    }
+    refused =
+        metrics.counter(
+            "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
+    shed =
+        metrics.counter("tidemark_reads_shed_total", "Refused reads that were shed under overload");
+    metrics.gauge(
+        "tidemark_results", "Results kept", () -> holdings == null ? 0 : holdings.results().size());
+    metrics.gauge(
+        "tidemark_result_bytes",
+        "Memory that kept results take",
+        () -> holdings == null ? 0 : (double) holdings.results().bytes());
+    feed.start(new LogFollower());
+  }
+
+  @Override
+  public void read(Read read, Reply<ReadResult> reply) {
+    activity.onRead(read.call());
+    admit(new ClientSink(read, scheduler.nowNanos(), reply));
+  }
+
+  private void admit(ClientSink sink) {
+    Read read = sink.read;
+    Holdings held = holdings;
+    if (held != null && held.history().hasLost(read.token())) {
+      sink.fail(Floor.lostToken(read.token()));
+      return;
+    }
+    if (read.isPinnedBelow(Math.max(read.token(), held == null ? 0 : held.recoveredTs()))) {
+      sink.fail(Read.pinnedTooEarly());
+      return;
+    }
+    // A pinned snapshot was fresh when the transaction's first read chose it.
+    Floor floor =
+        read.pinnedTs() != 0 && held != null
+            ? new Floor(held.history().id(), read.pinnedTs(), read.pinnedTs(), true)
+            : floor(read.token(), read.maxStalenessNanos(), sink.arrivalNanos);
+    long deadlineNanos = sink.arrivalNanos + HomeClient.PATIENCE_NANOS;
+    Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
+    demand.mayHop = true;
+    resolver.resolve(demand);
+  }
+
+  private Floor floor(long token, long maxStalenessNanos, long arrivalNanos) {
+    Holdings held = holdings;
+    if (held == null) {
+      return new Floor(Floor.NO_HISTORY, token, token, false);
+    }
+    long freshTs = feed.freshnessFloor(arrivalNanos, maxStalenessNanos);
+    long ts = Math.max(Math.max(token, freshTs), held.recoveredTs());
+    return new Floor(held.history().id(), token, ts, freshTs != Feed.UNPROVED);
+  }
+
+  @Override
+  public void write(Write write, Reply<WriteOutcome> reply) {
+    home.write(write, reply);
+  }
+
+  @Override
+  public @Nullable Catalog catalogAt(long token) {
+    return holdings != null && token <= holdings.log().provenTs() ? holdings.log().catalog() : null;
+  }
+
+  @Override
+  public void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply) {
+    long nowNanos = scheduler.nowNanos();
+    Floor floor = floor(token, maxStalenessNanos, nowNanos);
+    Runnable answer =
+        () -> {
+          Catalog catalog = catalogAt(floor.ts());
+          if (catalog != null
+              && floor.proved()
+              && holdings != null
+              && holdings.isIn(floor.history())) {
+            reply.succeed(catalog);
+          } else {
+            home.catalog(floor, nowNanos + HomeClient.PATIENCE_NANOS, reply);
+          }
+        };
+    if (!floor.proved() || catalogAt(floor.ts()) != null || !logWait.park(floor.ts(), answer)) {
+      answer.run();
+    }
+  }
+
+  @Override
+  public long nowMicros() {
+    return feed.homeMicros();
+  }
+
+  @Override
+  public List<String> explain(Call call) {
+    Holdings held = holdings;
+    Query query = held == null ? null : held.log().query(call);
+    if (held == null || query == null) {
+      return List.of("Runs at home.");
+    }
+    KeyRange first = query.firstRange(call);
+    return first == null
+        ? List.of("Reads no table.")
+        : List.of(Explanation.of(first, held.log().catalog()));
+  }
+
+  @Override
+  public boolean isReady() {
+    Floor floor = floor(0, Read.MAX_STALENESS_NANOS, scheduler.nowNanos());
+    return floor.proved();
+  }
+
+  /** The busiest query shapes that entered here, busiest first. */
+  public List<QueryActivity> activity() {
+    return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log().catalog());
+  }
+
+  /** Labels an answer for a client, after a last check against what the node has promised. */
+  private final class ClientSink implements Demand.Sink {
+    private final Read read;
+    private final long arrivalNanos;
+    private final Reply<ReadResult> reply;
+
+    ClientSink(Read read, long arrivalNanos, Reply<ReadResult> reply) {
+      this.read = read;
+      this.arrivalNanos = arrivalNanos;
+      this.reply = reply;
+    }
+
+    @Override
+    public void deliver(HomeRead.Answer answer, Source source) {
+      ReadResult result = answer.toResult(read.pinnedTs(), source);
+      if (holdings != null && result.label() < holdings.recoveredTs()) {
+        // The node rejoined while this read was away.
+        admit(this);
+        return;
+      }
+      Objects.requireNonNull(reads.get(source)).increment();
+      reply.succeed(result);
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      if (error.state().equals(SqlState.OVERLOADED)) {
+        shed.increment();
+        refused.increment();
+      } else if (error.state().equals(SqlState.READ_REFUSED)) {
+        refused.increment();
+      }
+      reply.fail(error);
+    }
+  }
+
+  private final class LogFollower implements Feed.Listener {
+    @Override
+    public void onJoin(History history, long ts, Catalog catalog) {
+      LogView log = new LogView(ts, catalog, settings.logBytes());
+      ResultStore results = new ResultStore(settings.memoryBytes() - settings.logBytes());
+      holdings = new Holdings(history, ts, log, results);
+      resolver.onJoin(holdings);
+      logWait.onLog(ts);
+    }
+
+    @Override
+    public void onFrame(Frame frame) {
+      Holdings held = Objects.requireNonNull(holdings);
+      if (held.log().apply(frame, _ -> {})) {
+        held.results().clear();
+      }
+      logWait.onLog(frame.closedTs());
+    }
+
+    @Override
+    public void onRepair(Frame repair) {
+      // The summaries have already closed whatever these rows could affect.
+    }
+
+    @Override
+    public void onMembers(List<Peer> members) {
+      placement.setMembers(members);
+      neighbours.onMembers(members);
+    }
+  }
+}

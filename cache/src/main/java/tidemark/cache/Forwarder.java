@@ -1,0 +1,99 @@
+package tidemark.cache;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.HomeRoute;
+import tidemark.api.Peer;
+import tidemark.api.Source;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.home.HomeClient;
+import tidemark.home.HomeRead;
+
+/** Passes a read on: to its owner in the site if that is another node, and otherwise home. */
+final class Forwarder {
+  private static final Source[] SOURCES = Source.values();
+
+  /** Beyond two trips home, which is what a healthy owner can need. */
+  private static final long OWNER_MARGIN_NANOS = 400 * Scheduler.MILLIS;
+
+  private record OwnerAnswer(Source source, HomeRead.Answer answer) {}
+
+  private final Scheduler scheduler;
+  private final HomeRoute route;
+  private final HomeClient home;
+  private final Neighbours neighbours;
+  private final Placement placement;
+
+  Forwarder(
+      Scheduler scheduler,
+      HomeRoute route,
+      HomeClient home,
+      Neighbours neighbours,
+      Placement placement) {
+    this.scheduler = scheduler;
+    this.route = route;
+    this.home = home;
+    this.neighbours = neighbours;
+    this.placement = placement;
+  }
+
+  /** Takes the reads that neighbours pass to this node. */
+  @SuppressWarnings("EnumOrdinal")
+  void receive(Consumer<Demand> resolver) {
+    neighbours.handle(
+        Neighbours.Ask.READ,
+        (in, reply) -> {
+          HomeRead read = HomeRead.readFrom(in);
+          Demand.Sink sink =
+              new Demand.Sink() {
+                @Override
+                public void deliver(HomeRead.Answer answer, Source source) {
+                  reply.succeed(out -> answer.writeTo(out.int8(source.ordinal())));
+                }
+
+                @Override
+                public void fail(SqlException error) {
+                  reply.fail(error);
+                }
+              };
+          long deadlineNanos = scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
+          Demand demand =
+              new Demand(read.call(), read.floor(), read.pinnedTs(), deadlineNanos, sink);
+          demand.wantsProof = in.bool();
+          demand.waitedFor(Source.SITE);
+          resolver.accept(demand);
+        });
+  }
+
+  /** The node that owns a placement hash, or null if it is this one. */
+  @Nullable Peer owner(long hash) {
+    return placement.rank(hash) == 0 ? null : placement.bestNeighbour(hash);
+  }
+
+  /** Fails with {@link Neighbours#NO_ANSWER} if the owner has gone or is too slow. */
+  void toOwner(Peer owner, Demand demand, boolean withProof, Demand.Sink sink) {
+    long timeoutNanos =
+        Math.min(
+            2 * route.roundTripNanos() + OWNER_MARGIN_NANOS,
+            demand.deadlineNanos - scheduler.nowNanos());
+    neighbours.ask(
+        owner,
+        Neighbours.Ask.READ,
+        out -> {
+          demand.toRequest().writeTo(out);
+          out.bool(withProof);
+        },
+        timeoutNanos,
+        in -> new OwnerAnswer(in.oneOf(SOURCES), HomeRead.Answer.readFrom(in)),
+        Reply.of(reply -> sink.deliver(reply.answer, reply.source), sink::fail));
+  }
+
+  void toHome(Demand demand, Demand.Sink sink) {
+    home.read(
+        demand.toRequest(),
+        demand.deadlineNanos,
+        Reply.of(answer -> sink.deliver(answer, Source.HOME), sink::fail));
+  }
+}
