@@ -11,9 +11,7 @@ import tidemark.sql.Call;
 final class Demand {
   /** Takes a read's outcome. */
   interface Sink {
-    /**
-     * @param answer its fill has the scanned ranges only if the demand wants its proof
-     */
+    /** The answer's fill has its scanned ranges only if the demand wants its proof. */
     void deliver(HomeRead.Answer answer, Source source);
 
     void fail(SqlException error);

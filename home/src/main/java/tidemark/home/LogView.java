@@ -15,6 +15,7 @@ import tidemark.log.SchemaChange;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
 import tidemark.sql.Mutation;
+import tidemark.sql.Plans;
 import tidemark.sql.Query;
 import tidemark.sql.RowRewrite;
 
