@@ -1,0 +1,122 @@
+package tidemark.frontend;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Backend;
+import tidemark.core.Metrics;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.http.HttpPort;
+import tidemark.frontend.http.HttpRoute;
+import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Sessions;
+
+/**
+ * A node's two client ports. They run on the event loop that is the backend's thread; its methods
+ * are called from any other.
+ */
+public final class Frontend {
+  public static final int MAX_CONNECTIONS = 20_000;
+
+  private static final long DRAIN_SECONDS = 5;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final EventLoopGroup loop;
+  private final Class<? extends ServerChannel> serverChannel;
+  private final Backend backend;
+  private final @Nullable Security security;
+  private final Sessions sessions;
+  private final Clients clients;
+  private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
+  private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * Opens no port yet.
+   *
+   * @param loop a single event loop
+   * @param security null for neither TLS nor passwords
+   */
+  public Frontend(
+      EventLoopGroup loop,
+      Class<? extends ServerChannel> serverChannel,
+      Backend backend,
+      Metrics metrics,
+      @Nullable Security security) {
+    this.loop = loop;
+    this.serverChannel = serverChannel;
+    this.backend = backend;
+    this.security = security;
+    sessions = new Sessions(backend);
+    clients = new Clients(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory() / 4, metrics);
+  }
+
+  /** Gives the port that it has bound. */
+  public int listenSql(InetSocketAddress address) throws IOException {
+    return listen(address, new SqlPort(sessions, clients, security), sqlListeners);
+  }
+
+  /** Serves {@code /healthz}, {@code /readyz}, {@code /v1/query} and the routes. Gives the port. */
+  public int listenHttp(InetSocketAddress address, List<HttpRoute> routes) throws IOException {
+    return listen(
+        address,
+        new HttpPort(sessions, clients, security, backend::isReady, routes),
+        httpListeners);
+  }
+
+  private int listen(InetSocketAddress address, ChannelHandler port, List<Channel> listeners)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(serverChannel)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(port)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    listeners.add(bound.channel());
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Takes no more SQL connections, fails {@code /readyz}, and closes each connection when it is
+   * between transactions. Those that are still busy after five seconds are closed anyway.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public CompletableFuture<Void> drain() {
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          sqlListeners.forEach(Sockets::close);
+          Future<?> deadline = loop.schedule(clients::evictAll, DRAIN_SECONDS, TimeUnit.SECONDS);
+          clients.drain(
+              () -> {
+                deadline.cancel(false);
+                httpListeners.forEach(Sockets::close);
+                drained.complete(null);
+              });
+        });
+    return drained;
+  }
+}

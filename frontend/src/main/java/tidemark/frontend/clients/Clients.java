@@ -1,0 +1,153 @@
+package tidemark.frontend.clients;
+
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+
+/**
+ * Bounds a node's client connections, in number and in the memory that they hold together. When
+ * they hold too much, the one that holds most is closed, so a few greedy clients cannot crowd out
+ * the rest.
+ */
+public final class Clients {
+  private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
+
+  private final int maxConnections;
+  private final long maxBytes;
+  private final Set<Account> accounts = new LinkedHashSet<>();
+  private final LongAdder evicted;
+  private final LongAdder refused;
+  private long heldBytes;
+  private @Nullable Runnable onDrained;
+
+  /** One connection's share. */
+  public final class Account {
+    private Client client;
+    private long bytes;
+    private boolean open = true;
+
+    private Account(Client client) {
+      this.client = client;
+    }
+
+    /** Passes the connection to the handler of its next phase. */
+    public void handOver(Client next) {
+      client = next;
+    }
+
+    /** States what the connection holds now. This may evict it, or another. */
+    public void hold(long newBytes) {
+      if (!open) {
+        return;
+      }
+      heldBytes += newBytes - bytes;
+      bytes = newBytes;
+      while (heldBytes > maxBytes) {
+        evictLargest();
+      }
+    }
+
+    public boolean isDraining() {
+      return Clients.this.isDraining();
+    }
+
+    public void close() {
+      if (open) {
+        open = false;
+        heldBytes -= bytes;
+        accounts.remove(this);
+        reportIfDrained();
+      }
+    }
+  }
+
+  public Clients(int maxConnections, long maxBytes, Metrics metrics) {
+    this.maxConnections = maxConnections;
+    this.maxBytes = maxBytes;
+    metrics.gauge("tidemark_client_connections", "Open SQL and HTTP connections", accounts::size);
+    metrics.gauge(
+        "tidemark_client_bytes",
+        "Memory that connections hold: requests, prepared statements and unsent results",
+        () -> (double) heldBytes);
+    evicted =
+        metrics.counter(
+            "tidemark_client_evictions_total", "Connections closed for holding too much memory");
+    refused =
+        metrics.counter(
+            "tidemark_client_refusals_total", "Connections refused because there were too many");
+  }
+
+  /** Null if there is no room for another connection. */
+  public @Nullable Account admit(Client client) {
+    if (accounts.size() >= maxConnections) {
+      refused.increment();
+      return null;
+    }
+    Account account = new Account(client);
+    accounts.add(account);
+    return account;
+  }
+
+  public SqlException tooMany() {
+    return new SqlException("53300", "too many connections: the limit is " + maxConnections);
+  }
+
+  public static SqlException shuttingDown() {
+    return new SqlException("57P01", "the node is shutting down: connect to another");
+  }
+
+  public boolean isDraining() {
+    return onDrained != null;
+  }
+
+  /** Closes each connection once it is idle, and reports when none is left. */
+  public void drain(Runnable done) {
+    onDrained = done;
+    List.copyOf(accounts).forEach(account -> account.client.closeWhenIdle());
+    reportIfDrained();
+  }
+
+  public void evictAll() {
+    List.copyOf(accounts).forEach(account -> evict(account, shuttingDown()));
+  }
+
+  private void reportIfDrained() {
+    if (onDrained != null && accounts.isEmpty()) {
+      onDrained.run();
+    }
+  }
+
+  private void evictLargest() {
+    Account largest = Collections.max(accounts, Comparator.comparingLong(account -> account.bytes));
+    String cause =
+        "connections hold more than their %d MiB of memory, and this one holds most (%d KiB)"
+            .formatted(maxBytes >> 20, largest.bytes >> 10);
+    LOG.warn("Closing {}: {}", largest.client, cause);
+    evicted.increment();
+    evict(largest, new SqlException("53200", cause));
+  }
+
+  private static void evict(Account account, SqlException reason) {
+    account.close();
+    account.client.evict(reason);
+  }
+
+  /** What has been written to a channel and not yet taken by its socket. */
+  public static long unsentBytes(Channel channel) {
+    if (!channel.isActive()) {
+      return 0;
+    }
+    return channel.isWritable()
+        ? channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable() + 1
+        : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+  }
+}

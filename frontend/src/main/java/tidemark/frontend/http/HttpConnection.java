@@ -1,0 +1,331 @@
+package tidemark.frontend.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.clients.Client;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.frontend.http.RequestReader.Received;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.security.Users;
+import tidemark.frontend.session.Identity;
+
+/** Answers one connection's requests, one at a time and in order. */
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final long IDLE_SECONDS = 60;
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+  private static final Identity ANYONE = new Identity("tidemark", true, 0);
+
+  private final HttpPort port;
+  private final Channel channel;
+  private final RequestReader reader;
+  private final ArrayDeque<Object> waiting = new ArrayDeque<>();
+  private Clients.@Nullable Account account;
+  private long waitingBytes;
+  private @Nullable Received current;
+  private @Nullable QueryRun query;
+  private boolean advancing;
+  private boolean closing;
+  private boolean answeredLately = true;
+
+  HttpConnection(HttpPort port, Channel channel, RequestReader reader) {
+    this.port = port;
+    this.channel = channel;
+    this.reader = reader;
+  }
+
+  /** Gives false if the node has no room for the connection. */
+  boolean admit() {
+    Clients.Account admitted = port.clients.admit(this);
+    if (admitted == null) {
+      return false;
+    }
+    account = admitted;
+    Future<?> idleCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(this::closeIfIdle, 0, IDLE_SECONDS, TimeUnit.SECONDS);
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              idleCheck.cancel(false);
+              admitted.close();
+            });
+    return true;
+  }
+
+  private void closeIfIdle() {
+    if (!answeredLately && current == null) {
+      Sockets.close(channel);
+    }
+    answeredLately = false;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!closing) {
+      waiting.add(message);
+      waitingBytes += sizeOf(message);
+    }
+  }
+
+  private static long sizeOf(Object message) {
+    return REQUEST_OVERHEAD_BYTES + (message instanceof Received next ? next.body().length : 0L);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    advance();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    advance();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    if (query != null) {
+      query.abandon();
+      query = null;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Lost {}", this, cause);
+    Sockets.close(channel);
+  }
+
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    while (!closing && current == null && channel.isWritable() && !waiting.isEmpty()) {
+      Object next = waiting.remove();
+      waitingBytes -= sizeOf(next);
+      if (next instanceof Received request) {
+        current = request;
+        guarded(() -> dispatch(request));
+      } else {
+        Sockets.send(
+            channel,
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    }
+    advancing = false;
+    channel.config().setAutoRead(closing || waiting.isEmpty());
+    long held = waitingBytes + reader.heldBytes() + Clients.unsentBytes(channel);
+    Objects.requireNonNull(account).hold(held + (current == null ? 0 : sizeOf(current)));
+  }
+
+  private void guarded(Runnable work) {
+    try {
+      work.run();
+    } catch (SqlException error) {
+      respond(Json.error(error, 0));
+    } catch (RuntimeException bug) {
+      LOG.error("Closing {} after an internal error", this, bug);
+      Sockets.close(channel);
+    }
+  }
+
+  private void dispatch(Received request) {
+    if (request.refusal() != null) {
+      respond(request.refusal());
+      return;
+    }
+    QueryStringDecoder url = decodeUrl(request.head());
+    String asked = request.head().method().name();
+    String method = asked.equals("HEAD") ? "GET" : asked;
+    if (!method.equals("GET")) {
+      requireSameOrigin(request.head().headers());
+    }
+    if (url.path().equals(HttpPort.QUERY_PATH) && method.equals("POST")) {
+      authenticate(request.head(), identity -> startQuery(identity, request.body()));
+      return;
+    }
+    boolean pathExists = url.path().equals(HttpPort.QUERY_PATH);
+    for (HttpRoute route : port.routes) {
+      pathExists |= route.path().equals(url.path());
+      if (route.path().equals(url.path()) && route.method().equals(method)) {
+        if (route.open()) {
+          serve(route, url, request, ANYONE);
+        } else {
+          authenticate(request.head(), identity -> serve(route, url, request, identity));
+        }
+        return;
+      }
+    }
+    String problem = pathExists ? "this path does not take " + method : "no such path";
+    respond(
+        Json.error(
+            pathExists ? 405 : 404, new SqlException(SqlState.PROTOCOL_VIOLATION, problem), 0));
+  }
+
+  private static QueryStringDecoder decodeUrl(HttpRequest head) {
+    try {
+      QueryStringDecoder url = new QueryStringDecoder(head.uri());
+      url.path();
+      url.parameters();
+      return url;
+    } catch (IllegalArgumentException badEscape) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed URL");
+    }
+  }
+
+  /** Otherwise any web page could make its visitor's browser write to a node that it can reach. */
+  private static void requireSameOrigin(HttpHeaders headers) {
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST))) {
+      throw new SqlException("42501", "requests from other sites' pages are refused");
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void authenticate(HttpRequest head, Consumer<Identity> then) {
+    Security security = port.security;
+    if (security == null) {
+      then.accept(ANYONE);
+      return;
+    }
+    BasicLogin login = BasicLogin.parse(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    security
+        .logIn(login.user(), login.password())
+        .whenComplete(
+            (mayWrite, failure) ->
+                later(
+                    () -> {
+                      if (failure != null) {
+                        Throwable cause =
+                            failure instanceof CompletionException ? failure.getCause() : failure;
+                        throw cause instanceof SqlException refusal
+                            ? refusal
+                            : Users.wrongPassword(login.user());
+                      }
+                      then.accept(new Identity(login.user(), mayWrite, 0));
+                    }));
+  }
+
+  private void serve(HttpRoute route, QueryStringDecoder url, Received request, Identity identity) {
+    if (!identity.mayWrite() && !route.method().equals("GET")) {
+      throw new SqlException("42501", "permission denied: the user is read-only");
+    }
+    Map<String, String> parameters = new HashMap<>();
+    url.parameters().forEach((name, values) -> parameters.put(name, values.getFirst()));
+    route
+        .handler()
+        .handle(
+            new HttpRoute.Request(parameters, request.body()),
+            response -> later(() -> respond(response)));
+  }
+
+  private void startQuery(Identity identity, byte[] body) {
+    query = new QueryRun(port.sessions.open(identity, () -> later(this::continueQuery)), body);
+    continueQuery();
+  }
+
+  private void continueQuery() {
+    Response response = query == null ? null : query.proceed();
+    if (response != null) {
+      query = null;
+      respond(response);
+    }
+  }
+
+  /** Goes on with the current request, on the event loop, once the caller has returned. */
+  private void later(Runnable work) {
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (!closing) {
+                guarded(work);
+                advance();
+              }
+            });
+  }
+
+  private void respond(Response response) {
+    Received request = Objects.requireNonNull(current);
+    current = null;
+    answeredLately = true;
+    closing =
+        request.refusal() != null
+            || !HttpUtil.isKeepAlive(request.head())
+            || port.clients.isDraining();
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    message
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff")
+        .set(HttpHeaderNames.CONNECTION, closing ? "close" : "keep-alive");
+    if (response.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
+      message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, BasicLogin.CHALLENGE);
+    }
+    if (closing) {
+      Sockets.closeAfter(channel, message);
+    } else {
+      Sockets.send(channel, message);
+    }
+  }
+
+  /** A request that comes within a moment is still answered, and told to close. */
+  @Override
+  public void closeWhenIdle() {
+    Runnable closeUnlessBusy =
+        () -> {
+          if (current == null && !closing) {
+            closing = true;
+            Sockets.closeAfter(channel, null);
+          }
+        };
+    var _ = channel.eventLoop().schedule(closeUnlessBusy, 500, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void evict(SqlException reason) {
+    closing = true;
+    Sockets.close(channel);
+  }
+
+  @Override
+  public String toString() {
+    return "the HTTP connection from " + channel.remoteAddress();
+  }
+}

@@ -1,0 +1,65 @@
+package tidemark.frontend.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Sessions;
+
+/** HTTP/1.1, or with security HTTPS, on each channel that it is given. All share one thread. */
+public final class HttpPort extends ChannelInitializer<Channel> {
+  static final String QUERY_PATH = "/v1/query";
+
+  final Sessions sessions;
+  final Clients clients;
+  final @Nullable Security security;
+  final List<HttpRoute> routes = new ArrayList<>();
+
+  public HttpPort(
+      Sessions sessions,
+      Clients clients,
+      @Nullable Security security,
+      BooleanSupplier isReady,
+      List<HttpRoute> moreRoutes) {
+    this.sessions = sessions;
+    this.clients = clients;
+    this.security = security;
+    routes.add(probe("/healthz", () -> true));
+    routes.add(probe("/readyz", () -> !clients.isDraining() && isReady.getAsBoolean()));
+    routes.addAll(moreRoutes);
+  }
+
+  private static HttpRoute probe(String path, BooleanSupplier passes) {
+    return new HttpRoute(
+        "GET",
+        path,
+        true,
+        (request, respond) ->
+            respond.accept(
+                passes.getAsBoolean()
+                    ? Response.text(200, "ok")
+                    : Json.error(new SqlException("57P03", "the node cannot answer reads"), 0)));
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    RequestReader reader = new RequestReader();
+    HttpConnection connection = new HttpConnection(this, channel, reader);
+    if (!connection.admit()) {
+      Sockets.close(channel);
+      return;
+    }
+    if (security != null) {
+      channel.pipeline().addLast(security.newTlsHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new HttpServerCodec(), reader, connection);
+  }
+}

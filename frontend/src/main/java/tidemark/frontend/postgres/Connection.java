@@ -1,0 +1,265 @@
+package tidemark.frontend.postgres;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.clients.Client;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.session.Identity;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.session.Session;
+
+/** Joins a logged-in client's {@link Conversation} to its socket, with back-pressure both ways. */
+final class Connection extends ChannelInboundHandlerAdapter implements Client {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** After this many chunks in a row, the node's other work gets a turn. */
+  private static final int CHUNKS_PER_TURN = 4;
+
+  /** A long pipeline of statements that write little yields as well. */
+  private static final int STEPS_PER_TURN = 4096;
+
+  private final Channel channel;
+  private final Clients.Account account;
+  private final MessageDecoder decoder;
+  private final Inbox inbox = new Inbox();
+  private final Output out;
+  private final Session session;
+  private final Conversation conversation;
+  private final Runnable wakeUp = this::wakeUp;
+
+  private boolean running;
+  private boolean wakeUpDue;
+  private boolean ended;
+  private boolean reading = true;
+  private @Nullable SqlException cancellation;
+  private long cancelledStatement;
+  private long timedStatement = -1;
+  private @Nullable Future<?> timeout;
+
+  Connection(
+      SqlPort port,
+      Channel channel,
+      Clients.Account account,
+      MessageDecoder decoder,
+      Identity identity) {
+
+    this.channel = channel;
+    this.account = account;
+    this.decoder = decoder;
+    out = port.output;
+    session = port.sessions.open(identity, this::wake);
+    conversation = new Conversation(session, inbox, out, port.rowFormats);
+  }
+
+  Parameters parameters() {
+    return session.parameters();
+  }
+
+  /** Ends the start-up. */
+  void greet(int secretKey) {
+    Identity identity = parameters().identity();
+    out.begin('R').int32(0).end();
+    out.parameterStatus("session_authorization", identity.user());
+    out.begin('K').int32(identity.processId()).int32(secretKey).end();
+    conversation.readyForQuery();
+    flush();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!ended) {
+      inbox.add((Message) message);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    run();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable() && !running) {
+      wake();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Lost {}", this, cause);
+    Sockets.close(channel);
+  }
+
+  private void wake() {
+    if (!wakeUpDue) {
+      wakeUpDue = true;
+      channel.eventLoop().execute(wakeUp);
+    }
+  }
+
+  /** Unlike a plain task, a timer lets the loop poll its sockets first. */
+  private void yieldTurn() {
+    if (!wakeUpDue) {
+      wakeUpDue = true;
+      var _ = channel.eventLoop().schedule(wakeUp, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void wakeUp() {
+    wakeUpDue = false;
+    run();
+  }
+
+  private void run() {
+    if (ended || running) {
+      return;
+    }
+    running = true;
+    try {
+      converse();
+      flush();
+    } catch (RuntimeException bug) {
+      LOG.error("Closing {} after an internal error", this, bug);
+      out.clear();
+      evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
+    } finally {
+      running = false;
+    }
+    if (!ended) {
+      settle();
+    }
+  }
+
+  private void converse() {
+    cancelIfAsked();
+    int chunks = 0;
+    for (int steps = 0; !ended && channel.isWritable(); steps++) {
+      if (chunks == CHUNKS_PER_TURN || steps == STEPS_PER_TURN) {
+        yieldTurn();
+        return;
+      }
+      if (!conversation.step()) {
+        return;
+      }
+      if (out.size() >= Conversation.CHUNK_BYTES) {
+        flush();
+        chunks++;
+      }
+    }
+  }
+
+  private void flush() {
+    if (out.size() > 0) {
+      Sockets.send(channel, out.drain(channel.alloc()));
+    }
+  }
+
+  /** Decides what the connection waits for next. */
+  private void settle() {
+    if (inbox.peek(0) instanceof Message.Last last && !conversation.isBusy()) {
+      leave(last.error);
+    } else if (account.isDraining() && conversation.isIdle()) {
+      leave(Clients.shuttingDown());
+    } else {
+      if (reading == inbox.isFull()) {
+        reading = !reading;
+        channel.config().setAutoRead(reading);
+      }
+      watchTimeout();
+      account.hold(
+          inbox.heldBytes()
+              + decoder.bufferedBytes()
+              + conversation.heldBytes()
+              + Clients.unsentBytes(channel));
+    }
+  }
+
+  private void watchTimeout() {
+    long limitMillis = parameters().settings().timeoutMillis();
+    long statement = limitMillis > 0 && conversation.isBusy() ? conversation.statementNumber() : -1;
+    if (statement == timedStatement) {
+      return;
+    }
+    stopTimeout();
+    timedStatement = statement;
+    if (statement >= 0) {
+      Runnable expire = () -> cancel("statement timeout");
+      timeout = channel.eventLoop().schedule(expire, limitMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void stopTimeout() {
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+  }
+
+  /** Fails the statement in progress, unless that could pass off a commit as a failure. */
+  void cancel(String cause) {
+    if (conversation.isBusy()) {
+      cancellation = new SqlException("57014", "canceling statement due to " + cause);
+      cancelledStatement = conversation.statementNumber();
+      wake();
+    }
+  }
+
+  private void cancelIfAsked() {
+    SqlException error = cancellation;
+    cancellation = null;
+    if (error != null
+        && conversation.isBusy()
+        && conversation.statementNumber() == cancelledStatement
+        && !session.mayHaveCommitted()) {
+      conversation.fail(error);
+    }
+  }
+
+  @Override
+  public void closeWhenIdle() {
+    wake();
+  }
+
+  @Override
+  public void evict(SqlException reason) {
+    if (!ended && channel.isWritable()) {
+      Sockets.send(channel, SqlPort.fatal(channel, session.abort(reason)));
+    }
+    end();
+    Sockets.close(channel);
+  }
+
+  private void leave(@Nullable SqlException reason) {
+    SqlException reported = reason == null ? null : session.abort(reason);
+    ended = true;
+    session.close();
+    stopTimeout();
+    account.hold(Clients.unsentBytes(channel));
+    Sockets.closeAfter(channel, reported == null ? null : SqlPort.fatal(channel, reported));
+  }
+
+  private void end() {
+    ended = true;
+    session.close();
+    stopTimeout();
+  }
+
+  @Override
+  public String toString() {
+    return "the SQL connection from " + channel.remoteAddress();
+  }
+}

@@ -1,0 +1,239 @@
+package tidemark.frontend.postgres;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.TextFormat;
+import tidemark.frontend.clients.Client;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.security.ScramExchange;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.security.Users;
+import tidemark.frontend.session.Identity;
+
+/**
+ * Takes a connection up to its first ReadyForQuery, and then makes way for a {@link Connection}.
+ *
+ * <pre>
+ * [SSLRequest -> S, TLS | N]  StartupMessage  [-> AuthenticationSASL, two rounds of SCRAM]
+ * [SSLRequest -> S, TLS | N]  CancelRequest
+ * </pre>
+ */
+final class Handshake extends ByteToMessageDecoder implements Client {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
+
+  private static final int MAX_MESSAGE_BYTES = 10_000;
+  private static final long TIME_LIMIT_MILLIS = 10_000;
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int SSL_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+  private static final int SASL = 10;
+  private static final int SASL_CONTINUE = 11;
+  private static final int SASL_FINAL = 12;
+
+  private final SqlPort port;
+  private final Channel channel;
+  private final Clients.@Nullable Account account;
+  private final Future<?> deadline;
+  private final Output out = new Output(128);
+  private final Set<Integer> encryptionRequests = new HashSet<>();
+
+  private boolean encrypted;
+  private boolean over;
+  private @Nullable StartupOptions startup;
+  private @Nullable ScramExchange scram;
+
+  Handshake(SqlPort port, Channel channel) {
+    this.port = port;
+    this.channel = channel;
+    Clients.Account admitted = port.clients.admit(this);
+    account = admitted;
+    deadline = Sockets.closeIn(channel, admitted == null ? 1000 : TIME_LIMIT_MILLIS);
+    if (admitted != null) {
+      channel.closeFuture().addListener(closed -> admitted.close());
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    try {
+      byte[] body = over ? null : nextBody(in);
+      if (body != null && startup == null) {
+        onOpening(new Fields(body), in.isReadable());
+      } else if (body != null) {
+        onPassword(new Fields(body));
+      }
+    } catch (SqlException refusal) {
+      over = true;
+      out.clear();
+      Sockets.closeAfter(channel, SqlPort.fatal(channel, refusal));
+    }
+    if (over) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  /** Only the first message has no type byte. */
+  private byte @Nullable [] nextBody(ByteBuf in) {
+    int header = (startup == null ? 0 : 1) + Integer.BYTES;
+    if (in.readableBytes() < header) {
+      return null;
+    }
+    if (startup != null && in.getByte(in.readerIndex()) != 'p') {
+      throw Fields.violation("expected a SASL response");
+    }
+    int length = in.getInt(in.readerIndex() + header - Integer.BYTES);
+    if (length < Integer.BYTES || length > MAX_MESSAGE_BYTES) {
+      throw Fields.violation("invalid length of start-up message: this port speaks PostgreSQL");
+    }
+    if (in.readableBytes() - header < length - Integer.BYTES) {
+      return null;
+    }
+    byte[] body = new byte[length - Integer.BYTES];
+    in.skipBytes(header).readBytes(body);
+    return body;
+  }
+
+  private void onOpening(Fields fields, boolean moreFollows) {
+    int code = fields.int32();
+    if (code == CANCEL_REQUEST) {
+      port.cancel(fields.int32(), fields.int32());
+      over = true;
+      Sockets.close(channel);
+    } else if ((code == SSL_REQUEST || code == GSS_REQUEST) && encryptionRequests.add(code)) {
+      onEncryptionRequest(code == SSL_REQUEST, moreFollows);
+    } else if (code >>> 16 == 3) {
+      onStartup(new StartupOptions(fields), code & 0xFFFF);
+    } else {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "unsupported frontend protocol %d.%d: only 3.0 is".formatted(code >>> 16, code & 0xFFFF));
+    }
+  }
+
+  private void onEncryptionRequest(boolean tls, boolean moreFollows) {
+    Security security = port.security;
+    if (!tls || security == null) {
+      send(out.int8('N'));
+      return;
+    }
+    // Otherwise someone on the path could slip in a message that would pass for an encrypted one.
+    if (moreFollows) {
+      throw Fields.violation("received unencrypted data after the SSL request");
+    }
+    send(out.int8('S'));
+    channel.pipeline().addFirst(security.newTlsHandler(channel.alloc()));
+    encrypted = true;
+  }
+
+  private void onStartup(StartupOptions options, int minorVersion) {
+    if (account == null) {
+      throw port.clients.tooMany();
+    }
+    if (minorVersion > 0 || !options.extensions.isEmpty()) {
+      out.begin('v').int32(3 << 16).int32(options.extensions.size());
+      options.extensions.forEach(out::string);
+      out.end();
+      send(out);
+    }
+    startup = options;
+    Security security = port.security;
+    if (security == null) {
+      logIn(true);
+    } else if (encrypted) {
+      scram = security.users().newExchange(options.user);
+      out.begin('R').int32(SASL).string(ScramExchange.MECHANISM).int8(0).end();
+      send(out);
+    } else {
+      throw new SqlException("28000", "this node requires TLS: connect with sslmode=verify-full");
+    }
+  }
+
+  private void onPassword(Fields fields) {
+    ScramExchange exchange = Objects.requireNonNull(scram);
+    if (!exchange.hasChallenged()) {
+      if (!fields.string().equals(ScramExchange.MECHANISM)
+          || fields.int32() != fields.remaining()) {
+        throw Fields.violation("expected the first message of " + ScramExchange.MECHANISM);
+      }
+      sendSasl(SASL_CONTINUE, exchange.challenge(rest(fields)));
+      return;
+    }
+    String signature = exchange.verify(rest(fields));
+    if (signature == null) {
+      LOG.info("Wrong user or password on {}", this);
+      throw Users.wrongPassword(Objects.requireNonNull(startup).user);
+    }
+    sendSasl(SASL_FINAL, signature);
+    logIn(exchange.mayWrite());
+  }
+
+  private static String rest(Fields fields) {
+    return TextFormat.utf8(fields.array(), fields.position(), fields.remaining());
+  }
+
+  private void sendSasl(int step, String text) {
+    out.begin('R').int32(step).raw(text.getBytes(StandardCharsets.UTF_8)).end();
+    send(out);
+  }
+
+  private void logIn(boolean mayWrite) {
+    StartupOptions options = Objects.requireNonNull(startup);
+    if (!options.database.equals(Identity.DATABASE)) {
+      throw new SqlException(
+          "3D000",
+          "database \"%s\" does not exist: the only one is \"%s\""
+              .formatted(options.database, Identity.DATABASE));
+    }
+    if (port.clients.isDraining()) {
+      throw new SqlException("57P03", Clients.shuttingDown().getMessage());
+    }
+    Clients.Account admitted = Objects.requireNonNull(account);
+    MessageDecoder decoder = new MessageDecoder();
+    Identity identity = new Identity(options.user, mayWrite, port.newProcessId());
+    Connection connection = new Connection(port, channel, admitted, decoder, identity);
+    connection.parameters().startWith(options.settings);
+    deadline.cancel(false);
+    admitted.handOver(connection);
+    connection.greet(port.register(connection, channel));
+    channel.pipeline().addLast(decoder, connection).remove(this);
+  }
+
+  private void send(Output messages) {
+    Sockets.send(channel, messages.drain(channel.alloc()));
+  }
+
+  @Override
+  public void closeWhenIdle() {
+    // Logging in fails from now on, with an error that sends the client elsewhere.
+  }
+
+  @Override
+  public void evict(SqlException reason) {
+    Sockets.close(channel);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Lost {}", this, cause);
+    Sockets.close(channel);
+  }
+
+  @Override
+  public String toString() {
+    return "the new SQL connection from " + channel.remoteAddress();
+  }
+}

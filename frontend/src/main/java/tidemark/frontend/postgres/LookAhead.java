@@ -1,0 +1,93 @@
+package tidemark.frontend.postgres;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.Script;
+
+/**
+ * Plays the queued messages on a fork of the namespace, to learn which statements they will run. It
+ * calls what their turns will call, so it fails exactly where they will.
+ */
+final class LookAhead implements Script.Cursor {
+  private final Inbox inbox;
+  private final Namespace original;
+  private @Nullable Namespace fork;
+  private int nextMessage;
+  private Message.@Nullable SimpleQuery query;
+  private int nextStatement;
+
+  /** Starts after the statement that is running, be it of {@code query} or an Execute. */
+  LookAhead(Inbox inbox, Namespace namespace, Message.@Nullable SimpleQuery query) {
+    this.inbox = inbox;
+    this.original = namespace;
+    this.query = query;
+    this.nextStatement = query == null ? 0 : query.position + 1;
+  }
+
+  @Override
+  public Script.Next next(Scope scope) {
+    while (query == null) {
+      Message message = inbox.peek(nextMessage++);
+      if (message == Message.SYNC) {
+        return endGroup(scope);
+      }
+      if (message instanceof Message.Execute execute) {
+        return foresee(namespace().portal(execute.portalName));
+      }
+      if (message == null || !play(message, scope)) {
+        return Script.Gap.UNKNOWN;
+      }
+    }
+    if (nextStatement < query.statementCount()) {
+      return foresee(query.portal(nextStatement++, scope));
+    }
+    query = null;
+    return endGroup(scope);
+  }
+
+  private Script.Next endGroup(Scope scope) {
+    if (!scope.isExplicit() && inbox.peek(nextMessage) != null) {
+      namespace().closePortals();
+    }
+    return Script.Gap.END_OF_GROUP;
+  }
+
+  private boolean play(Message message, Scope scope) {
+    switch (message) {
+      case Message.Bind bind -> {
+        return namespace().bind(bind, scope);
+      }
+      case Message.Parse parse -> {
+        return namespace().parse(parse, scope);
+      }
+      case Message.Describe describe -> namespace().described(describe);
+      case Message.Close close -> namespace().close(close);
+      case Message.SimpleQuery next -> {
+        namespace().closeUnnamed();
+        query = next;
+        nextStatement = 0;
+      }
+      default -> {
+        return message == Message.FLUSH;
+      }
+    }
+    return true;
+  }
+
+  /** A portal that has run, or will have by then, is not run again by another Execute. */
+  private Script.Next foresee(@Nullable Portal portal) {
+    if (portal == null || portal.started || equals(portal.foreseenBy)) {
+      return Script.Gap.UNKNOWN;
+    }
+    portal.foreseenBy = this;
+    namespace().apply(portal.execution.statement());
+    return portal.execution;
+  }
+
+  private Namespace namespace() {
+    if (fork == null) {
+      fork = original.fork();
+    }
+    return fork;
+  }
+}

@@ -1,0 +1,276 @@
+package tidemark.frontend.postgres;
+
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.BinaryFormat;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
+import tidemark.frontend.session.Command;
+import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Prepared;
+import tidemark.frontend.session.Scope;
+
+/**
+ * A message from a client that has logged in. One that creates something remembers it, so that what
+ * a look ahead made of the message is what its turn finds.
+ */
+abstract sealed class Message {
+  /** Roughly what the objects around a queued message take. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  static final Sync SYNC = new Sync();
+  static final Flush FLUSH = new Flush();
+
+  private final int bytes;
+
+  Message(int bodyBytes) {
+    bytes = OVERHEAD_BYTES + bodyBytes;
+  }
+
+  final int heldBytes() {
+    return bytes;
+  }
+
+  /** Whether a client may be waiting for answers after it has sent this. */
+  final boolean endsGroup() {
+    return this == SYNC || this == FLUSH || this instanceof SimpleQuery || this instanceof Last;
+  }
+
+  static final class Sync extends Message {
+    private Sync() {
+      super(0);
+    }
+  }
+
+  static final class Flush extends Message {
+    private Flush() {
+      super(0);
+    }
+  }
+
+  static final class SimpleQuery extends Message {
+    private final byte[] body;
+    private @Nullable List<Command> commands;
+    private @Nullable Portal[] portals = {};
+
+    /** The statement whose turn it is. */
+    int position;
+
+    SimpleQuery(byte[] body) {
+      super(body.length);
+      this.body = body;
+    }
+
+    /** Throws if any statement is malformed, so that none of them runs. */
+    int statementCount() {
+      if (commands == null) {
+        Fields fields = new Fields(body);
+        String sql = fields.string();
+        fields.end();
+        commands = Command.allOf(sql);
+        portals = new Portal[commands.size()];
+      }
+      return commands.size();
+    }
+
+    @Nullable Portal portal(int index, Scope scope) {
+      Portal portal = portals[index];
+      if (portal == null || !portal.suits(scope)) {
+        Execution execution = scope.bindLiterals(Objects.requireNonNull(commands).get(index));
+        portal = execution == null ? null : new Portal(execution, Formats.TEXT, 0);
+        portals[index] = portal;
+      }
+      return portal;
+    }
+
+    long resultBytes() {
+      Portal portal = position < portals.length ? portals[position] : null;
+      return portal == null ? 0 : portal.heldBytes();
+    }
+
+    void advance() {
+      portals[position++] = null;
+    }
+  }
+
+  static final class Parse extends Message {
+    final String name;
+    final String sql;
+    private final int[] typeOids;
+    private @Nullable Command command;
+    private @Nullable Prepared prepared;
+
+    Parse(Fields fields) {
+      super(fields.remaining());
+      name = fields.name();
+      sql = fields.string();
+      typeOids = new int[fields.count()];
+      Arrays.setAll(typeOids, i -> fields.int32());
+    }
+
+    @Nullable Prepared prepared(Scope scope) {
+      if (command == null) {
+        command = Command.of(sql, parameterTypes());
+      }
+      scope.requireUsable(command);
+      if (prepared == null) {
+        prepared = scope.prepare(command);
+      }
+      return prepared;
+    }
+
+    private List<SqlType> parameterTypes() {
+      SqlType[] types = new SqlType[typeOids.length];
+      Arrays.setAll(types, i -> Formats.parameterType(typeOids[i]));
+      return List.of(types);
+    }
+  }
+
+  static final class Bind extends Message {
+    final String portalName;
+    final String statementName;
+    private final Formats parameterFormats;
+    private final Formats resultFormats;
+    private final byte[] body;
+    private final int valueCount;
+    private final int valuesStart;
+    private @Nullable Portal portal;
+
+    Bind(Fields fields) {
+      super(fields.remaining());
+      portalName = fields.name();
+      statementName = fields.name();
+      parameterFormats = Formats.read(fields);
+      valueCount = fields.count();
+      body = fields.array();
+      valuesStart = fields.position();
+      for (int i = 0; i < valueCount; i++) {
+        int length = fields.int32();
+        fields.skip(length == -1 ? 0 : length);
+      }
+      resultFormats = Formats.read(fields);
+    }
+
+    @Nullable Portal portal(Prepared prepared, Scope scope) {
+      scope.requireUsable(prepared.command());
+      if (portal == null || !portal.isOf(prepared) || !portal.suits(scope)) {
+        resultFormats.require(prepared.columns().size(), "result columns");
+        Execution execution = scope.bind(prepared, arguments(prepared, scope.zone()));
+        portal = execution == null ? null : new Portal(execution, resultFormats, body.length);
+      }
+      return portal;
+    }
+
+    private byte[] arguments(Prepared prepared, ZoneId zone) {
+      List<SqlType> types = prepared.parameterTypes();
+      if (valueCount != types.size()) {
+        throw Fields.violation(
+            "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
+                .formatted(valueCount, statementName, types.size()));
+      }
+      parameterFormats.require(valueCount, "parameters");
+      Fields values = new Fields(body);
+      values.skip(valuesStart);
+      ByteWriter row = new ByteWriter(body.length);
+      for (int i = 0; i < valueCount; i++) {
+        int length = values.int32();
+        if (length == -1) {
+          Rows.append(row, null);
+        } else if (parameterFormats.isBinary(i)) {
+          Rows.append(row, BinaryFormat.parse(types.get(i), body, values.skip(length), length));
+        } else {
+          Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));
+        }
+      }
+      return row.toBytes();
+    }
+  }
+
+  /** A Describe or a Close, of a portal or of a prepared statement. */
+  abstract static sealed class Named extends Message {
+    final boolean ofPortal;
+    final String name;
+
+    Named(Fields fields) {
+      super(fields.remaining());
+      int kind = fields.int8();
+      if (kind != 'P' && kind != 'S') {
+        throw Fields.violation("invalid subtype " + kind + " in a Describe or Close message");
+      }
+      ofPortal = kind == 'P';
+      name = fields.name();
+    }
+  }
+
+  static final class Describe extends Named {
+    Describe(Fields fields) {
+      super(fields);
+    }
+  }
+
+  static final class Close extends Named {
+    Close(Fields fields) {
+      super(fields);
+    }
+  }
+
+  static final class Execute extends Message {
+    final String portalName;
+    final long maxRows;
+
+    /** Whether the Describe just before it is to be answered from the result itself. */
+    boolean describes;
+
+    Execute(Fields fields) {
+      super(fields.remaining());
+      portalName = fields.name();
+      int limit = fields.int32();
+      maxRows = limit > 0 ? limit : Long.MAX_VALUE;
+    }
+  }
+
+  static final class CopyData extends Message {
+    final byte[] bytes;
+
+    CopyData(byte[] bytes) {
+      super(bytes.length);
+      this.bytes = bytes;
+    }
+  }
+
+  /** A CopyDone, or with a failure a CopyFail. */
+  static final class CopyEnd extends Message {
+    final @Nullable String failure;
+
+    CopyEnd(@Nullable String failure) {
+      super(failure == null ? 0 : failure.length());
+      this.failure = failure;
+    }
+  }
+
+  /** A well-framed message that makes no sense. It fails in its turn, like a bad statement. */
+  static final class Invalid extends Message {
+    final SqlException error;
+
+    Invalid(SqlException error) {
+      super(error.getMessage().length());
+      this.error = error;
+    }
+  }
+
+  /** A Terminate, or with an error the point at which the framing was lost. */
+  static final class Last extends Message {
+    final @Nullable SqlException error;
+
+    Last(@Nullable SqlException error) {
+      super(0);
+      this.error = error;
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package tidemark.frontend.postgres;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
+import tidemark.frontend.session.Answer;
+import tidemark.frontend.session.Prepared;
+
+/**
+ * Encodes the server's messages. A node's connections share one, since each hands what it wrote to
+ * its channel before it lets another run.
+ */
+final class Output {
+  private static final int INITIAL_BYTES = 128 << 10;
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+  private static final int MAX_ERROR_CHARS = 2000;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private ByteWriter out;
+  private int messageStart;
+
+  Output() {
+    this(INITIAL_BYTES);
+  }
+
+  Output(int capacity) {
+    out = new ByteWriter(capacity);
+  }
+
+  int size() {
+    return out.size();
+  }
+
+  /** A copy of what has been written since the output had this size. */
+  byte[] since(int start) {
+    return Arrays.copyOfRange(out.array(), start, out.size());
+  }
+
+  /** Takes all that has been written. */
+  ByteBuf drain(ByteBufAllocator allocator) {
+    ByteBuf bytes = allocator.ioBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+    clear();
+    return bytes;
+  }
+
+  void clear() {
+    if (out.size() > MAX_KEPT_BYTES) {
+      out = new ByteWriter(INITIAL_BYTES);
+    }
+    out.clear();
+  }
+
+  /** Where the body of a message is written, between {@link #begin} and {@link #end}. */
+  ByteWriter body() {
+    return out;
+  }
+
+  Output begin(char type) {
+    out.int8(type);
+    messageStart = out.size();
+    return int32(0);
+  }
+
+  void end() {
+    setInt32(messageStart, out.size() - messageStart);
+  }
+
+  Output int8(int value) {
+    out.int8(value);
+    return this;
+  }
+
+  Output int16(int value) {
+    out.bigEndian(value, Short.BYTES);
+    return this;
+  }
+
+  Output int32(int value) {
+    out.bigEndian(value, Integer.BYTES);
+    return this;
+  }
+
+  void setInt32(int position, int value) {
+    INTS.set(out.array(), position, value);
+  }
+
+  Output raw(byte[] bytes) {
+    out.raw(bytes);
+    return this;
+  }
+
+  Output string(String text) {
+    return raw(text.getBytes(StandardCharsets.UTF_8)).int8(0);
+  }
+
+  /** A message that has no body. */
+  void signal(char type) {
+    int8(type).int32(Integer.BYTES);
+  }
+
+  void readyForQuery(char status) {
+    int8('Z').int32(Integer.BYTES + 1).int8(status);
+  }
+
+  void parameterStatus(String name, String value) {
+    begin('S').string(name).string(value).end();
+  }
+
+  void commandComplete(String tag, long count) {
+    begin('C');
+    for (int i = 0; i < tag.length(); i++) {
+      int8(tag.charAt(i));
+    }
+    if (count != Answer.NO_COUNT) {
+      int8(' ');
+      TextFormat.write(out, SqlType.BIGINT, count, ZoneOffset.UTC);
+    }
+    int8(0).end();
+  }
+
+  void parameterDescription(List<SqlType> types) {
+    begin('t').int16(types.size());
+    types.forEach(type -> int32(type.oid()));
+    end();
+  }
+
+  /** A CopyInResponse or CopyOutResponse, for text. */
+  void copyResponse(char type, int columns) {
+    begin(type).int8(0).int16(columns);
+    for (int i = 0; i < columns; i++) {
+      int16(0);
+    }
+    end();
+  }
+
+  void error(SqlException error) {
+    report('E', "ERROR", error);
+  }
+
+  void fatal(SqlException error) {
+    report('E', "FATAL", error);
+  }
+
+  void warning(SqlException warning) {
+    report('N', "WARNING", warning);
+  }
+
+  private void report(char type, String severity, SqlException problem) {
+    String message = problem.getMessage().replace('\0', ' ');
+    if (message.length() > MAX_ERROR_CHARS) {
+      message = message.substring(0, MAX_ERROR_CHARS) + "...";
+    }
+    begin(type).int8('S').string(severity).int8('V').string(severity);
+    int8('C').string(problem.state()).int8('M').string(message);
+    if (message.equals(Prepared.resultTypeChanged().getMessage())) {
+      // The routine by which pgjdbc and postgres.js know to prepare again and retry.
+      int8('R').string("RevalidateCachedQuery");
+    }
+    int8(0).end();
+  }
+}

@@ -1,0 +1,65 @@
+package tidemark.frontend.postgres;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.frontend.session.Answer;
+import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Prepared;
+import tidemark.frontend.session.Scope;
+
+/** A bound statement, and how far its client has read the result. */
+final class Portal {
+  final Execution execution;
+  final Formats formats;
+  private final int argumentBytes;
+
+  /** Whether its statement's turn has come. */
+  boolean started;
+
+  private boolean finished;
+
+  /** The result, while any of it is still to be sent. */
+  @Nullable Answer answer;
+
+  /** The rows that are still to be sent. */
+  @Nullable ByteReader unsent;
+
+  /** The look ahead that last met its Execute. */
+  @Nullable Object foreseenBy;
+
+  Portal(Execution execution, Formats formats, int argumentBytes) {
+    this.execution = execution;
+    this.formats = formats;
+    this.argumentBytes = argumentBytes;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isOf(Prepared prepared) {
+    return execution.prepared() == prepared;
+  }
+
+  /** Whether binding it now would give the same arguments. */
+  boolean suits(Scope scope) {
+    return execution.zone().equals(scope.zone());
+  }
+
+  void hold(Answer result) {
+    answer = result;
+    unsent = new ByteReader(result.rows().bytes());
+  }
+
+  void finish() {
+    finished = true;
+    answer = null;
+    unsent = null;
+  }
+
+  /** Whether its statement has given its answer. */
+  boolean isSpent() {
+    return finished || answer != null;
+  }
+
+  long heldBytes() {
+    return argumentBytes + (unsent == null ? 0L : unsent.array().length);
+  }
+}

@@ -1,0 +1,100 @@
+package tidemark.frontend.postgres;
+
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.BinaryFormat;
+import tidemark.core.ByteReader;
+import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
+import tidemark.frontend.session.Answer;
+import tidemark.sql.ResultColumn;
+
+/** How a result's rows look on the wire. Equal formats give equal bytes for the same rows. */
+final class RowFormat {
+  private final List<ResultColumn> columns;
+  private final Formats formats;
+  private final ZoneId zone;
+  private final byte[] description;
+
+  private RowFormat(List<ResultColumn> columns, Formats formats, ZoneId zone) {
+    this.columns = columns;
+    this.formats = formats;
+    this.zone = zone;
+    Output out = new Output(32 * columns.size());
+    if (columns.isEmpty()) {
+      out.signal('n');
+    } else {
+      out.begin('T').int16(columns.size());
+      for (int i = 0; i < columns.size(); i++) {
+        SqlType type = columns.get(i).type();
+        out.string(columns.get(i).name()).int32(0).int16(0);
+        out.int32(type.oid()).int16(type.length()).int32(-1).int16(formats.isBinary(i) ? 1 : 0);
+      }
+      out.end();
+    }
+    description = out.since(0);
+  }
+
+  /** A RowDescription, or NoData. */
+  void describe(Output out) {
+    out.raw(description);
+  }
+
+  /** Writes the next of a result's rows as a DataRow. */
+  void writeRow(ByteReader rows, Output out) {
+    @Nullable Object[] values = Answer.nextRow(rows);
+    out.begin('D').int16(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      Object value = values[i];
+      out.int32(-1);
+      if (value != null) {
+        int start = out.size();
+        if (formats.isBinary(i)) {
+          BinaryFormat.write(out.body(), columns.get(i).type(), value);
+        } else {
+          TextFormat.write(out.body(), columns.get(i).type(), value, zone);
+        }
+        out.setInt32(start - Integer.BYTES, out.size() - start);
+      }
+    }
+    out.end();
+  }
+
+  private boolean matches(List<ResultColumn> otherColumns, Formats otherFormats, ZoneId otherZone) {
+    return columns.equals(otherColumns) && formats.equals(otherFormats) && zone.equals(otherZone);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof RowFormat format && format.matches(columns, formats, zone));
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(columns, formats, zone);
+  }
+
+  /**
+   * The formats in use, so that each description is encoded once. It is keyed by the identity of a
+   * plan's column list, which spares a hit the hashing of every name; a collision only costs time.
+   */
+  static final class Recent {
+    private static final int SLOTS = 4096;
+
+    private final @Nullable RowFormat[] slots = new RowFormat[SLOTS];
+
+    RowFormat of(List<ResultColumn> columns, Formats formats, ZoneId zone) {
+      int hash = System.identityHashCode(columns) + 31 * formats.hashCode() + zone.hashCode();
+      int slot = hash & (SLOTS - 1);
+      RowFormat format = slots[slot];
+      if (format == null || !format.matches(columns, formats, zone)) {
+        format = new RowFormat(columns, formats, zone);
+        slots[slot] = format;
+      }
+      return format;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.frontend.postgres;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tidemark.core.SqlException;
+import tidemark.frontend.session.Identity;
+
+/** Reads a start-up message's parameters. */
+final class StartupOptions {
+  final String user;
+  final String database;
+
+  /** The settings that it asks for, those in {@code options} first. */
+  final Map<String, String> settings = new LinkedHashMap<>();
+
+  /** Protocol extensions that it asks for. Tidemark knows none. */
+  final List<String> extensions = new ArrayList<>();
+
+  StartupOptions(Fields fields) {
+    Map<String, String> given = new LinkedHashMap<>();
+    for (String name = fields.string(); !name.isEmpty(); name = fields.string()) {
+      given.put(name, fields.string());
+    }
+    fields.end();
+    user = Objects.requireNonNullElse(given.remove("user"), "");
+    if (user.isEmpty()) {
+      throw new SqlException("28000", "no user name in the start-up message");
+    }
+    String named = given.remove("database");
+    database = named == null || named.isEmpty() ? Identity.DATABASE : named;
+    readSwitches(words(Objects.requireNonNullElse(given.remove("options"), "")));
+    given.forEach(
+        (name, value) -> {
+          if (name.startsWith("_pq_.")) {
+            extensions.add(name);
+          } else {
+            settings.put(name, value);
+          }
+        });
+  }
+
+  private void readSwitches(List<String> words) {
+    for (Iterator<String> rest = words.iterator(); rest.hasNext(); ) {
+      String word = rest.next();
+      String setting = word.startsWith("-c") || word.startsWith("--") ? word.substring(2) : "";
+      if (word.equals("-c") && rest.hasNext()) {
+        setting = rest.next();
+      }
+      int equals = setting.indexOf('=');
+      if (equals < 1) {
+        throw new SqlException(
+            "42601", "invalid start-up option \"" + word + "\": expected -c name=value");
+      }
+      settings.put(setting.substring(0, equals).replace('-', '_'), setting.substring(equals + 1));
+    }
+  }
+
+  /** Splits at spaces. A backslash makes the next character ordinary. */
+  private static List<String> words(String options) {
+    List<String> words = new ArrayList<>();
+    StringBuilder word = new StringBuilder();
+    for (int i = 0; i <= options.length(); i++) {
+      char next = i < options.length() ? options.charAt(i) : ' ';
+      if (!Character.isWhitespace(next)) {
+        word.append(next == '\\' && i + 1 < options.length() ? options.charAt(++i) : next);
+      } else if (!word.isEmpty()) {
+        words.add(word.toString());
+        word.setLength(0);
+      }
+    }
+    return words;
+  }
+}

@@ -1,0 +1,118 @@
+package tidemark.frontend.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Write.Ending;
+import tidemark.api.WriteOutcome;
+import tidemark.core.SqlException;
+import tidemark.sql.Statement;
+
+/**
+ * As much of a transaction as its client has already sent. If any of it writes, all of it goes home
+ * in one part, and its statements later pick up their results one by one.
+ */
+final class Batch {
+  /** Leaves room in a message between nodes for one more statement and the earlier reads. */
+  private static final long MAX_BYTES = 16 << 20;
+
+  final List<Execution> steps = new ArrayList<>();
+  Ending ending = Ending.STAY_OPEN;
+  boolean writes;
+
+  /** The token, with those that the later statements hand in. */
+  long token;
+
+  /** The statement that asks for the commit, if one does. */
+  private @Nullable Execution commit;
+
+  private long bytes;
+
+  private Batch() {}
+
+  /** A part that only commits. */
+  static Batch commit(long token) {
+    Batch batch = new Batch();
+    batch.ending = Ending.COMMIT;
+    batch.token = token;
+    return batch;
+  }
+
+  /** Tries the statements after {@code first} on a fork, and stops before any that would fail. */
+  static Batch gather(Execution first, Script script, Scope fork) {
+    Batch batch = new Batch();
+    batch.add(first, fork);
+    Script.Cursor cursor = script.lookAhead();
+    try {
+      while (batch.bytes < MAX_BYTES && batch.take(cursor.next(fork), fork)) {
+        batch.token = Math.max(batch.token, fork.parameters.token());
+      }
+    } catch (SqlException reportedInItsTurn) {
+      batch.ending = Ending.STAY_OPEN;
+    }
+    return batch;
+  }
+
+  /** Gives false at the end of the batch. */
+  private boolean take(Script.Next next, Scope fork) {
+    if (!(next instanceof Execution execution)) {
+      if (next == Script.Gap.END_OF_GROUP && !fork.explicit) {
+        ending = Ending.COMMIT;
+      }
+      return next == Script.Gap.END_OF_GROUP && fork.explicit;
+    }
+    fork.parameters.raiseToken(execution.prepared.command.parsed().token());
+    switch (execution.statement()) {
+      case Statement.Commit _ -> {
+        commit = execution;
+        ending = Ending.COMMIT;
+      }
+      case Statement.Rollback _ -> ending = Ending.ROLL_BACK;
+      case Statement.CopyIn _ -> {}
+      default -> {
+        if (execution.prepared.access == Command.Access.NONE) {
+          LocalStatements.run(execution, fork);
+        } else {
+          add(execution, fork);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void add(Execution step, Scope fork) {
+    if (step.prepared.access == Command.Access.WRITE) {
+      fork.parameters.requireWritable();
+      writes = true;
+      if (step.prepared.command.isDefinition()) {
+        fork.define(step);
+      }
+    }
+    steps.add(step);
+    token = Math.max(token, fork.parameters.token());
+    bytes += HomeTransaction.sizeOf(step.prepared.shape(), step.arguments);
+  }
+
+  /** Hands each step its result, and the error to the statement that is to report it. */
+  void distribute(WriteOutcome outcome) {
+    int answered = outcome.results().size();
+    for (int i = 0; i < answered; i++) {
+      steps.get(i).result = outcome.results().get(i);
+    }
+    SqlException error = outcome.error();
+    if (error == null) {
+      return;
+    }
+    if (steps.isEmpty()) {
+      throw error;
+    }
+    Execution culprit =
+        answered < steps.size()
+            ? steps.get(answered)
+            : Objects.requireNonNullElse(commit, steps.getLast());
+    culprit.result = null;
+    culprit.error = error;
+  }
+}

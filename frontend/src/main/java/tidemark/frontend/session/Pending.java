@@ -1,0 +1,57 @@
+package tidemark.frontend.session;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+
+/** A request to the backend, whose outcome a session asks for again each time it is woken. */
+class Pending<T> implements Reply<T> {
+  private @Nullable T value;
+  private @Nullable SqlException error;
+  private @Nullable Runnable waiter;
+
+  @Override
+  public void succeed(T result) {
+    value = result;
+    wake();
+  }
+
+  @Override
+  public void fail(SqlException failure) {
+    error = failure;
+    wake();
+  }
+
+  final boolean isDone() {
+    return value != null || error != null;
+  }
+
+  /** Whether the outcome is in. If it is not, {@code wake} runs when it comes. */
+  final boolean isDoneOr(Runnable wake) {
+    if (isDone()) {
+      return true;
+    }
+    waiter = wake;
+    return false;
+  }
+
+  /** The value, or null if the request failed or has no outcome yet. */
+  final @Nullable T peek() {
+    return value;
+  }
+
+  /** The value of a request that is done. Throws its error. */
+  final T get() {
+    if (error != null) {
+      throw error;
+    }
+    return Objects.requireNonNull(value);
+  }
+
+  private void wake() {
+    if (waiter != null) {
+      waiter.run();
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package tidemark.frontend.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Source;
+import tidemark.api.Write;
+import tidemark.api.WriteOutcome;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.Statement;
+
+/**
+ * One client's tokens and transactions, whatever protocol it speaks.
+ *
+ * <p>Statements run strictly in order and take no callbacks. A call that cannot finish says so, and
+ * the caller repeats it once woken; repeating it sooner does no harm. After any {@code
+ * SqlException}, its own included, the caller calls {@link #abort}.
+ *
+ * <p>Round trips are saved by looking ahead in the client's {@link Script}: see {@link Batch} and
+ * {@link Reader}. What they obtain is left on each {@link Execution} until its turn.
+ */
+public final class Session {
+  private final Sessions sessions;
+  private final Runnable wake;
+  private final Parameters parameters;
+  private final Scope scope;
+  private final Reader reader;
+  private @Nullable HomeTransaction home;
+
+  Session(Sessions sessions, Identity identity, Runnable wake) {
+    this.sessions = sessions;
+    this.wake = wake;
+    parameters = new Parameters(identity);
+    scope = new Scope(sessions.backend, sessions.schemas, parameters, wake);
+    reader = new Reader(scope, wake);
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  public Parameters parameters() {
+    return parameters;
+  }
+
+  public boolean isInTransaction() {
+    return scope.explicit;
+  }
+
+  public boolean hasFailed() {
+    return scope.failed;
+  }
+
+  /** Whether it is too late to cancel: a commit has been sent, and its statements are not over. */
+  public boolean mayHaveCommitted() {
+    return home != null && home.mayHaveCommitted();
+  }
+
+  public long heldBytes() {
+    return reader.heldBytes() + (home == null ? 0 : home.heldBytes());
+  }
+
+  /** The statement's answer, or null while it waits. */
+  public @Nullable Answer execute(Execution execution, Script script) {
+    Command command = execution.prepared.command;
+    scope.requireUsable(command);
+    parameters.raiseToken(command.parsed().token());
+    if (execution.prepared.access != Command.Access.NONE) {
+      parameters.noteQuery();
+      return accessTables(execution, script);
+    }
+    return switch (command.statement()) {
+      case Statement.Commit _ -> commit(execution);
+      case Statement.Rollback _ -> rollBack();
+      default -> LocalStatements.run(execution, scope);
+    };
+  }
+
+  /** Checks that a {@code COPY} may start, and gives the name and type of each of its fields. */
+  public List<ResultColumn> beginCopy(Execution copy, Statement.CopyIn statement) {
+    scope.requireUsable(copy.prepared.command);
+    parameters.requireWritable();
+    List<String> names = statement.columnsIn(Objects.requireNonNull(copy.prepared.catalog));
+    List<SqlType> types = copy.prepared.shape().parameterTypes();
+    if (names.size() != types.size()) {
+      throw Prepared.resultTypeChanged();
+    }
+    List<ResultColumn> fields = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      fields.add(new ResultColumn(names.get(i), types.get(i)));
+    }
+    return fields;
+  }
+
+  /** Ends a pipeline or a message, and so an implicit transaction. Gives false while it waits. */
+  public boolean endGroup() {
+    if (scope.explicit) {
+      return true;
+    }
+    if (!commitAtHome()) {
+      return false;
+    }
+    endTransaction(true);
+    return true;
+  }
+
+  /**
+   * Fails the transaction, and gives the error to report. Every error but 08007 promises that
+   * nothing was committed, so one that comes too late for that is turned into 08007.
+   */
+  public SqlException abort(SqlException error) {
+    boolean tooLate = mayHaveCommitted();
+    boolean explicit = scope.explicit;
+    endTransaction(false);
+    scope.explicit = explicit;
+    scope.failed = explicit;
+    return tooLate
+        ? new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + error.getMessage())
+        : error;
+  }
+
+  /** Rolls back whatever is open. */
+  public void close() {
+    endTransaction(false);
+  }
+
+  private @Nullable Answer accessTables(Execution execution, Script script) {
+    if (execution.result == null && execution.error == null) {
+      if (home == null && execution.readsAlone) {
+        return reader.read(execution, script);
+      }
+      if (home == null || !home.isInFlight()) {
+        Batch batch = Batch.gather(execution, script, scope.fork());
+        if (home == null && !batch.writes) {
+          for (Execution read : batch.steps) {
+            read.readsAlone = true;
+          }
+          return reader.read(execution, script);
+        }
+        send(batch);
+      }
+      if (!Objects.requireNonNull(home).receive(parameters, wake)) {
+        return null;
+      }
+    }
+    return answerFromHome(execution);
+  }
+
+  private void send(Batch batch) {
+    List<Write.EarlierRead> earlierReads = reader.takeEarlierReads();
+    if (home == null) {
+      home = new HomeTransaction(sessions.backend, sessions.newTransactionId());
+      scope.writes = true;
+    }
+    home.send(batch, earlierReads, scope.nowMicros());
+  }
+
+  private Answer answerFromHome(Execution execution) {
+    if (execution.error != null) {
+      throw execution.error;
+    }
+    WriteOutcome.StepResult result = Objects.requireNonNull(execution.result);
+    execution.result = null;
+    parameters.label(Objects.requireNonNull(home).label());
+    Command command = execution.prepared.command;
+    Statement.Plannable plannable = command.plannable();
+    String tag = plannable == null ? "COPY" : plannable.tag();
+    if (tag.equals("SELECT")) {
+      parameters.answeredAt(Source.HOME);
+    }
+    if (command.isDefinition()) {
+      scope.define(execution);
+      return Answer.done(tag);
+    }
+    List<ResultColumn> expected = execution.prepared.columns();
+    List<ResultColumn> columns = expected.equals(result.columns()) ? expected : result.columns();
+    return new Answer(tag, result.rowCount(), columns, result.rows(), true, null);
+  }
+
+  private @Nullable Answer commit(Execution execution) {
+    if (scope.failed) {
+      return rollBack();
+    }
+    SqlException warning = warnIfNoTransaction();
+    try {
+      if (execution.error != null) {
+        throw execution.error;
+      }
+      if (!commitAtHome()) {
+        return null;
+      }
+    } catch (SqlException error) {
+      endTransaction(false);
+      throw error;
+    }
+    endTransaction(true);
+    return Answer.done("COMMIT", warning);
+  }
+
+  private Answer rollBack() {
+    SqlException warning = warnIfNoTransaction();
+    endTransaction(false);
+    return Answer.done("ROLLBACK", warning);
+  }
+
+  private @Nullable SqlException warnIfNoTransaction() {
+    return scope.explicit ? null : new SqlException("25P01", "there is no transaction in progress");
+  }
+
+  private boolean commitAtHome() {
+    if (home == null) {
+      return true;
+    }
+    if (home.isOpen() && !home.isInFlight()) {
+      send(Batch.commit(parameters.token()));
+    }
+    if (home.isInFlight() && !home.receive(parameters, wake)) {
+      return false;
+    }
+    parameters.label(home.label());
+    return true;
+  }
+
+  private void endTransaction(boolean committed) {
+    if (home != null) {
+      home.abandon();
+      home = null;
+    }
+    reader.endTransaction(committed);
+    scope.endTransaction(committed);
+  }
+}

@@ -1,0 +1,32 @@
+package tidemark.frontend.session;
+
+import java.security.SecureRandom;
+import java.util.UUID;
+import tidemark.api.Backend;
+
+/** Opens the sessions of one node, and holds what they share. */
+public final class Sessions {
+  final Backend backend;
+  final Schemas schemas = new Schemas();
+  private final long nodeId = new SecureRandom().nextLong();
+  private long nextTransaction = new SecureRandom().nextLong();
+
+  public Sessions(Backend backend) {
+    this.backend = backend;
+  }
+
+  /**
+   * Opens a session.
+   *
+   * @param wake called when what the session waits for has come. It must not call the session
+   *     before it returns, since the backend is then in the middle of its own work.
+   */
+  public Session open(Identity identity, Runnable wake) {
+    return new Session(this, identity, wake);
+  }
+
+  /** As unlikely to repeat as a random id, and far cheaper to make. */
+  UUID newTransactionId() {
+    return new UUID(nodeId, nextTransaction++);
+  }
+}
