@@ -26,8 +26,8 @@ import tidemark.core.Scheduler;
  * 1,000.
  */
 final class LinkBenchmark {
-  private static final double ROUND_TRIP_MILLIS = 250;
-  private static final long ROUND_TRIP_NANOS = (long) ROUND_TRIP_MILLIS * Scheduler.MILLIS;
+  private static final long ROUND_TRIP_MILLIS = 250;
+  private static final long ROUND_TRIP_NANOS = ROUND_TRIP_MILLIS * Scheduler.MILLIS;
   private static final long FRAME_NANOS = 1_500_000;
   private static final int FRAMES_PER_LARGE_ONE = 3333;
   private static final long REQUEST_NANOS = 2 * Scheduler.MILLIS;
@@ -96,17 +96,17 @@ final class LinkBenchmark {
     long bulk = bulkBytes.sum();
     long payload = payloadBytes.sum() + bulk;
     Thread.sleep(Duration.ofSeconds(2));
-    String line = "%s | request lag %s | bytes %.2fx | bulk %.1f MB/s | QUIC CPU %.0f%%";
     double overhead = (double) wire / payload;
     double cpuPercent = 100.0 * quicNanos / seconds / Scheduler.SECONDS;
     return cache.scheduler.call(
         () ->
-            line.formatted(
-                describeLog(firstFrame, endFrame),
-                percentiles(requestLag),
-                overhead,
-                bulk / 1e6 / seconds,
-                cpuPercent));
+            "%s | request lag %s | bytes %.2fx | bulk %.1f MB/s | QUIC CPU %.0f%%"
+                .formatted(
+                    describeLog(firstFrame, endFrame),
+                    percentiles(requestLag),
+                    overhead,
+                    bulk / 1e6 / seconds,
+                    cpuPercent));
   }
 
   private void startLog() {
