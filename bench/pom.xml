@@ -57,5 +57,11 @@
       <artifactId>checker-qual</artifactId>
       <version>3.49.5</version>
     </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -226,6 +226,7 @@ final class PgConnection extends ByteToMessageDecoder {
           return;
         }
         stage = Stage.READY;
+        tokenAfterLastReply = token;
         listener.onIdle(this);
       }
       case READY -> finishRequest(outsideTransaction);

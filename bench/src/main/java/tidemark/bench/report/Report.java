@@ -121,7 +121,9 @@ public final class Report {
                                 .mapToDouble(Measure::value)
                                 .sum())
                     / GIB,
-                (name.equals(Measure.GENERATORS) ? timed.reads() : timed.reads(name)).count()
+                (name.equals(Measure.GENERATORS) ? timed.reads() : timed.reads(name))
+                        .where(series -> !series.failed())
+                        .count()
                     / seconds));
   }
 

@@ -1,0 +1,46 @@
+# shellcheck shell=bash disable=SC2034
+# What the benchmark scripts share: a scratch folder, and a dev cluster that stops with the script.
+
+scripts=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+tidemark=$(readlink -f "$scripts/../../tidemark")
+# The checkout whose servers are measured. The load always comes from this one.
+servers=$(readlink -f "${SERVERS:-$scripts/../..}")/tidemark
+base_port=${BASE_PORT:-7500}
+work=$(mktemp -d)
+cluster=$work/cluster
+dev_pid=
+
+# Starts a dev cluster with these flags. Its data outlives stop_cluster.
+start_cluster() {
+  : >"$work/dev.log"
+  "$servers" dev --dir "$cluster" --empty --base-port "$base_port" "$@" >>"$work/dev.log" 2>&1 &
+  dev_pid=$!
+  until grep -q '^ready' "$work/dev.log"; do
+    if ! kill -0 "$dev_pid" 2>/dev/null; then
+      dev_pid=
+      cat "$work/dev.log" >&2
+      exit 1
+    fi
+    sleep 0.2
+  done
+}
+
+stop_cluster() {
+  if [[ -n $dev_pid ]]; then
+    kill "$dev_pid"
+    wait "$dev_pid" || true
+    dev_pid=
+  fi
+}
+
+clean_up() {
+  stop_cluster
+  if [[ -n ${KEEP_LOGS:-} ]]; then
+    mkdir -p "$KEEP_LOGS"
+    find "$work" -name '*.log' -not -regex '.*/[0-9]+\.log' -exec cp --backup=numbered {} "$KEEP_LOGS" \;
+  fi
+  rm -rf "$work"
+}
+
+trap clean_up EXIT
+trap 'exit 130' INT TERM

@@ -1,0 +1,65 @@
+# shellcheck shell=bash disable=SC2154
+# A PostgreSQL primary and hot standby for the comparison, tuned as an operator would tune them.
+
+primary_port=$((base_port + 900))
+standby_port=$((base_port + 901))
+postgres_dir=$work/postgres
+
+# PostgreSQL refuses to run as root.
+as_postgres_user() {
+  if ((EUID == 0)); then
+    (cd / && setpriv --reuid=nobody "$@")
+  else
+    "$@"
+  fi
+}
+
+create_primary() {
+  chmod a+x "$work"
+  mkdir -m 777 "$postgres_dir"
+  as_postgres_user initdb -D "$postgres_dir/primary" -U tidemark -A trust -E UTF8 --locale=C >/dev/null
+  cat >>"$postgres_dir/primary/postgresql.conf" <<CONF
+listen_addresses = '127.0.0.1'
+unix_socket_directories = ''
+max_connections = 600
+shared_buffers = 4GB
+max_wal_size = 16GB
+checkpoint_timeout = 30min
+random_page_cost = 1.1
+jit = off
+max_parallel_workers_per_gather = 0
+plan_cache_mode = force_generic_plan
+hot_standby_feedback = on
+CONF
+  start_postgres primary "$primary_port" "$1"
+  createdb -h 127.0.0.1 -p "$primary_port" -U tidemark tidemark
+}
+
+create_standby() {
+  psql -q -h 127.0.0.1 -p "$primary_port" -U tidemark -c 'VACUUM (FREEZE, ANALYZE)'
+  as_postgres_user pg_basebackup -h 127.0.0.1 -p "$primary_port" -U tidemark -D "$postgres_dir/standby" -R -c fast
+}
+
+# start_postgres NAME PORT CPUS
+start_postgres() {
+  as_postgres_user taskset -c "$3" pg_ctl -s start -D "$postgres_dir/$1" -l "$postgres_dir/$1.log" -o "-p $2"
+}
+
+stop_postgres() {
+  if [[ -f $postgres_dir/$1/postmaster.pid ]]; then
+    as_postgres_user pg_ctl -s stop -D "$postgres_dir/$1"
+  fi
+}
+
+# Starts the standby on these CPUs, and describes both servers to bench.
+start_standby() {
+  stop_postgres standby
+  start_postgres standby "$standby_port" "$1"
+  cat >"$postgres_dir/cluster.json" <<JSON
+{"nodes": [
+  {"name": "primary", "role": "db", "site": "home", "sql_port": $primary_port,
+   "pid": $(head -1 "$postgres_dir/primary/postmaster.pid")},
+  {"name": "standby", "role": "cache", "site": "eu", "sql_port": $standby_port,
+   "pid": $(head -1 "$postgres_dir/standby/postmaster.pid")}]}
+JSON
+}

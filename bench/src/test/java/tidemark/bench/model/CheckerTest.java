@@ -1,0 +1,156 @@
+package tidemark.bench.model;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidemark.bench.workload.Fernway;
+import tidemark.bench.workload.Workload;
+
+class CheckerTest {
+  private static final int HOTEL = 3;
+  private static final int NIGHT = 10;
+
+  private final Fernway fernway = new Fernway(0.0002, 1);
+  private final Read availability = fernway.availability(HOTEL, NIGHT, 1);
+  private final Ledger ledger = new Ledger();
+  private Checker checker = new Checker(new Model(fernway.cells()), ledger, 0, 1);
+
+  @Test
+  void acceptsEachVersionAtItsOwnLabelsOnly() {
+    commit(price(500), 100);
+    commit(price(600), 200);
+
+    answer(availability, rowsAfter(availability), 99);
+    answer(availability, rowsAfter(availability, price(500)), 100);
+    answer(availability, rowsAfter(availability, price(500)), 199);
+    answer(availability, rowsAfter(availability, price(600)), 200);
+    assertCounts(4, 0, 0, 0);
+
+    answer(availability, rowsAfter(availability, price(500)), 200);
+    answer(availability, rowsAfter(availability, price(600)), 199);
+    assertCounts(4, 2, 0, 0);
+    assertTrue(checker.verdict().examples().getFirst().contains("\t600\t"));
+  }
+
+  @Test
+  void catchesASearchThatMissedAHotelBecomingCheapest() {
+    Read search = fernway.search(1, NIGHT, 1);
+    Write bargain =
+        IntStream.range(1, fernway.hotels())
+            .mapToObj(hotel -> fernway.setPrice(hotel, NIGHT, 1))
+            .filter(write -> !Arrays.equals(rowsAfter(search), rowsAfter(search, write)))
+            .findFirst()
+            .orElseThrow();
+    commit(bargain, 100);
+
+    answer(search, rowsAfter(search), 100);
+
+    assertCounts(0, 1, 0, 0);
+  }
+
+  @Test
+  void catchesHalfOfATransaction() {
+    Write booking = fernway.traffic(new SplittableRandom(1)).userWrite(5, Workload.FIRST_NEW_ID, 0);
+    commit(booking, 100);
+
+    answer(booking.readBack(), rowsAfter(booking.readBack(), booking), 100);
+    answer(booking.readBack(), rowsAfter(booking.readBack()), 100);
+
+    assertCounts(1, 1, 0, 0);
+  }
+
+  @Test
+  void catchesRightRowsUnderALabelBelowTheTokenOrTheFreshnessBound() {
+    byte[] rows = rowsAfter(availability);
+
+    checker.submit(
+        new ArrayList<>(
+            List.of(
+                new Answer(availability, rows, 100, 101, 0, "eu-1", "node"),
+                new Answer(availability, rows, 100, 0, 101, "eu-1", "node"),
+                new Answer(availability, rows, 100, 100, 100, "eu-1", "node"))));
+
+    assertCounts(1, 2, 0, 0);
+  }
+
+  @Test
+  void waitsForAWriteInFlightAndAppliesWritesInCommitOrder() {
+    Ledger.Entry slowReply = ledger.sending(price(500));
+    commit(price(600), 200);
+    answer(availability, rowsAfter(availability, price(500)), 150);
+    answer(availability, rowsAfter(availability, price(600)), 250);
+    assertCounts(0, 0, 0, 2);
+
+    ledger.committed(slowReply, 100);
+
+    assertCounts(2, 0, 0, 0);
+  }
+
+  @Test
+  void ignoresAWriteThatFailed() {
+    ledger.failed(ledger.sending(price(500)));
+
+    answer(availability, rowsAfter(availability, price(500)), 100);
+
+    assertCounts(0, 1, 0, 0);
+  }
+
+  @Test
+  void anUnknownOutcomePutsOnlyItsOwnRowsInDoubtAndOnlyFromThenOn() {
+    Read otherNight = fernway.availability(HOTEL, NIGHT + 1, 1);
+    ledger.saw(50);
+    ledger.outcomeUnknown(ledger.sending(price(500)));
+    commit(price(600), 200);
+
+    answer(availability, rowsAfter(availability, price(500)), 50);
+    answer(availability, rowsAfter(availability, price(500)), 300);
+    answer(otherNight, rowsAfter(otherNight), 300);
+
+    assertCounts(1, 1, 1, 0);
+  }
+
+  @Test
+  void waitsForTheOtherGeneratorsWrites() {
+    checker = new Checker(new Model(fernway.cells()), ledger, 0, 2);
+    answer(availability, rowsAfter(availability, price(500)), 100);
+    checker.onProgress(1, new Progress(List.of(), 99, 120));
+    assertCounts(0, 0, 0, 1);
+
+    checker.onProgress(1, new Progress(List.of(new Commit(100, false, price(500))), 120, 120));
+
+    assertCounts(1, 0, 0, 0);
+    assertEquals(100, ledger.highestConfirmed());
+  }
+
+  private Write price(int cents) {
+    return fernway.setPrice(HOTEL, NIGHT, cents);
+  }
+
+  private void commit(Write write, long commitTs) {
+    ledger.committed(ledger.sending(write), commitTs);
+  }
+
+  private byte[] rowsAfter(Read read, Write... writes) {
+    var model = new Model(fernway.cells());
+    Arrays.stream(writes).forEach(write -> model.apply(write.effect(), 1, false));
+    return model.answer(read, 1, new TextRows());
+  }
+
+  private void answer(Read read, byte[] rows, long label) {
+    checker.submit(new ArrayList<>(List.of(new Answer(read, rows, label, 0, 0, "eu-1", "node"))));
+  }
+
+  private void assertCounts(long right, long wrong, long inDoubt, long waiting) {
+    checker.advance();
+    Verdict verdict = checker.verdict();
+    assertEquals(
+        List.of(right, wrong, inDoubt, waiting),
+        List.of(verdict.right(), verdict.wrong(), verdict.inDoubt(), verdict.skipped()));
+  }
+}
