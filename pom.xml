@@ -30,6 +30,8 @@
     <module>bench</module>
     <module>check</module>
     <module>cli</module>
+    <module>client</module>
+    <module>conformance</module>
   </modules>
 
   <properties>

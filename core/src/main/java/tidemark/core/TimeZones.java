@@ -5,7 +5,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +22,10 @@ public final class TimeZones {
       Pattern.compile("(?:[A-Z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::([0-5]\\d)(?::([0-5]\\d))?)?");
   private static final int MAX_NAME_CHARS = 64;
   private static final int MAX_REMEMBERED = 2048;
+
+  /** Zones of the time zone database that Java leaves out. */
+  private static final Map<String, String> ALIASES =
+      Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00");
 
   private static final Map<String, String> NAMES_BY_UPPER_CASE = names();
   private static final Map<String, Zone> REMEMBERED = new ConcurrentHashMap<>();
@@ -56,7 +59,7 @@ public final class TimeZones {
     String upper = Comparisons.upper(name);
     String known = NAMES_BY_UPPER_CASE.get(upper);
     if (known != null) {
-      return new Zone(known, ZoneId.of(known, ZoneId.SHORT_IDS).normalized());
+      return new Zone(known, ZoneId.of(known, ALIASES).normalized());
     }
     if (HOURS.matcher(name).matches()) {
       int east = (int) (Double.parseDouble(name) * 3600);
@@ -97,8 +100,7 @@ public final class TimeZones {
 
   private static Map<String, String> names() {
     Set<String> names = new HashSet<>(ZoneId.getAvailableZoneIds());
-    // The time zone database has these too, but Java lists them only as short ids.
-    names.addAll(List.of("EST", "MST", "HST"));
+    names.addAll(ALIASES.keySet());
     Map<String, String> byUpperCase = new HashMap<>();
     names.forEach(name -> byUpperCase.put(Comparisons.upper(name), name));
     return Map.copyOf(byUpperCase);

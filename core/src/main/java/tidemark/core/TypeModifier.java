@@ -77,6 +77,20 @@ public record TypeModifier(int precision, int scale) {
     };
   }
 
+  /** The inverse of {@link #typmod}. */
+  public static TypeModifier fromTypmod(SqlType type, int typmod) {
+    if (typmod < 0) {
+      return NONE;
+    }
+    int packed = typmod - 4;
+    return switch (type) {
+      case VARCHAR -> new TypeModifier(packed, 0);
+      // The scale is the low eleven bits, signed.
+      case NUMERIC -> new TypeModifier(packed >> 16, packed << 21 >> 21);
+      default -> new TypeModifier(typmod, 0);
+    };
+  }
+
   /** The type's full name, such as {@code timestamp(3) with time zone}. */
   public String describe(SqlType type) {
     if (precision < 0) {

@@ -1,0 +1,36 @@
+package tidemark.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import org.junit.jupiter.api.Test;
+
+class UserTokenTest {
+  @Test
+  void aTokenOnlyRises() {
+    try (UserToken token = UserToken.open("20")) {
+      token.raise(30);
+      token.raise(10);
+      assertEquals("30", token.value());
+    }
+  }
+
+  @Test
+  void closingRestoresTheEnclosingToken() {
+    try (UserToken outer = UserToken.open(null)) {
+      try (UserToken inner = UserToken.open("7")) {
+        assertSame(inner, UserToken.current());
+      }
+      assertSame(outer, UserToken.current());
+    }
+    assertNull(UserToken.current());
+  }
+
+  @Test
+  void aMalformedTokenIsRefused() {
+    assertThrows(IllegalArgumentException.class, () -> UserToken.open("1; drop table t"));
+    assertNull(UserToken.current());
+  }
+}
