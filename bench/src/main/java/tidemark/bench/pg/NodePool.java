@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * when none is idle, so a slow read holds up no other.
  */
 final class NodePool implements PgConnection.Listener {
-  private static final int INITIAL_CONNECTIONS = 32;
   private static final int MAX_OPENING = 64;
   private static final int MAX_WAITING = 200_000;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final String name;
+  private final int spareConnections;
   private final PoolSettings settings;
   private final Bootstrap bootstrap;
   private final Consumer<Request> sendElsewhere;
@@ -41,10 +41,12 @@ final class NodePool implements PgConnection.Listener {
   NodePool(
       String name,
       InetSocketAddress address,
+      int spareConnections,
       PoolSettings settings,
       EventLoop loop,
       Consumer<Request> sendElsewhere) {
     this.name = name;
+    this.spareConnections = spareConnections;
     this.settings = settings;
     this.sendElsewhere = sendElsewhere;
     this.bootstrap =
@@ -108,7 +110,7 @@ final class NodePool implements PgConnection.Listener {
   /** Called a few times a second: reconnects, and ends waits that have gone on too long. */
   void maintain(long nowNanos) {
     mayGrow = true;
-    int missing = (up ? INITIAL_CONNECTIONS : 1) - (up ? connections : opening).size();
+    int missing = (up ? spareConnections : 1) - (up ? connections : opening).size();
     for (int i = 0; i < missing; i++) {
       open();
     }

@@ -9,6 +9,9 @@ import java.util.random.RandomGenerator;
 
 /** Sends each request through a random live node of one site. Belongs to one event loop. */
 public final class SitePool {
+  // Opened before they are needed, and shared out among the nodes.
+  private static final int SPARE_CONNECTIONS = 96;
+
   private final List<NodePool> nodes = new ArrayList<>();
   private final RandomGenerator random;
 
@@ -18,8 +21,10 @@ public final class SitePool {
       EventLoop loop,
       RandomGenerator random) {
     this.random = random;
+    int spare = Math.clamp(SPARE_CONNECTIONS / addresses.size(), 3, 32);
     addresses.forEach(
-        (name, address) -> nodes.add(new NodePool(name, address, settings, loop, this::send)));
+        (name, address) ->
+            nodes.add(new NodePool(name, address, spare, settings, loop, this::send)));
   }
 
   /** A read may be held back until {@link #flush}. */
