@@ -1,0 +1,46 @@
+package tidemark.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/**
+ * Watches the room on a replica's disk. A ballast file is given up when the room runs low, so that
+ * the replica can go on closing timestamps and answering reads while it refuses writes.
+ */
+final class DiskSpace {
+  private static final int BALLAST_BYTES = 64 << 20;
+
+  /** Writes stop below this, which leaves room to flush what has been accepted. */
+  private static final long LOW_BYTES = 128 << 20;
+
+  /** They start again above this. */
+  private static final long AMPLE_BYTES = LOW_BYTES + 2L * BALLAST_BYTES;
+
+  private final Path ballast;
+  private final LongSupplier usableBytes;
+  private boolean isLow;
+
+  DiskSpace(Path directory, LongSupplier usableBytes) {
+    this.ballast = directory.resolve("ballast");
+    this.usableBytes = usableBytes;
+  }
+
+  /** Whether writes must be refused. */
+  boolean check() throws IOException {
+    long usable = usableBytes.getAsLong();
+    isLow = usable < (isLow ? AMPLE_BYTES : LOW_BYTES);
+    if (isLow) {
+      Files.deleteIfExists(ballast);
+    } else if (usable >= AMPLE_BYTES && !Files.exists(ballast)) {
+      try (var out = Files.newOutputStream(ballast)) {
+        byte[] zeros = new byte[1 << 20];
+        for (int written = 0; written < BALLAST_BYTES; written += zeros.length) {
+          out.write(zeros);
+        }
+      }
+    }
+    return isLow;
+  }
+}

@@ -1,0 +1,36 @@
+package tidemark.store;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import tidemark.core.Scheduler;
+
+/**
+ * The threads, clocks and randomness of a replica.
+ *
+ * @param sequencer runs one task at a time, in order
+ * @param writers run statements too large for the sequencer
+ * @param readers run queries
+ * @param copiers serve fetches, layouts and the kept log
+ * @param folder moves bulk commits into storage
+ * @param wallMicros microseconds since 1970; it may jump
+ * @param nanos elapsed time; it may not
+ * @param random used only by the sequencer
+ */
+public record Environment(
+    Scheduler scheduler,
+    Executor sequencer,
+    Executor writers,
+    Executor readers,
+    Executor copiers,
+    Executor folder,
+    LongSupplier wallMicros,
+    LongSupplier nanos,
+    RandomGenerator random) {
+
+  /** Runs everything on the scheduler. */
+  public static Environment on(Scheduler thread, LongSupplier wallMicros, RandomGenerator random) {
+    return new Environment(
+        thread, thread, thread, thread, thread, thread, wallMicros, thread::nowNanos, random);
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.store;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.NetUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** How Ratis is set up, where that differs from its defaults. */
+final class RaftConfiguration {
+  /** Above any batch: a chunk that holds the largest row, a full batch, and the largest outcome. */
+  private static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
+
+  private RaftConfiguration() {}
+
+  static RaftProperties properties(StoreSettings settings, DataDirectory directory) {
+    RaftProperties properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.raft().toFile()));
+    InetSocketAddress address = NetUtils.createSocketAddr(settings.address());
+    GrpcConfigKeys.Server.setHost(properties, address.getHostString());
+    GrpcConfigKeys.Server.setPort(properties, address.getPort());
+    GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+    GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
+
+    // A follower notices a silent leader after one to two of these.
+    Rpc.setTimeoutMin(properties, millis(300));
+    Rpc.setTimeoutMax(properties, millis(450));
+    if (settings.members().size() == 1) {
+      Rpc.setFirstElectionTimeoutMin(properties, millis(1));
+      Rpc.setFirstElectionTimeoutMax(properties, millis(2));
+    }
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
+    Log.Appender.setRetryPolicy(properties, "10ms,10, 200ms," + Integer.MAX_VALUE / 2);
+    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+
+    Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf("32MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
+    // Nothing is retried at this level, so there is nothing for Ratis to remember.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
+
+    // A replica that is down must not keep the others' logs growing.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, 64);
+    Log.setPurgeGap(properties, 1);
+    return properties;
+  }
+
+  static Parameters parameters(StoreSettings settings, ReplicaFilter filter) {
+    Parameters parameters = new Parameters();
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (server, _) -> server.intercept(filter));
+    StoreSettings.Tls tls = settings.tls();
+    if (tls != null) {
+      GrpcConfigKeys.TLS.setConf(
+          parameters,
+          new GrpcTlsConfig(
+              tls.key().toFile(), tls.certificate().toFile(), tls.authority().toFile(), true));
+    }
+    return parameters;
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

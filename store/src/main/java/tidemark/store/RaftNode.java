@@ -1,0 +1,152 @@
+package tidemark.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+
+/** One run of a Ratis server, from its start until it is closed or fails. */
+final class RaftNode implements ReplicatedLog, AutoCloseable {
+  private static final RaftGroupId GROUP = RaftGroupId.valueOf(DataDirectory.GROUP);
+  private static final long SNAPSHOT_BYTES = 128 << 20;
+  private static final long SNAPSHOT_ENTRIES = 200_000;
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 10_000;
+
+  /** How many times longer the log may grow while a follower still needs it, or the snapshot. */
+  private static final int PATIENCE = 6;
+
+  private static final int LAGGING_ENTRIES = 1_000;
+
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final RaftMachine machine;
+  private final RaftServer server;
+
+  private RaftNode(
+      StoreSettings settings, DataDirectory directory, Replica replica, ReplicaFilter filter)
+      throws IOException {
+    machine = new RaftMachine(directory, settings.blockCacheBytes(), replica, this);
+    List<RaftPeer> peers =
+        settings.members().stream()
+            .map(
+                member ->
+                    RaftPeer.newBuilder().setId(member.name()).setAddress(member.address()).build())
+            .toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.self()))
+            .setGroup(RaftGroup.valueOf(GROUP, peers))
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RaftConfiguration.properties(settings, directory))
+            .setParameters(RaftConfiguration.parameters(settings, filter))
+            .build();
+  }
+
+  static RaftNode start(
+      StoreSettings settings, DataDirectory directory, Replica replica, ReplicaFilter filter)
+      throws IOException {
+    // Or else a port that is taken would end the process, with no word to the caller.
+    ExitUtils.disableSystemExit();
+    RaftNode node = new RaftNode(settings, directory, replica, filter);
+    try {
+      node.server.start();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+      throw new IOException(
+          "cannot start the database at %s in %s: %s"
+              .formatted(settings.address(), directory.root(), cause.getMessage()),
+          e);
+    }
+    return node;
+  }
+
+  @Override
+  public void append(byte[] entry, Runnable onDoubt) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(GROUP)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The server would hand the request to a pool, and so lose the order. Its division does not.
+      var _ =
+          ((RaftClientAsynchronousProtocol) server.getDivision(GROUP))
+              .submitClientRequestAsync(request)
+              .whenComplete(
+                  (reply, error) -> {
+                    if (error != null || !reply.isSuccess()) {
+                      onDoubt.run();
+                    }
+                  });
+    } catch (IOException | RuntimeException e) {
+      onDoubt.run();
+    }
+  }
+
+  /** Throws if the node has failed. Takes a snapshot, and so shortens the log, when one is due. */
+  void maintain() throws IOException {
+    Throwable failure = machine.failure();
+    if (failure != null) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+    DivisionInfo info = server.getDivision(GROUP).getInfo();
+    if (!info.isAlive()) {
+      throw new IOException("the Raft server has stopped");
+    }
+    int patience = hasLaggingFollower(info) ? PATIENCE : 1;
+    if (machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
+        || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES) {
+      snapshot();
+    }
+  }
+
+  private static boolean hasLaggingFollower(DivisionInfo info) {
+    long[] followers = info.getFollowerNextIndices();
+    return followers != null
+        && Arrays.stream(followers)
+            .anyMatch(next -> next < info.getLastAppliedIndex() - LAGGING_ENTRIES);
+  }
+
+  void snapshot() throws IOException {
+    machine.prepareSnapshot();
+    server.snapshotManagement(
+        SnapshotManagementRequest.newCreate(
+            client, server.getId(), GROUP, calls.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS, 1));
+    machine.deleteOldSnapshots();
+  }
+
+  void checkpoint(Path target) throws IOException {
+    machine.checkpoint(target);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      server.close();
+    } finally {
+      machine.close();
+    }
+  }
+}

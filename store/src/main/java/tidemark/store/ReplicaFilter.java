@@ -1,0 +1,64 @@
+package tidemark.store;
+
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets in only what replicas send each other, which shuts Ratis's client and admin services, and
+ * turns away replicas that have been cut off on purpose.
+ */
+final class ReplicaFilter implements ServerInterceptor {
+  private volatile Set<String> unreachable = Set.of();
+
+  void setUnreachable(Set<String> names) {
+    unreachable = Set.copyOf(names);
+  }
+
+  @Override
+  public <Q, A> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      private boolean isRefused;
+
+      @Override
+      public void onMessage(Q message) {
+        if (isRefused) {
+          return;
+        }
+        RaftRpcRequestProto header = header(message);
+        isRefused = header == null || unreachable.contains(header.getRequestorId().toStringUtf8());
+        if (isRefused) {
+          call.close(header == null ? Status.UNIMPLEMENTED : Status.UNAVAILABLE, new Metadata());
+        } else {
+          super.onMessage(message);
+        }
+      }
+
+      @Override
+      public void onHalfClose() {
+        if (!isRefused) {
+          super.onHalfClose();
+        }
+      }
+    };
+  }
+
+  private static @Nullable RaftRpcRequestProto header(Object message) {
+    return switch (message) {
+      case AppendEntriesRequestProto append -> append.getServerRequest();
+      case RequestVoteRequestProto vote -> vote.getServerRequest();
+      case InstallSnapshotRequestProto snapshot -> snapshot.getServerRequest();
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,14 @@
+package tidemark.store;
+
+/**
+ * The log that orders the replicas. Its owner hands each entry that is durable on a majority to
+ * {@link Replica#apply}, and reports leaders to {@link Replica#onLeader}.
+ */
+public interface ReplicatedLog {
+  /**
+   * Proposes an entry without blocking. It may be lost or overtaken, but not repeated.
+   *
+   * @param onDoubt is called, on any thread, if the entry may not arrive
+   */
+  void append(byte[] entry, Runnable onDoubt);
+}

@@ -1,0 +1,189 @@
+package tidemark.store;
+
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.api.Write;
+import tidemark.api.WriteOutcome;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.store.LogEntry.Batch;
+import tidemark.store.LogEntry.Opening;
+
+/**
+ * Follows the log on the sequencer's thread, and holds a {@link Tenure} while this replica leads.
+ *
+ * <p>A tenure starts by appending an opening with a random id. When that has been applied, so has
+ * every entry that will ever count before it, and the tenure builds on exactly that state. At the
+ * first doubt about any entry the tenure ends and another opens, which voids whatever the first
+ * still has on its way. So safety rests only on the log being the same everywhere.
+ */
+final class Sequencer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+  private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
+  private static final long MAX_OUTCOME_BYTES = 256 << 20;
+
+  private final Environment environment;
+  private final StoreLimits limits;
+  private final LongAdder retries;
+  private Outcomes outcomes = new Outcomes();
+  private @Nullable ReplicatedLog log;
+  private @Nullable Tenure tenure;
+  private boolean isLeader;
+  private long restoredAboveTs;
+
+  /** The tenure that is open or opening; {@link Progress#NO_HISTORY} if there is none. */
+  private long tenureId;
+
+  private long openedNanos;
+  private @Nullable SqlException refusal;
+
+  Sequencer(Environment environment, StoreLimits limits, Metrics metrics) {
+    this.environment = environment;
+    this.limits = limits;
+    this.retries =
+        metrics.counter(
+            "tidemark_db_retries_total", "Large transactions run again after losing a conflict.");
+  }
+
+  void onLoad(ReplicatedLog newLog, Outcomes recorded, long aboveTs) {
+    endTenure();
+    log = newLog;
+    outcomes = recorded;
+    restoredAboveTs = aboveTs;
+  }
+
+  void onUnload() {
+    endTenure();
+    log = null;
+    isLeader = false;
+  }
+
+  void onLeader(boolean isSelf) {
+    isLeader = isSelf;
+    if (!isSelf) {
+      endTenure();
+    }
+    maybeOpen();
+  }
+
+  /** While there is a refusal, new writes get it. */
+  void refuseWrites(@Nullable SqlException error) {
+    refusal = error;
+  }
+
+  void onApplied(LogEntry entry, View view) {
+    if (entry instanceof Batch batch) {
+      outcomes.addAll(batch.outcomes(), view.closedTs());
+      outcomes.expire(view.closedTs());
+    }
+    if (entry.tenure() != tenureId) {
+      // Entries from before the opening are to be expected; one from after it means another leader.
+      if (tenure != null) {
+        endTenure();
+      }
+    } else if (tenure != null) {
+      tenure.pipeline().onApplied(view);
+    } else {
+      long id = tenureId;
+      Pipeline pipeline = new Pipeline(id, view, environment, bytes -> append(id, bytes));
+      tenure = new Tenure(pipeline, environment, limits, retries);
+      LOG.info("Leading the database from timestamp {}", view.closedTs());
+      tenure.onTick(environment.nanos().getAsLong());
+    }
+  }
+
+  void onVoid(LogEntry entry) {
+    onDoubt(entry.tenure());
+  }
+
+  void onTick() {
+    long nowNanos = environment.nanos().getAsLong();
+    long waitedNanos =
+        tenure == null ? nowNanos - openedNanos : tenure.pipeline().stalledNanos(nowNanos);
+    if (waitedNanos > STALL_NANOS) {
+      endTenure();
+    }
+    if (tenure == null) {
+      maybeOpen();
+    } else {
+      tenure.onTick(nowNanos);
+    }
+  }
+
+  void prove(Reply<Long> reply) {
+    if (tenure == null) {
+      reply.fail(StoreErrors.notLeading());
+    } else {
+      tenure.prove(reply);
+    }
+  }
+
+  void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
+    if (tenure == null) {
+      reply.fail(refusal == null ? StoreErrors.notLeading() : unavailable(refusal));
+      return;
+    }
+    Request request = new Request(write, issuedTs);
+    if (tenure.join(request, reply)) {
+      return;
+    }
+    WriteOutcome recorded;
+    try {
+      recorded = outcomes.find(write, issuedTs);
+    } catch (SqlException e) {
+      reply.fail(e);
+      return;
+    }
+    if (recorded != null) {
+      reply.succeed(recorded);
+    } else if (refusal != null) {
+      reply.fail(refusal);
+    } else if (outcomes.bytes() > MAX_OUTCOME_BYTES) {
+      reply.fail(StoreErrors.overloaded("results of recent writes to remember"));
+    } else {
+      tenure.submit(request, reply);
+    }
+  }
+
+  private static SqlException unavailable(SqlException cause) {
+    return StoreErrors.unavailable(cause.getMessage());
+  }
+
+  private void maybeOpen() {
+    if (isLeader && log != null && tenureId == Progress.NO_HISTORY) {
+      RandomGenerator random = environment.random();
+      tenureId = random.nextLong() | 1;
+      openedNanos = environment.nanos().getAsLong();
+      long startTs = Math.max(environment.wallMicros().getAsLong(), restoredAboveTs + 1);
+      UUID historyId = new UUID(random.nextLong(), random.nextLong());
+      append(tenureId, new Opening(tenureId, historyId, startTs).encode());
+    }
+  }
+
+  private void append(long id, byte[] entry) {
+    Objects.requireNonNull(log)
+        .append(entry, () -> environment.sequencer().execute(() -> onDoubt(id)));
+  }
+
+  private void onDoubt(long id) {
+    if (id == tenureId) {
+      endTenure();
+    }
+  }
+
+  private void endTenure() {
+    tenureId = Progress.NO_HISTORY;
+    if (tenure != null) {
+      LOG.info("No longer leading the database");
+      tenure.end(StoreErrors.unavailable("the database's leader has changed"));
+      tenure = null;
+    }
+  }
+}
