@@ -1,0 +1,215 @@
+package tidemark.bench;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+import tidemark.bench.data.Database;
+import tidemark.bench.model.Model;
+import tidemark.bench.model.Read;
+import tidemark.bench.model.TextRows;
+import tidemark.bench.model.Write;
+import tidemark.bench.pg.Call;
+import tidemark.bench.pg.Login;
+import tidemark.bench.pg.PoolSettings;
+import tidemark.bench.pg.Reply;
+import tidemark.bench.pg.Request;
+import tidemark.bench.pg.SitePool;
+import tidemark.bench.pg.Sql;
+import tidemark.bench.report.Result;
+import tidemark.bench.workload.DataSet;
+import tidemark.bench.workload.Fernway;
+import tidemark.bench.workload.Workload;
+import tidemark.testkit.Postgres;
+
+/** The models and the client, judged by a database that shares no code with them. */
+class AgainstPostgresTest {
+  private static final Login LOGIN = new Login("tidemark", "postgres");
+
+  private static Postgres postgres;
+  private static InetSocketAddress address;
+  private static EventLoopGroup group;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() throws IOException {
+    postgres = Postgres.start();
+    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), postgres.port());
+    group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (postgres != null) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      postgres.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fernway", "brokerage", "tracker"})
+  void theModelAgreesAfterEveryWriteAndSoDoesOneRebuiltFromTheDatabase(String name)
+      throws Exception {
+    var data = new DataSet(name, 0.0001, 5);
+    var database = new Database(address, LOGIN, 2);
+    database.load(data, _ -> {});
+    Workload workload = data.create();
+    var random = new SplittableRandom(1);
+    Workload.Traffic traffic = workload.traffic(random);
+    SitePool pool = connect(workload.statements());
+    var model = new Model(workload.cells());
+    List<Read> reads = new ArrayList<>();
+
+    for (int ts = 1; ts <= 1500; ts++) {
+      int user = 1 + random.nextInt(50);
+      Write write =
+          ts % 3 == 0
+              ? traffic.userWrite(user, Workload.FIRST_NEW_ID + ts, 0)
+              : traffic.homeWrite(0);
+      if (ts % 500 == 0 && workload instanceof Fernway fernway) {
+        write = fernway.raisePrices(fernway.hotels() / 2);
+      }
+      assertInstanceOf(Reply.Answered.class, send(pool, write.calls()).join());
+      model.apply(workload.write(write.words()).effect(), ts, false);
+      reads.add(traffic.read(user, 0));
+      assertAgrees(pool, model, reads.getLast());
+    }
+
+    var rebuilt = new Model(workload.cells());
+    database.survey(workload, rebuilt);
+    reads.forEach(read -> assertAgrees(pool, rebuilt, read));
+    group.execute(pool::close);
+  }
+
+  @Test
+  void aBlockedRequestHoldsUpNoOther() throws Exception {
+    var blocked = new Sql("blocked", "SELECT pg_advisory_xact_lock(1)");
+    var quick = new Sql("quick", "SELECT 1");
+    SitePool pool = connect(List.of(blocked, quick));
+    List<CompletableFuture<Reply>> waiting;
+    try (Connection holder = LOGIN.connect(address)) {
+      holder.createStatement().execute("SELECT pg_advisory_lock(1)");
+      // More than a pool opens at first.
+      waiting = IntStream.range(0, 40).mapToObj(_ -> send(pool, List.of(blocked.with()))).toList();
+
+      assertInstanceOf(
+          Reply.Answered.class, send(pool, List.of(quick.with())).get(30, TimeUnit.SECONDS));
+      assertTrue(waiting.stream().noneMatch(CompletableFuture::isDone));
+    }
+    waiting.forEach(reply -> assertInstanceOf(Reply.Answered.class, reply.join()));
+    group.execute(pool::close);
+  }
+
+  @Test
+  void aRunPassesAgainOnChangedDataAndFailsOnAWrongRow() throws Exception {
+    assertEquals(0, bench());
+    assertEquals(0, bench());
+    Result result = Result.read(folder.resolve("result.json"));
+    assertTrue(result.verdict().right() > 0);
+    assertEquals(0, result.verdict().skipped());
+
+    try (Connection connection = LOGIN.connect(address)) {
+      connection.createStatement().execute("UPDATE hotels SET stars = stars + 1");
+    }
+
+    assertEquals(1, bench());
+    assertTrue(
+        Result.read(folder.resolve("result.json"))
+            .verdict()
+            .examples()
+            .getFirst()
+            .contains("FROM hotels"));
+  }
+
+  @Test
+  void loadingLeavesSomeoneElsesTableAlone() throws Exception {
+    var login = new Login(LOGIN.user(), "template1");
+    try (Connection connection = login.connect(address)) {
+      connection.createStatement().execute("CREATE TABLE users AS SELECT 7 AS id");
+      var database = new Database(address, login, 1);
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThrows(
+            SQLException.class, () -> database.load(new DataSet("fernway", 0.0001, 1), _ -> {}));
+      }
+
+      assertTrue(
+          connection.createStatement().executeQuery("SELECT FROM users WHERE id = 7").next());
+    }
+  }
+
+  private int bench() {
+    return new CommandLine(new BenchCommand())
+        .setOut(new PrintWriter(new StringWriter()))
+        .execute(
+            "--site=home=127.0.0.1:" + postgres.port(),
+            "--database=postgres",
+            "--scale=0.0002",
+            "--seed=9",
+            "--warm-up=0",
+            "--duration=2",
+            "--read-rate=300",
+            "--write-rate=100",
+            "--connections=8",
+            "--out=" + folder.resolve("result.json"));
+  }
+
+  private static void assertAgrees(SitePool pool, Model model, Read read) {
+    var answer = assertInstanceOf(Reply.Answered.class, send(pool, List.of(read.call())).join());
+    assertEquals(
+        new String(answer.rows(), StandardCharsets.UTF_8),
+        new String(model.answer(read, Long.MAX_VALUE, new TextRows()), StandardCharsets.UTF_8),
+        read.call().toString());
+  }
+
+  private static SitePool connect(List<Sql> statements) throws InterruptedException {
+    var pool =
+        new SitePool(
+            Map.of("postgres", address),
+            new PoolSettings(LOGIN, statements, 50, 1),
+            group.next(),
+            new SplittableRandom(1));
+    group.execute(() -> pool.maintain(System.nanoTime()));
+    for (int attempt = 0;
+        attempt < 1000 && send(pool, List.of()).join() instanceof Reply.Failed;
+        attempt++) {
+      Thread.sleep(20);
+    }
+    return pool;
+  }
+
+  private static CompletableFuture<Reply> send(SitePool pool, List<Call> calls) {
+    var reply = new CompletableFuture<Reply>();
+    group.execute(
+        () -> pool.send(new Request(calls, 0, false, true, System.nanoTime(), reply::complete)));
+    return reply;
+  }
+}
