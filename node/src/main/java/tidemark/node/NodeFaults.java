@@ -1,0 +1,44 @@
+package tidemark.node;
+
+import java.util.Base64;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.feed.FeedFault;
+
+/**
+ * Every fault that a development cluster has asked one node to suffer.
+ *
+ * @param cutNodes the names of the nodes that reach no other, which may include this one
+ * @param feedBySite what a database replica withholds from each site's log
+ */
+public record NodeFaults(Set<String> cutNodes, Map<String, FeedFault> feedBySite) {
+  public static final NodeFaults NONE = new NodeFaults(Set.of(), Map.of());
+
+  /** One line of text. */
+  public String encode() {
+    ByteWriter out = new ByteWriter();
+    out.list(cutNodes, (name, to) -> to.string(name));
+    out.list(feedBySite.entrySet(), NodeFaults::writeSite);
+    return Base64.getEncoder().encodeToString(out.toBytes());
+  }
+
+  public static NodeFaults decode(String line) {
+    ByteReader in = new ByteReader(Base64.getDecoder().decode(line));
+    return new NodeFaults(
+        Set.copyOf(in.list(ByteReader::string)),
+        in.list(NodeFaults::readSite).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  private static void writeSite(Map.Entry<String, FeedFault> site, ByteWriter out) {
+    FeedFault fault = site.getValue();
+    out.string(site.getKey()).int64(fault.slow()).int64(fault.lagging()).bool(fault.stalled());
+  }
+
+  private static Map.Entry<String, FeedFault> readSite(ByteReader in) {
+    return Map.entry(in.string(), new FeedFault(in.int64(), in.int64(), in.bool()));
+  }
+}

@@ -1,0 +1,23 @@
+package tidemark.node;
+
+import java.net.InetAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Peer;
+
+/**
+ * What every node is told.
+ *
+ * @param bind the local address on which all of its ports listen
+ * @param replicas the database replicas, at the addresses by which this node reaches them
+ * @param secrets null to run without TLS and passwords
+ */
+public record NodeSettings(
+    Peer self,
+    InetAddress bind,
+    int nodePort,
+    int sqlPort,
+    int httpPort,
+    List<Peer> replicas,
+    long memoryBytes,
+    @Nullable Secrets secrets) {}

@@ -1,0 +1,100 @@
+package tidemark.node;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.frontend.http.HttpRoute;
+import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.node.status.Overview;
+import tidemark.node.status.StatusExchange;
+
+/** The HTTP pages for operators. They are put together off the scheduler thread. */
+final class Pages {
+  private static final Logger LOG = LoggerFactory.getLogger(Pages.class);
+  private static final int MAX_WAITING = 32;
+  private static final String PLOTS = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final String SCRIPT = "text/javascript; charset=utf-8";
+  private static final String STYLE = "text/css; charset=utf-8";
+
+  private final Executor worker =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MAX_WAITING),
+          Thread.ofPlatform().name("pages").daemon().factory());
+  private final PrometheusMetrics metrics;
+  private final StatusExchange status;
+
+  Pages(PrometheusMetrics metrics, StatusExchange status) {
+    this.metrics = metrics;
+    this.status = status;
+  }
+
+  List<HttpRoute> routes() {
+    return List.of(
+        get("/metrics", (_, respond) -> metrics(respond)),
+        get("/v1/cluster", (_, respond) -> status.gather(heard -> overview(heard, respond))),
+        get("/v1/node", (_, respond) -> overview(status.own(), respond)),
+        file("/", "text/html; charset=utf-8", "page/index.html"),
+        file("/status.js", SCRIPT, "page/status.js"),
+        file("/status.css", STYLE, "page/status.css"),
+        file("/uplot.js", SCRIPT, PLOTS + "uPlot.iife.min.js"),
+        file("/uplot.css", STYLE, PLOTS + "uPlot.min.css"));
+  }
+
+  private void metrics(Consumer<Response> respond) {
+    List<PrometheusMetrics.Sample> samples = metrics.sample();
+    render(respond, PrometheusMetrics.CONTENT_TYPE, () -> PrometheusMetrics.render(samples));
+  }
+
+  private void overview(StatusExchange.Gathered gathered, Consumer<Response> respond) {
+    render(respond, "application/json", () -> Overview.of(gathered).toJson());
+  }
+
+  private HttpRoute file(String path, String contentType, String resource) {
+    return get(path, (_, respond) -> render(respond, contentType, () -> read(resource)));
+  }
+
+  private static byte[] read(String resource) throws IOException {
+    try (InputStream in = Pages.class.getResourceAsStream(resource)) {
+      return in.readAllBytes();
+    }
+  }
+
+  private static HttpRoute get(String path, HttpRoute.Handler handler) {
+    return new HttpRoute("GET", path, false, handler);
+  }
+
+  private void render(Consumer<Response> respond, String contentType, Callable<byte[]> body) {
+    try {
+      worker.execute(() -> respond.accept(response(contentType, body)));
+    } catch (RejectedExecutionException _) {
+      respond.accept(failure(503, "too many requests are waiting"));
+    }
+  }
+
+  private static Response response(String contentType, Callable<byte[]> body) {
+    try {
+      return new Response(200, contentType, body.call());
+    } catch (Exception e) {
+      LOG.error("Could not put a page together", e);
+      return failure(500, "the node's log has the cause");
+    }
+  }
+
+  private static Response failure(int status, String message) {
+    return new Response(status, "text/plain", message.getBytes(StandardCharsets.UTF_8));
+  }
+}

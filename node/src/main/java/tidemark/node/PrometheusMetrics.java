@@ -1,0 +1,128 @@
+package tidemark.node;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import tidemark.core.Metrics;
+
+/**
+ * A node's metrics. Values are sampled on the scheduler thread, which is quick, and turned into
+ * text on another, so that a scrape never holds up a read.
+ */
+final class PrometheusMetrics implements Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private record Series(String name, List<String> labels) {}
+
+  private record Meter(String help, boolean isCounter, DoubleSupplier value) {}
+
+  /** One value of one series. */
+  record Sample(String name, String help, boolean isCounter, List<String> labels, double value) {}
+
+  private final Map<Series, Meter> meters = new ConcurrentHashMap<>();
+  private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
+
+  @Override
+  public LongAdder counter(String name, String help, String... labels) {
+    Series series = new Series(name, List.of(labels));
+    LongAdder counter = counters.computeIfAbsent(series, _ -> new LongAdder());
+    meters.putIfAbsent(series, new Meter(help, true, counter::doubleValue));
+    return counter;
+  }
+
+  @Override
+  public void gauge(String name, String help, DoubleSupplier value, String... labels) {
+    meters.put(new Series(name, List.of(labels)), new Meter(help, false, value));
+  }
+
+  /** The value of one series; 0 if this node has no such series. On the scheduler thread. */
+  double value(String name, String... labels) {
+    Meter meter = meters.get(new Series(name, List.of(labels)));
+    return meter == null ? 0 : meter.value.getAsDouble();
+  }
+
+  /** On the scheduler thread. */
+  List<Sample> sample() {
+    List<Sample> samples = new ArrayList<>();
+    meters.forEach(
+        (series, meter) ->
+            samples.add(
+                new Sample(
+                    series.name,
+                    meter.help,
+                    meter.isCounter,
+                    series.labels,
+                    meter.value.getAsDouble())));
+    return samples;
+  }
+
+  /** The samples and the JVM's own metrics, in Prometheus's text format. On any thread. */
+  static byte[] render(List<Sample> samples) {
+    MetricSnapshots.Builder all = MetricSnapshots.builder();
+    samples.stream()
+        .collect(Collectors.groupingBy(Sample::name))
+        .values()
+        .forEach(family -> all.metricSnapshot(snapshot(family)));
+    Jvm.REGISTRY.scrape().forEach(all::metricSnapshot);
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, all.build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private static MetricSnapshot snapshot(List<Sample> family) {
+    Sample first = family.getFirst();
+    if (first.isCounter) {
+      CounterSnapshot.Builder counter =
+          CounterSnapshot.builder().name(first.name.replaceFirst("_total$", "")).help(first.help);
+      for (Sample sample : family) {
+        counter.dataPoint(
+            CounterDataPointSnapshot.builder().labels(labels(sample)).value(sample.value).build());
+      }
+      return counter.build();
+    }
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(first.name).help(first.help);
+    for (Sample sample : family) {
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder().labels(labels(sample)).value(sample.value).build());
+    }
+    return gauge.build();
+  }
+
+  private static Labels labels(Sample sample) {
+    return Labels.of(sample.labels.toArray(String[]::new));
+  }
+
+  /** Loaded by the first scrape, since the management classes would slow every start. */
+  private static final class Jvm {
+    static final PrometheusRegistry REGISTRY = new PrometheusRegistry();
+
+    static {
+      JvmMemoryMetrics.builder().register(REGISTRY);
+      JvmGarbageCollectorMetrics.builder().register(REGISTRY);
+      ProcessMetrics.builder().register(REGISTRY);
+    }
+  }
+}
