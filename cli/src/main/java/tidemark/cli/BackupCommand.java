@@ -1,0 +1,39 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Asks a running replica for a copy of its data. */
+@Command(
+    description = {
+      "Copy a running database, as of one timestamp, into a new folder. Writes go on meanwhile.",
+      "Run it on any replica's machine, as the user that runs the replica."
+    })
+final class BackupCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The running replica's.")
+  private Path dataDir = Path.of("");
+
+  @Option(names = "--to", paramLabel = "DIR", required = true, description = "Must not exist yet.")
+  private Path target = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(target)) {
+      throw new UserError("%s already exists: a backup goes into a new folder", target);
+    }
+    Files.createDirectories(target.toAbsolutePath().getParent());
+    String timestamp =
+        Control.call(dataDir, "database replica", List.of(target.toAbsolutePath().toString()));
+    System.out.printf("backed up to %s, as of timestamp %s%n", target, timestamp);
+    return 0;
+  }
+}

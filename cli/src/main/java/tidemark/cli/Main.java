@@ -1,0 +1,143 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import tidemark.bench.BenchCommand;
+import tidemark.cli.dev.DevCommand;
+
+/** The {@code tidemark} command. */
+@Command(
+    name = "tidemark",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    usageHelpWidth = 100,
+    sortOptions = false,
+    sortSynopsis = false,
+    abbreviateSynopsis = true,
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  private static final String[] DESCRIPTION = {
+    "A SQL database with one home site, and caches at far sites that never answer with anything"
+        + " older than a client has already seen. Clients speak the PostgreSQL protocol.",
+    ""
+  };
+
+  private static final String[] FOOTER = {
+    "",
+    "To try it:",
+    "  tidemark dev                  start six sites on this machine, and print how to connect",
+    "  tidemark fault cut ap         in another terminal: cut a site off from home",
+    "  tidemark status               see what each node makes of that",
+    "",
+    "`tidemark COMMAND --help` explains a command. In a checkout, `tidemark test` runs the tests",
+    "and `tidemark package` builds an archive to install elsewhere."
+  };
+
+  private static final Map<String, Supplier<Object>> COMMANDS = new LinkedHashMap<>();
+
+  static {
+    COMMANDS.put("dev", DevCommand::new);
+    COMMANDS.put("fault", FaultCommand::new);
+    COMMANDS.put("status", StatusCommand::new);
+    COMMANDS.put("db", DbCommand::new);
+    COMMANDS.put("cache", CacheCommand::new);
+    COMMANDS.put("init", InitCommand::new);
+    COMMANDS.put("user", UserCommand::new);
+    COMMANDS.put("backup", BackupCommand::new);
+    COMMANDS.put("restore", RestoreCommand::new);
+    COMMANDS.put("bench", BenchCommand::new);
+  }
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    if (args.length > 0 && args[0].equals("jvm-options")) {
+      printJvmOptions(Arrays.copyOfRange(args, 1, args.length));
+    } else {
+      System.exit(commandLine(args).execute(args));
+    }
+  }
+
+  /** Holds only the command that the arguments name, if any, since each takes time to load. */
+  static CommandLine commandLine(String... args) {
+    CommandLine root = new CommandLine(new Main());
+    boolean isNamed = args.length > 0 && COMMANDS.containsKey(args[0]);
+    COMMANDS.forEach(
+        (name, command) -> {
+          if (!isNamed || name.equals(args[0])) {
+            root.addSubcommand(name, command.get());
+          }
+        });
+    root.getCommandSpec().usageMessage().description(DESCRIPTION).footer(FOOTER);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, _) -> reportMisuse(error))
+        .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
+  }
+
+  /** For the launcher, which must know a node's heap before it starts the node's JVM. */
+  private static void printJvmOptions(String[] args) {
+    try {
+      CommandLine node = commandLine(args).parseArgs(args).asCommandLineList().getLast();
+      System.out.println(String.join(" ", node.<NodeCommand>getCommand().jvmOptions()));
+    } catch (CommandLine.PicocliException | UserError _) {
+      // The real run meets the same mistake, and reports it.
+    }
+  }
+
+  private static int reportMisuse(CommandLine.ParameterException error) {
+    PrintWriter err = error.getCommandLine().getErr();
+    String command = error.getCommandLine().getCommandSpec().qualifiedName();
+    err.println(command + ": " + error.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(error, err);
+    err.println("See `" + command + " --help`.");
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command) throws Exception {
+    String message =
+        switch (error) {
+          case UserError _, IllegalArgumentException _, SQLException _ -> error.getMessage();
+          case IOException _ -> describe(error);
+          case UncheckedIOException unchecked -> describe(unchecked.getCause());
+          default -> throw error;
+        };
+    LoggerFactory.getLogger(Main.class).debug("The command failed", error);
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** The message of a file system error is often just a path. */
+  private static String describe(@Nullable Throwable error) {
+    return switch (error) {
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> "no permission to use " + denied.getFile();
+      case FileAlreadyExistsException exists -> exists.getFile() + " already exists";
+      case IOException other when other.getMessage() != null -> String.valueOf(other.getMessage());
+      case null, default -> String.valueOf(error);
+    };
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"tidemark " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Gives a node's flag that was left out its value from the environment, else the config file. */
+final class NodeDefaults implements IDefaultValueProvider {
+  private static final String CONFIG = "--config";
+
+  private final Function<String, @Nullable String> environment;
+  private @Nullable Properties file;
+
+  NodeDefaults() {
+    this(System::getenv);
+  }
+
+  NodeDefaults(Function<String, @Nullable String> environment) {
+    this.environment = environment;
+  }
+
+  @Override
+  public @Nullable String defaultValue(ArgSpec argument) throws IOException {
+    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+      return null;
+    }
+    String value = fromEnvironment(option.longestName());
+    return value != null ? value : file(option.command()).getProperty(key(option.longestName()));
+  }
+
+  private @Nullable String fromEnvironment(String flag) {
+    return environment.apply("TIDEMARK_" + key(flag).replace('-', '_').toUpperCase(Locale.ROOT));
+  }
+
+  private static String key(String flag) {
+    return flag.substring("--".length());
+  }
+
+  private Properties file(CommandSpec command) throws IOException {
+    if (file == null) {
+      List<String> given = command.findOption(CONFIG).originalStringValues();
+      String path = given.isEmpty() ? fromEnvironment(CONFIG) : given.getLast();
+      if (path == null) {
+        return new Properties();
+      }
+      file = read(Path.of(path), command);
+    }
+    return file;
+  }
+
+  private static Properties read(Path path, CommandSpec command) {
+    Properties settings = new Properties();
+    try (Reader reader = Files.newBufferedReader(path)) {
+      settings.load(reader);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(
+          command.commandLine(), "cannot read the config file " + path + ": " + e);
+    }
+    for (String key : settings.stringPropertyNames()) {
+      if (!command.optionsMap().containsKey("--" + key)) {
+        throw new CommandLine.ParameterException(
+            command.commandLine(), path + ": '" + key + "' is not a setting of this command");
+      }
+      settings.setProperty(key, settings.getProperty(key).strip());
+    }
+    return settings;
+  }
+}

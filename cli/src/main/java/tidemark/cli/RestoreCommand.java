@@ -1,0 +1,47 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.store.DiskDatabase;
+
+/** Makes a replica's data folder from a backup. */
+@Command(
+    description = {
+      "Make a database's data folder from a backup. Stop every replica first, and restore each from the same backup.",
+      "The database starts a new history: caches drop what they hold by themselves, and a token from"
+          + " between the backup and the restore gets error 22023."
+    })
+final class RestoreCommand implements Callable<Integer> {
+  @Option(
+      names = "--from",
+      paramLabel = "DIR",
+      required = true,
+      description = "A folder that `tidemark backup` made.")
+  private Path backup = Path.of("");
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Must be empty, or not exist yet.")
+  private Path dataDir = Path.of("");
+
+  @Option(
+      names = "--above",
+      paramLabel = "TIMESTAMP",
+      description =
+          "New commits start above this. It must cover every token ever issued. Default: now.")
+  private long aboveTs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
+  @Override
+  public Integer call() throws IOException {
+    DiskDatabase.restore(backup, dataDir, aboveTs);
+    System.out.printf("restored into %s; new commits start above timestamp %d%n", dataDir, aboveTs);
+    return 0;
+  }
+}

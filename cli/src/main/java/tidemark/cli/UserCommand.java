@@ -1,0 +1,101 @@
+package tidemark.cli;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tidemark.frontend.security.Users;
+import tidemark.node.Secrets;
+
+/** Edits the users in a folder of secrets. */
+@Command(
+    description = {
+      "Add a user, change a password or remove a user.",
+      "Changes DIR/users and its copy in each DIR/nodes/NAME. Copy that file to the nodes' machines; a running node notices it.",
+      "",
+      "  tidemark user add reports --read-only --dir secrets",
+      ""
+    })
+final class UserCommand implements Callable<Integer> {
+  private static final int PASSWORD_BYTES = 18;
+
+  private enum Action {
+    ADD,
+    REMOVE
+  }
+
+  @Parameters(
+      index = "0",
+      paramLabel = "add|remove",
+      description = "Adding a user who exists replaces them.")
+  private Action action = Action.ADD;
+
+  @Parameters(index = "1", paramLabel = "NAME", description = "The user.")
+  private String name = "";
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The folder that `tidemark init` made, or one node's.")
+  private Path dir = Path.of("");
+
+  @Option(names = "--read-only", description = "The user may not write.")
+  private boolean readOnly;
+
+  @Option(
+      names = "--password-stdin",
+      description = "Read the password from standard input. Default: make one up and print it.")
+  private boolean passwordOnStdin;
+
+  @Override
+  public Integer call() throws IOException {
+    Path users = new Secrets(dir).users();
+    if (!Files.exists(users)) {
+      throw new UserError("%s has no users file: `tidemark init` makes one", dir);
+    }
+    if (action == Action.ADD) {
+      String password = passwordOnStdin ? readPassword() : randomPassword();
+      Users.put(users, name, password, !readOnly);
+      if (!passwordOnStdin) {
+        System.out.printf("password: %s%n", password);
+      }
+    } else if (!Users.remove(users, name)) {
+      throw new UserError("there is no user '%s'", name);
+    }
+    Path nodes = InitCommand.nodeDir(dir, "");
+    if (Files.isDirectory(nodes)) {
+      try (Stream<Path> folders = Files.list(nodes)) {
+        for (Path folder : folders.filter(Files::isDirectory).toList()) {
+          PrivateFiles.write(new Secrets(folder).users(), Files.readString(users));
+        }
+      }
+    }
+    System.out.printf("%s %s%n", action == Action.ADD ? "added" : "removed", name);
+    return 0;
+  }
+
+  static String randomPassword() {
+    byte[] random = new byte[PASSWORD_BYTES];
+    new SecureRandom().nextBytes(random);
+    return Base64.getUrlEncoder().encodeToString(random);
+  }
+
+  private static String readPassword() throws IOException {
+    String line =
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+    if (line == null || line.isEmpty()) {
+      throw new UserError("standard input held no password");
+    }
+    return line;
+  }
+}
