@@ -1,0 +1,68 @@
+# Prometheus alert rules for Tidemark. They expect the job `tidemark`, and a `site` label on each
+# target, as docs/operations.md shows.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkPartitionLagging
+        expr: |
+          max by (site, partition) (
+            max without (partition) (tidemark_partition_watermark)
+            - ignoring (partition) group_right tidemark_partition_watermark
+          ) > 2e6
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: Partition {{ $labels.partition }} is over 2 s behind the others at {{ $labels.site }}.
+          description: No path brings its rows, so reads of the rows that it changes go home.
+
+      - alert: TidemarkLogBacklog
+        expr: |
+          max by (site) (
+            tidemark_watermark_lag_seconds
+            - (max without (partition) (tidemark_partition_watermark) - tidemark_watermark) / 1e6
+          ) > 1
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: All of the log is over 1 s behind at {{ $labels.site }}.
+          description: Bulk writes are outrunning the site's link or its nodes, or the site is cut off.
+
+      - alert: TidemarkReadsGoingHome
+        expr: |
+          sum by (site) (rate(tidemark_reads_total{source="home"}[1m]))
+            > 0.2 * sum by (site) (rate(tidemark_reads_total[1m]))
+          and sum by (site) (rate(tidemark_reads_total[1m])) > 100
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Over a fifth of the reads at {{ $labels.site }} wait for home.
+          description: The status page shows the busiest queries and what invalidates them.
+
+      - alert: TidemarkHomeOverloaded
+        expr: sum(rate(tidemark_home_shed_total[1m])) > 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: Home is turning forwarded reads away.
+          description: A site has used up its budget (--site-reads), as a storm of refills would.
+
+      - alert: TidemarkReadsRefused
+        expr: sum by (site) (rate(tidemark_reads_refused_total[1m])) > 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: Reads are refused at {{ $labels.site }}.
+          description: The site can neither prove its results fresh nor reach home.
+
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
