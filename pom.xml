@@ -30,6 +30,8 @@
     <module>bench</module>
     <module>check</module>
     <module>cli</module>
+    <module>harness</module>
+    <module>e2e</module>
     <module>client</module>
     <module>conformance</module>
   </modules>

@@ -1,0 +1,42 @@
+package tidemark.e2e;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import tidemark.harness.DevCluster;
+import tidemark.harness.Programs;
+
+class AlertsTest {
+  private static final Path RULES = Path.of("../deploy/alerts.yml");
+
+  @Test
+  void eachFailureFiresItsOwnAlertAndNoOther() throws Exception {
+    assumeTrue(Programs.find("promtool").isPresent(), "promtool is not installed");
+    ProcessBuilder promtool =
+        new ProcessBuilder("promtool", "test", "rules", "src/test/resources/alerts-test.yml");
+    assertTrue(Programs.run(promtool).requireSuccess().contains("SUCCESS"));
+  }
+
+  @Test
+  void theRulesAndTheManualNameOnlyMetricsThatNodesPublish() throws Exception {
+    DevCluster cluster = SharedCluster.get();
+    String published =
+        cluster.get("db-1", "/metrics").body() + cluster.get("eu-1", "/metrics").body();
+    String named = Files.readString(RULES) + Files.readString(Path.of("../docs/operations.md"));
+    List<String> missing =
+        Pattern.compile("tidemark_\\w+")
+            .matcher(named)
+            .results()
+            .map(MatchResult::group)
+            .filter(name -> !published.contains("# TYPE " + name + " "))
+            .toList();
+    assertEquals(List.of(), missing);
+  }
+}

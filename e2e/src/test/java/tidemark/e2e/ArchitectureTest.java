@@ -1,0 +1,98 @@
+package tidemark.e2e;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("tidemark");
+
+  /** The seeded simulator runs these, and can replay only what it hands to them. */
+  private static final String[] SIMULATED = packages("log api feed home cache");
+
+  private static final Pattern AMBIENT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.lang\\.Math\\.random\\(.*",
+              "java\\.util\\.UUID\\.randomUUID\\(.*",
+              "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+              "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
+              "java\\.lang\\.Thread\\..*"));
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("tidemark.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "core, core",
+    "sql, core",
+    "log, core sql",
+    "api, core sql log",
+    "store, core sql log api",
+    "feed, core sql log api",
+    "home, core sql log api",
+    "transport, core api",
+    "frontend, core sql api",
+    "cache, core sql log api feed home",
+    "node, core sql log api store feed home transport frontend cache"
+  })
+  void aModuleUsesOnlyThoseBelowIt(String module, String below) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(module))
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("tidemark..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(packages(module + " " + below))))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolModulesUseNoClockRandomnessOrThreadOfTheirOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it is ambient",
+                access -> AMBIENT.matcher(access.getTarget().getFullName()).matches()))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void protocolModulesDoNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(PRODUCT);
+  }
+
+  private static String[] packages(String modules) {
+    return Stream.of(modules.split(" ", -1))
+        .map(module -> "tidemark." + module + "..")
+        .toArray(String[]::new);
+  }
+}

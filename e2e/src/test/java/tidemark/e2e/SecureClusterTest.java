@@ -1,0 +1,178 @@
+package tidemark.e2e;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.FreePorts;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+
+/** A database and a far cache started by hand, from config files, as docs/deployment.md has it. */
+class SecureClusterTest {
+  @TempDir private static Path dir;
+  private static final List<Process> NODES = new ArrayList<>();
+  private static Path secrets;
+  private static int basePort;
+  private static String password;
+  private static String readerPassword;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    basePort = FreePorts.block();
+    secrets = dir.resolve("secrets");
+    password = password("init", "--dir=" + secrets, "db-1=127.0.0.1", "eu-1=127.0.0.1");
+    readerPassword = password("user", "add", "reports", "--read-only", "--dir=" + secrets);
+    start("db", "db-1", 0, secrets, "data-dir = " + dir.resolve("data"));
+    start("cache", "eu-1", 10, secrets, "site = eu");
+    Eventually.expect(
+        "the cache to reach the database",
+        () ->
+            status(password)
+                .output()
+                .matches("(?s).*db-1 +home +leader +ready.*eu-1 +eu +relay +ready.*"));
+    try (Session eu = connect(10, secrets, "tidemark", password)) {
+      eu.write("CREATE TABLE note (id int PRIMARY KEY)");
+      eu.write("INSERT INTO note VALUES (1)");
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    NODES.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void aReadOnlyUserReadsAndCannotWrite() throws Exception {
+    try (Session reader = connect(10, secrets, "reports", readerPassword)) {
+      reader.write("SET tidemark.max_staleness = 0");
+      assertThrows(SQLException.class, () -> reader.write("INSERT INTO note VALUES (2)"));
+      assertEquals("1", reader.read("SELECT id FROM note"));
+    }
+  }
+
+  @Test
+  void aWrongPasswordOrNoTlsGetsNothing() throws Exception {
+    assertEquals(
+        "28P01",
+        assertThrows(SQLException.class, () -> connect(10, secrets, "tidemark", "wrong"))
+            .getSQLState());
+    String plain = "jdbc:postgresql://127.0.0.1:" + (basePort + 10) + "/tidemark?sslmode=disable";
+    assertEquals(
+        "28000",
+        assertThrows(
+                SQLException.class, () -> DriverManager.getConnection(plain, "tidemark", password))
+            .getSQLState());
+    assertTrue(status("wrong").output().contains("401"));
+  }
+
+  @Test
+  void aNodeWithAnotherClustersSecretsIsToldNothing() throws Exception {
+    Path other = dir.resolve("other");
+    String otherPassword = password("init", "--dir=" + other, "eu-2=127.0.0.1");
+    // It trusts this cluster, so that only the database's own check keeps it out.
+    Files.copy(
+        secrets.resolve("ca.crt"),
+        other.resolve("nodes/eu-2/ca.crt"),
+        StandardCopyOption.REPLACE_EXISTING);
+    start("cache", "eu-2", 20, other, "site = eu");
+    Eventually.expect(
+        "the node to listen",
+        () -> {
+          connect(20, other, "tidemark", otherPassword).close();
+          return true;
+        });
+    try (Session stranger = connect(20, other, "tidemark", otherPassword)) {
+      assertEquals(
+          "72000",
+          assertThrows(SQLException.class, () -> stranger.read("SELECT id FROM note"))
+              .getSQLState());
+    }
+    assertFalse(status(password).output().contains("eu-2"));
+  }
+
+  @Test
+  void keysArePrivateAndAreNeverOverwritten() throws Exception {
+    for (String file :
+        List.of(
+            "ca.key",
+            "users",
+            "nodes/eu-1/node.key",
+            "nodes/eu-1/server.key",
+            "nodes/eu-1/users")) {
+      assertEquals(
+          "rw-------",
+          PosixFilePermissions.toString(Files.getPosixFilePermissions(secrets.resolve(file))),
+          file);
+    }
+    String key = Files.readString(secrets.resolve("nodes/eu-1/node.key"));
+    assertEquals(
+        1,
+        Programs.run(Programs.tidemark("init", "--dir=" + secrets, "eu-1=127.0.0.1")).exitCode());
+    assertEquals(key, Files.readString(secrets.resolve("nodes/eu-1/node.key")));
+  }
+
+  private static String password(String... command) throws Exception {
+    Matcher password =
+        Pattern.compile("password: (\\S+)")
+            .matcher(Programs.run(Programs.tidemark(command)).requireSuccess());
+    assertTrue(password.find());
+    return password.group(1);
+  }
+
+  private static void start(String role, String name, int offset, Path secretsDir, String setting)
+      throws IOException {
+    int port = basePort + offset;
+    List<String> lines =
+        List.of(
+            "name = " + name,
+            "sql-port = " + port,
+            "http-port = " + (port + 1),
+            "node-port = " + (port + 2),
+            "db = db-1=127.0.0.1:" + (basePort + 2),
+            "memory = 64m",
+            "secrets = " + secretsDir.resolve("nodes").resolve(name),
+            setting);
+    Path config = Files.write(dir.resolve(name + ".conf"), lines);
+    NODES.add(
+        Programs.start(
+            Programs.tidemark(role, "--config", config.toString()), dir.resolve(name + ".log")));
+  }
+
+  private static Session connect(int offset, Path secretsDir, String user, String secret)
+      throws SQLException {
+    String url =
+        "jdbc:postgresql://127.0.0.1:"
+            + (basePort + offset)
+            + "/tidemark?sslmode=verify-full&sslrootcert="
+            + secretsDir.resolve("ca.crt");
+    return new Session(DriverManager.getConnection(url, user, secret));
+  }
+
+  private static Programs.Outcome status(String secret) throws Exception {
+    ProcessBuilder status =
+        Programs.tidemark(
+            "status",
+            "--url=https://127.0.0.1:" + (basePort + 11),
+            "--ca=" + secrets.resolve("ca.crt"));
+    status.environment().put("PGPASSWORD", secret);
+    return Programs.run(status);
+  }
+}

@@ -1,0 +1,164 @@
+package tidemark.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import tidemark.cli.dev.ClusterFile;
+
+/**
+ * A real {@code tidemark dev} cluster for a test, on free ports, with its files in a folder of the
+ * test's. It and every command run on the test's own class path, so nothing needs building first.
+ */
+public final class DevCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Path dir;
+  private final Process dev;
+
+  private DevCluster(Path dir, Process dev) {
+    this.dir = dir;
+    this.dev = dev;
+  }
+
+  /** Starts {@code tidemark dev} with these flags, and returns once it is ready. */
+  public static DevCluster start(Path dir, String... flags)
+      throws IOException, InterruptedException {
+    List<String> arguments =
+        new ArrayList<>(List.of("dev", "--dir=" + dir, "--base-port=" + FreePorts.block()));
+    arguments.addAll(List.of(flags));
+    Path output = Files.createDirectories(dir).resolve("dev.out");
+    DevCluster cluster = new DevCluster(dir, Programs.start(Programs.tidemark(arguments), output));
+    try {
+      Eventually.within(
+          READY_TIMEOUT,
+          "dev to be ready",
+          () -> !cluster.dev.isAlive() || Files.readString(output).contains("\nready"));
+      if (!cluster.dev.isAlive()) {
+        throw new AssertionError("dev has stopped:\n" + Files.readString(output));
+      }
+    } catch (AssertionError e) {
+      cluster.close();
+      throw e;
+    }
+    return cluster;
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** The {@code dev} process itself. */
+  public ProcessHandle process() {
+    return dev.toHandle();
+  }
+
+  public List<ClusterFile.Entry> nodes() {
+    try {
+      return ClusterFile.read(dir).nodes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A node such as {@code db-1}, {@code home-1} or {@code eu-2}. */
+  public ClusterFile.Entry node(String name) {
+    return nodes().stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  public String jdbcUrl(String node) {
+    return "jdbc:postgresql://127.0.0.1:" + node(node).sqlPort() + "/tidemark?user=tidemark";
+  }
+
+  public Connection connect(String node) throws SQLException {
+    return DriverManager.getConnection(jdbcUrl(node));
+  }
+
+  public Session session(String node) throws SQLException {
+    return new Session(connect(node));
+  }
+
+  /** Points a libpq program, such as psql, at a node. */
+  public ProcessBuilder aimedAt(String node, ProcessBuilder program) {
+    program
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST",
+                "127.0.0.1",
+                "PGPORT",
+                Integer.toString(node(node).sqlPort()),
+                "PGUSER",
+                "tidemark",
+                "PGDATABASE",
+                "tidemark"));
+    return program;
+  }
+
+  public URI url(String node, String path) {
+    return URI.create("http://127.0.0.1:" + node(node).httpPort() + path);
+  }
+
+  public HttpResponse<String> get(String node, String path)
+      throws IOException, InterruptedException {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(
+          HttpRequest.newBuilder(url(node, path)).timeout(Duration.ofSeconds(20)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  /** One series, named as {@code /metrics} prints it, labels included. */
+  public double metric(String node, String series) throws IOException, InterruptedException {
+    return get(node, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length() + 1)))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(node + " has no series " + series));
+  }
+
+  /** Runs {@code tidemark fault}, which must succeed. */
+  public void fault(String... action) throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of("fault", "--dir=" + dir));
+    arguments.addAll(List.of(action));
+    Programs.run(Programs.tidemark(arguments)).requireSuccess();
+  }
+
+  public void awaitReady(String node) throws InterruptedException {
+    Eventually.within(
+        READY_TIMEOUT, node + " to be ready", () -> get(node, "/readyz").statusCode() == 200);
+  }
+
+  /** Waits until every cache is ready and has applied the log up to the timestamp. */
+  public void awaitWatermarks(long ts) throws InterruptedException {
+    for (ClusterFile.Entry node : nodes()) {
+      if (node.role().equals("cache")) {
+        Eventually.expect(
+            node.name() + "'s watermark",
+            () -> metric(node.name(), "tidemark_watermark") >= (double) ts);
+        awaitReady(node.name());
+      }
+    }
+  }
+
+  /** Sends SIGTERM, and waits for the cluster to stop. */
+  @Override
+  public void close() {
+    dev.destroy();
+    dev.onExit().orTimeout(1, TimeUnit.MINUTES).join();
+  }
+}
