@@ -177,6 +177,10 @@ public final class Report {
             .select(Series::failed)
             .count());
     Verdict verdict = result.verdict();
+    if (verdict.equals(Verdict.NOTHING)) {
+      line("answers: none checked");
+      return;
+    }
     line(
         "answers: %d right, %d wrong, %d in doubt, %d not checked",
         verdict.right(), verdict.wrong(), verdict.inDoubt(), verdict.skipped());
