@@ -18,7 +18,7 @@ public interface Backend {
   /** A catalog that is as fresh as a read with this token and staleness would be. */
   void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply);
 
-  /** The time at home, as near as this node knows it, in microseconds since 1970. */
+  /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
   long nowMicros();
 
   void read(Read read, Reply<ReadResult> reply);
