@@ -14,7 +14,7 @@ public final class DateTimes {
   public static final long MINUS_INFINITY = Long.MIN_VALUE;
 
   static final long MICROS_PER_SECOND = 1_000_000;
-  static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+  public static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
 
   /** 2000-01-01, counted from 1970-01-01. */
   static final long EPOCH_DAY = 10_957;
@@ -48,7 +48,7 @@ public final class DateTimes {
     return days;
   }
 
-  static long checkedTimestamp(long micros) {
+  public static long checkedTimestamp(long micros) {
     if (micros < FIRST_DAY * MICROS_PER_DAY
         || micros >= (LAST_TIMESTAMP_DAY + 1) * MICROS_PER_DAY) {
       throw ValueErrors.outOfRange(SqlType.TIMESTAMP);
@@ -70,7 +70,7 @@ public final class DateTimes {
   }
 
   /** What the zone's clocks read at an instant. */
-  static long toLocal(long instant, ZoneId zone) {
+  public static long toLocal(long instant, ZoneId zone) {
     return instant + offsetSeconds(instant, zone) * MICROS_PER_SECOND;
   }
 
@@ -78,7 +78,7 @@ public final class DateTimes {
    * The instant at which the zone's clocks read {@code local}. Where a change of offset skips or
    * repeats that reading, PostgreSQL takes the later of the two candidates.
    */
-  static long toInstant(long local, ZoneId zone) {
+  public static long toInstant(long local, ZoneId zone) {
     LocalDateTime clock = LocalDateTime.ofEpochSecond(unixSecond(local), 0, ZoneOffset.UTC);
     ZoneRules rules = zone.getRules();
     ZoneOffsetTransition change = rules.getTransition(clock);

@@ -6,6 +6,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 
 /** The bytes of a catalog, on disk and in the log. Enums go by name, so they may be reordered. */
 final class CatalogCodec {
@@ -52,7 +53,8 @@ final class CatalogCodec {
   private static Column readColumn(ByteReader in) {
     String name = in.string();
     DeclaredType declared =
-        new DeclaredType(SqlType.valueOf(in.string()), (int) in.varLong(), (int) in.varLong());
+        new DeclaredType(
+            SqlType.valueOf(in.string()), new TypeModifier((int) in.varLong(), (int) in.varLong()));
     boolean notNull = in.bool();
     String defaultSql = in.string();
     Column.Generation generation = Column.Generation.valueOf(in.string());

@@ -30,4 +30,16 @@ public record Column(
   public SqlType type() {
     return declared.type();
   }
+
+  Column withNotNull() {
+    return new Column(name, declared, true, defaultSql, generation, sequenceId, missingValue);
+  }
+
+  Column withSequence(int id) {
+    return new Column(name, declared, notNull, defaultSql, generation, id, missingValue);
+  }
+
+  Column withMissingValue(@Nullable Object value) {
+    return new Column(name, declared, notNull, defaultSql, generation, sequenceId, value);
+  }
 }

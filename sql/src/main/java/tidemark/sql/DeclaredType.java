@@ -1,18 +1,19 @@
 package tidemark.sql;
 
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 
-/**
- * A type with its modifiers.
- *
- * @param precision the length of a varchar, the digits of a numeric or the fractional digits of a
- *     timestamp; {@link #UNLIMITED} if none is given
- * @param scale a numeric's digits after the point
- */
-public record DeclaredType(SqlType type, int precision, int scale) {
-  public static final int UNLIMITED = -1;
-
+/** A type with its modifier, such as {@code numeric(8, 2)}. */
+public record DeclaredType(SqlType type, TypeModifier modifier) {
   public static DeclaredType of(SqlType type) {
-    return new DeclaredType(type, UNLIMITED, 0);
+    return new DeclaredType(type, TypeModifier.NONE);
+  }
+
+  public int precision() {
+    return modifier.precision();
+  }
+
+  public int scale() {
+    return modifier.scale();
   }
 }

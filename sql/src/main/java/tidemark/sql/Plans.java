@@ -1,12 +1,23 @@
 package tidemark.sql;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+
 /** The plans of one catalog. It is bounded, and safe for any thread. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Plans {
+  private static final int CACHED_CHARS = 2 << 20;
+
   private final Catalog catalog;
+  private final LoadingCache<Shape, Plan> cache;
 
   public Plans(Catalog catalog) {
     this.catalog = catalog;
+    this.cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHED_CHARS)
+            .weigher((Shape shape, Plan plan) -> shape.weight())
+            .build(shape -> compile(shape, catalog));
   }
 
   public Catalog catalog() {
@@ -15,6 +26,26 @@ public final class Plans {
 
   /** The plan of a shape, the same object for as long as it stays cached. */
   public Plan plan(Shape shape) {
-    throw new UnsupportedOperationException();
+    return cache.get(shape);
+  }
+
+  private static Plan compile(Shape shape, Catalog catalog) {
+    Parser.Syntax syntax = Parser.parse(shape);
+    if (!(syntax.statement() instanceof Statement.Plannable statement)
+        || syntax.command() == null) {
+      throw Errors.unsupported("this statement outside a client's session");
+    }
+    Compilation compilation = new Compilation(catalog, shape.parameterTypes());
+    Plan plan =
+        switch (syntax.command()) {
+          case Command.Select select -> new QueryPlan(compilation, select, statement.kind());
+          case Command.Insert insert -> new InsertPlan(compilation, insert);
+          case Command.Modify modify -> new ModifyPlan(compilation, modify);
+          case Command.Ddl ddl -> new DefinitionPlan(ddl, shape.parameterTypes());
+        };
+    if (compilation.usesSession && statement.kind() != Statement.Kind.TABLELESS_SELECT) {
+      throw Errors.unsupported("a session function in a statement that names a table");
+    }
+    return plan;
   }
 }

@@ -1,8 +1,12 @@
 package tidemark.sql;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
 
 /** The rows of a result: each a length, as a varint, and then the encoded row. */
 public final class ResultRows {
@@ -28,6 +32,15 @@ public final class ResultRows {
 
   public byte[] bytes() {
     return bytes;
+  }
+
+  /** The values of each row. */
+  public List<List<@Nullable Object>> decode() {
+    List<List<@Nullable Object>> rows = new ArrayList<>(count);
+    for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+      rows.add(Arrays.asList(Rows.decode(in.bytes())));
+    }
+    return rows;
   }
 
   public @Nullable Rendering rendering() {

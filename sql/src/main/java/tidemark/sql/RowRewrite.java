@@ -3,12 +3,15 @@ package tidemark.sql;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 
-/** An {@code UPDATE} or {@code DELETE} that can be repeated on any copy of a row, anywhere. */
+/**
+ * An {@code UPDATE} or {@code DELETE} that can be repeated on any copy of a row, anywhere. It is
+ * for one thread at a time.
+ */
 public interface RowRewrite {
   /** Whether the {@code WHERE} selects the row. */
   boolean selects(byte[] row, int offset, int length);
 
-  /** What a selected row becomes, or null if it is deleted. */
+  /** What a selected row becomes, or null if it is deleted. Throws if it breaks a constraint. */
   byte @Nullable [] rewrite(byte[] row, int offset, int length);
 
   /** False only if the {@code WHERE} can select no row whose key lies in the range. */

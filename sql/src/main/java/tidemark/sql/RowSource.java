@@ -11,4 +11,10 @@ public interface RowSource {
   default RowCursor lookUp(KeyRange range) {
     return scan(range, false);
   }
+
+  /**
+   * Called after every few thousand rows of a statement's work, joins in memory included. It may
+   * throw to end the statement.
+   */
+  default void checkpoint() {}
 }

@@ -1,6 +1,9 @@
 package tidemark.sql;
 
-/** Tells which rows of its ranges one call depends on. It may claim too many, never too few. */
+/**
+ * Tells which rows of its ranges one call depends on. It may claim too many, never too few. It is
+ * for one thread at a time.
+ */
 public interface ScanFilters {
   /** The columns that a scan uses, a bit each. The top bit stands for column 63 and all later. */
   long columns(int scan);

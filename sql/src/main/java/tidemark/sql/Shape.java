@@ -8,6 +8,12 @@ import tidemark.core.SqlType;
 /** A statement's text, with its declared parameter types. Equal shapes have the same plan. */
 public record Shape(String sql, List<SqlType> parameterTypes) {
   private static final SqlType[] TYPES = SqlType.values();
+  private static final int ENTRY_WEIGHT = 64;
+
+  /** What it counts for in a cache that is bounded by characters of SQL. */
+  int weight() {
+    return ENTRY_WEIGHT + sql.length() + parameterTypes.size();
+  }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {

@@ -1,10 +1,11 @@
 package tidemark.sql;
 
+import java.util.ArrayList;
 import java.util.List;
+import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 
 /** Turns a client's text into statements. Safe for any thread. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Statements {
   private Statements() {}
 
@@ -13,11 +14,63 @@ public final class Statements {
    * lifted into parameters, so that queries which differ only in them share a shape.
    */
   public static List<Parsed> simple(String text) {
-    throw new UnsupportedOperationException();
+    StatementScanner scanner = new StatementScanner(text);
+    List<Parsed> statements = new ArrayList<>(1);
+    while (scanner.next()) {
+      if (scanner.highestParameter() > 0) {
+        throw Errors.noParameter("$" + scanner.highestParameter());
+      }
+      if (statements.size() == Limits.STATEMENTS_PER_MESSAGE) {
+        throw Errors.limit("query has more than " + statements.size() + " statements");
+      }
+      statements.add(lifted(scanner));
+    }
+    if (statements.isEmpty()) {
+      statements.add(new Parsed(new Statement.Empty(), List.of(), 0));
+    }
+    // A comment after the last semicolon belongs to the statement before it.
+    long trailing = scanner.takeToken();
+    if (trailing > statements.getLast().token()) {
+      Parsed last = statements.removeLast();
+      statements.add(new Parsed(last.statement(), last.literals(), trailing));
+    }
+    return statements;
   }
 
   /** The one statement of a Parse message. It has no lifted literals. */
   public static Parsed prepared(String text, List<SqlType> parameterTypes) {
-    throw new UnsupportedOperationException();
+    StatementScanner scanner = new StatementScanner(text);
+    if (!scanner.next()) {
+      return new Parsed(new Statement.Empty(), List.of(), scanner.takeToken());
+    }
+    Shape shape = new Shape(scanner.source(), List.copyOf(parameterTypes));
+    if (scanner.next()) {
+      throw Errors.syntax("cannot insert multiple commands into a prepared statement");
+    }
+    return new Parsed(Parser.parse(shape).statement(), List.of(), scanner.takeToken());
+  }
+
+  private static Parsed lifted(StatementScanner scanner) {
+    long token = scanner.takeToken();
+    try {
+      if (scanner.canLift()) {
+        List<Object> values = new ArrayList<>();
+        return new Parsed(Parser.parse(scanner.lift(values)).statement(), values, token);
+      }
+      String value = scanner.settingValue();
+      if (value != null
+          && parse(scanner.sourceWithoutSettingValue()) instanceof Statement.SetParameter set
+          && "".equals(set.value())) {
+        Statement whole = new Statement.SetParameter(set.name(), value, set.local());
+        return new Parsed(whole, List.of(), token);
+      }
+    } catch (SqlException _) {
+      // The text as written has the last word, and its error quotes what the client sent.
+    }
+    return new Parsed(parse(scanner.source()), List.of(), token);
+  }
+
+  private static Statement parse(String sql) {
+    return Parser.parse(new Shape(sql, List.of())).statement();
   }
 }

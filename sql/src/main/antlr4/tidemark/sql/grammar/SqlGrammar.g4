@@ -1,0 +1,266 @@
+// The SQL subset. Its tokens come from the hand-written Lexer, by way of Tokens.
+// It is written so that SLL prediction is enough: no decision depends on the calling rule.
+parser grammar SqlGrammar;
+
+tokens {
+  NAME, QUOTED_NAME, INTEGER, DECIMAL, STRING, PARAMETER,
+  OPEN, CLOSE, OPEN_BRACKET, CLOSE_BRACKET, COMMA, DOT, COLONS,
+  PLUS, MINUS, STAR, SLASH, PERCENT, CONCAT, EQUALS, COMPARISON,
+  // A function that is written without parentheses, such as current_date.
+  NILADIC,
+  // A word that PostgreSQL reserves, and an operator, that the subset has no use for.
+  RESERVED, OTHER_SYMBOL,
+  // From here on each token is the keyword of its name.
+  ALL, AND, ANY, ARRAY, AS, ASC, BETWEEN, CASE, CAST, CHECK, COLUMN, CONSTRAINT, CREATE,
+  CROSS, DEFAULT, DEFERRABLE, DESC, DISTINCT, DO, ELSE, END, FALSE, FETCH, FOR, FROM, GROUP,
+  HAVING, ILIKE, IN, INNER, INTO, IS, ISNULL, JOIN, LEFT, LIKE, LIMIT, NOT, NOTNULL, NULL,
+  OFFSET, ON, ONLY, OR, ORDER, OUTER, PRIMARY, RETURNING, SELECT, SOME, TABLE, THEN, TO, TRUE,
+  UNIQUE, USING, WHEN, WHERE, WITH, ABORT, ADD, ALTER, ALWAYS, BEGIN, BY, CASCADE, CHARACTER,
+  CHARACTERISTICS, COMMIT, COMMITTED, CONFLICT, CONTINUE, COPY, CSV, DEALLOCATE, DELETE,
+  DELIMITER, DISCARD, DOUBLE, DROP, ESCAPE, EXISTS, EXPLAIN, FIRST, GENERATED, HEADER,
+  IDENTITY, IF, INDEX, INSERT, INTERVAL, ISOLATION, KEY, LAST, LEVEL, LOCAL, NEXT, NO,
+  NOTHING, NULLS, OVERRIDING, PRECISION, PREPARE, QUOTE, READ, REPEATABLE, RESET, RESTART,
+  RESTRICT, ROLLBACK, ROW, ROWS, SERIALIZABLE, SESSION, SET, SHARE, SHOW, START, STDIN,
+  STDOUT, SYSTEM, TIME, TRANSACTION, TRUNCATE, UNCOMMITTED, UNKNOWN, UPDATE, VALUE, VALUES,
+  VARYING, WITHOUT, WORK, WRITE, ZONE
+}
+
+root: statement EOF;
+
+statement
+  : command                                                                   # commandStatement
+  | EXPLAIN command                                                           # explain
+  | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?       # begin
+  | (COMMIT | END) (WORK | TRANSACTION)?                                      # commit
+  | (ROLLBACK | ABORT) (WORK | TRANSACTION)?                                  # rollback
+  | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes            # setTransaction
+  | SET (SESSION | LOCAL)? (TIME ZONE | setting (TO | EQUALS))
+    (DEFAULT | settingValue (COMMA settingValue)*)                            # set
+  | SHOW (ALL | TIME ZONE | TRANSACTION ISOLATION LEVEL | setting)            # show
+  | RESET (ALL | TIME ZONE | setting)                                         # reset
+  | DISCARD (ALL | name)                                                      # discard
+  | DEALLOCATE PREPARE? (ALL | name)                                          # deallocate
+  | COPY (qualifiedName names? | OPEN select CLOSE)
+    (FROM | TO) (STDIN | STDOUT | STRING) WITH?
+    (OPEN copyOption (COMMA copyOption)* CLOSE | oldCopyOption*)              # copy
+  ;
+
+command
+  : select | insert | update | delete
+  | createTable | createIndex | alterTable | drop | truncate
+  ;
+
+// Sessions
+
+transactionModes: transactionMode (COMMA? transactionMode)*;
+
+transactionMode
+  : ISOLATION LEVEL (SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED))
+  | READ (ONLY | WRITE)
+  | NOT? DEFERRABLE
+  ;
+
+setting: name (DOT name)*;
+
+settingValue: (PLUS | MINUS)? (INTEGER | DECIMAL) | STRING | ON | TRUE | FALSE | name;
+
+copyOption: label (settingValue | STAR | names)?;
+
+oldCopyOption: CSV | HEADER | (DELIMITER | NULL | QUOTE | ESCAPE) AS? STRING;
+
+// Definitions
+
+createTable
+  : CREATE TABLE ifNotExists? qualifiedName OPEN tableElement (COMMA tableElement)* CLOSE
+  ;
+
+tableElement: columnDefinition | tableConstraint;
+
+columnDefinition: name type columnConstraint*;
+
+columnConstraint
+  : (CONSTRAINT name)?
+    ( NOT? NULL
+    | DEFAULT value
+    | PRIMARY KEY
+    | UNIQUE
+    | CHECK OPEN expression CLOSE
+    | GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY
+    )
+  ;
+
+tableConstraint: (CONSTRAINT name)? ((PRIMARY KEY | UNIQUE) names | CHECK OPEN expression CLOSE);
+
+createIndex
+  : CREATE UNIQUE? INDEX (ifNotExists? index=name)? ON qualifiedName (USING method=name)?
+    OPEN sortItem (COMMA sortItem)* CLOSE
+  ;
+
+alterTable: ALTER TABLE ifExists? ONLY? qualifiedName addition (COMMA addition)*;
+
+addition: ADD (COLUMN? ifNotExists? columnDefinition | tableConstraint);
+
+drop: DROP (TABLE | INDEX) ifExists? qualifiedName (COMMA qualifiedName)* (CASCADE | RESTRICT)?;
+
+truncate
+  : TRUNCATE TABLE? qualifiedName (COMMA qualifiedName)* ((RESTART | CONTINUE) IDENTITY)?
+    (CASCADE | RESTRICT)?
+  ;
+
+ifExists: IF EXISTS;
+
+ifNotExists: IF NOT EXISTS;
+
+// Mutations
+
+insert
+  : INSERT INTO qualifiedName (AS name)? names? (OVERRIDING SYSTEM VALUE)?
+    (DEFAULT VALUES | VALUES valuesRow (COMMA valuesRow)* | select | OPEN select CLOSE)
+    onConflict? returning?
+  ;
+
+valuesRow: OPEN expression (COMMA expression)* CLOSE;
+
+onConflict
+  : ON CONFLICT (names | ON CONSTRAINT name)? DO (NOTHING | UPDATE SET assignments where?)
+  ;
+
+update: UPDATE qualifiedName (AS? name)? SET assignments where? returning?;
+
+delete: DELETE FROM qualifiedName (AS? name)? where? returning?;
+
+assignments: assignment (COMMA assignment)*;
+
+assignment: name EQUALS expression;
+
+returning: RETURNING selectItems;
+
+// Queries
+
+select
+  : SELECT (ALL | DISTINCT)? selectItems
+    (FROM fromItem (COMMA fromItem)*)?
+    where?
+    (GROUP BY groupBy+=expression (COMMA groupBy+=expression)*)?
+    (HAVING having=expression)?
+    (ORDER BY sortItem (COMMA sortItem)*)?
+    (limit | offset | lock)*
+  ;
+
+selectItems: selectItem (COMMA selectItem)*;
+
+selectItem: (qualifiedName DOT)? STAR | expression (AS label | name)?;
+
+fromItem: relation join*;
+
+join
+  : CROSS JOIN relation
+  | (INNER | LEFT OUTER?)? JOIN relation (ON expression | USING names)
+  ;
+
+relation
+  : (qualifiedName (OPEN expressions CLOSE)? | OPEN select CLOSE) (AS? name names?)?
+  | OPEN fromItem CLOSE
+  ;
+
+where: WHERE expression;
+
+sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
+
+limit: LIMIT (ALL | expression) | FETCH (FIRST | NEXT) value? (ROW | ROWS) ONLY;
+
+offset: OFFSET expression (ROW | ROWS)?;
+
+lock: FOR ((NO KEY)? UPDATE | KEY? SHARE);
+
+// Expressions, from the loosest binding to the tightest
+
+expressions: expression (COMMA expression)*;
+
+expression: conjunction (OR conjunction)*;
+
+conjunction: negation (AND negation)*;
+
+negation: NOT negation | comparison test*;
+
+test: ISNULL | NOTNULL | IS NOT? (NULL | TRUE | FALSE | UNKNOWN | DISTINCT FROM comparison);
+
+comparison
+  : left=membership
+    ( operator=(EQUALS | COMPARISON)
+      ((ANY | SOME | ALL) OPEN (select | expression) CLOSE | right=membership)
+    )?
+  ;
+
+membership
+  : value
+    ( NOT?
+      ( BETWEEN value AND value
+      | IN OPEN (select | expressions) CLOSE
+      | (LIKE | ILIKE) value (ESCAPE value)?
+      )
+    )?
+  ;
+
+value
+  : primary
+  | value COLONS type
+  | operator=(PLUS | MINUS) value
+  | value operator=(STAR | SLASH | PERCENT) value
+  | value operator=(PLUS | MINUS) value
+  | value operator=CONCAT value
+  ;
+
+primary
+  : (INTEGER | DECIMAL | STRING | NULL | TRUE | FALSE)                        # literal
+  | PARAMETER                                                                 # parameter
+  | DEFAULT                                                                   # defaultValue
+  | NILADIC (OPEN CLOSE)?                                                     # niladic
+  | INTERVAL STRING                                                           # interval
+  | typeName zone? (STRING | PARAMETER)                                       # typedLiteral
+  | EXISTS OPEN select CLOSE                                                  # exists
+  | qualifiedName OPEN (STAR | (DISTINCT | ALL)? expressions)? CLOSE          # call
+  | qualifiedName                                                             # column
+  | CAST OPEN expression AS type CLOSE                                        # cast
+  | CASE operand=expression? when+ (ELSE otherwise=expression)? END           # caseExpression
+  | ARRAY OPEN_BRACKET expressions? CLOSE_BRACKET                             # array
+  | OPEN select CLOSE                                                         # subquery
+  | OPEN expressions CLOSE                                                    # parenthesized
+  ;
+
+when: WHEN expression THEN expression;
+
+type: typeName (OPEN INTEGER (COMMA INTEGER)? CLOSE)? zone? (OPEN_BRACKET CLOSE_BRACKET)?;
+
+typeName: DOUBLE PRECISION | CHARACTER VARYING | qualifiedName;
+
+zone: (WITH | WITHOUT) TIME ZONE;
+
+// Names
+
+names: OPEN name (COMMA name)* CLOSE;
+
+qualifiedName: name (DOT label)*;
+
+// After AS or a dot, any word will do.
+label
+  : name | NILADIC | RESERVED
+  | ALL | AND | ANY | ARRAY | AS | ASC | BETWEEN | CASE | CAST | CHECK | COLUMN | CONSTRAINT
+  | CREATE | CROSS | DEFAULT | DEFERRABLE | DESC | DISTINCT | DO | ELSE | END | FALSE | FETCH
+  | FOR | FROM | GROUP | HAVING | ILIKE | IN | INNER | INTO | IS | ISNULL | JOIN | LEFT | LIKE
+  | LIMIT | NOT | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER | PRIMARY
+  | RETURNING | SELECT | SOME | TABLE | THEN | TO | TRUE | UNIQUE | USING | WHEN | WHERE
+  | WITH
+  ;
+
+name
+  : NAME | QUOTED_NAME
+  | ABORT | ADD | ALTER | ALWAYS | BEGIN | BY | CASCADE | CHARACTER | CHARACTERISTICS | COMMIT
+  | COMMITTED | CONFLICT | CONTINUE | COPY | CSV | DEALLOCATE | DELETE | DELIMITER | DISCARD
+  | DOUBLE | DROP | ESCAPE | EXISTS | EXPLAIN | FIRST | GENERATED | HEADER | IDENTITY | IF
+  | INDEX | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL | NEXT | NO | NOTHING
+  | NULLS | OVERRIDING | PRECISION | PREPARE | QUOTE | READ | REPEATABLE | RESET | RESTART
+  | RESTRICT | ROLLBACK | ROW | ROWS | SERIALIZABLE | SESSION | SET | SHARE | SHOW | START
+  | STDIN | STDOUT | SYSTEM | TIME | TRANSACTION | TRUNCATE | UNCOMMITTED | UNKNOWN | UPDATE
+  | VALUE | VALUES | VARYING | WITHOUT | WORK | WRITE | ZONE
+  ;

@@ -1,0 +1,141 @@
+package tidemark.sql;
+
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Arithmetic;
+import tidemark.core.Comparisons;
+import tidemark.core.SqlType;
+
+/** One aggregate of a query, which leaves its value for each group in a slot. */
+record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
+  enum Kind {
+    COUNT,
+    SUM,
+    AVG,
+    MIN,
+    MAX;
+
+    static @Nullable Kind named(String function) {
+      return switch (function) {
+        case "count" -> COUNT;
+        case "sum" -> SUM;
+        case "avg" -> AVG;
+        case "min" -> MIN;
+        case "max" -> MAX;
+        default -> null;
+      };
+    }
+
+    SqlType resultType(SqlType argument) {
+      return switch (this) {
+        case COUNT -> SqlType.BIGINT;
+        case SUM, AVG -> {
+          if (argument == SqlType.DOUBLE) {
+            yield argument;
+          }
+          boolean small = argument == SqlType.SMALLINT || argument == SqlType.INTEGER;
+          yield this == SUM && small ? SqlType.BIGINT : SqlType.NUMERIC;
+        }
+        case MIN, MAX -> argument.isText() ? SqlType.TEXT : argument;
+      };
+    }
+  }
+
+  static Accumulator[] start(List<Aggregate> aggregates) {
+    Accumulator[] accumulators = new Accumulator[aggregates.size()];
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i] = new Accumulator(aggregates.get(i));
+    }
+    return accumulators;
+  }
+
+  /** The aggregate of the rows of one group so far. */
+  static final class Accumulator {
+    private final Aggregate aggregate;
+    private final @Nullable Set<Object> seen;
+    private long count;
+
+    /** The part of a sum of integers that has not been moved to {@link #value} by an overflow. */
+    private long integerSum;
+
+    private @Nullable Object value;
+
+    private Accumulator(Aggregate aggregate) {
+      this.aggregate = aggregate;
+      this.seen = aggregate.distinct ? new HashSet<>() : null;
+    }
+
+    void add(Run run, Run.Memory memory) {
+      Object next = aggregate.argument.eval(run);
+      if (next == null) {
+        return;
+      }
+      if (seen != null) {
+        if (!seen.add(Comparisons.normalize(next))) {
+          return;
+        }
+        memory.hold(2 * Run.Memory.sizeOfValue(next));
+      }
+      count++;
+      switch (aggregate.kind) {
+        case COUNT -> {}
+        case SUM, AVG -> addToSum(next);
+        case MIN -> value = value == null || Comparisons.compare(next, value) <= 0 ? next : value;
+        case MAX -> value = value == null || Comparisons.compare(next, value) >= 0 ? next : value;
+      }
+    }
+
+    /** Puts the result in its slot, and starts afresh. */
+    void finish(Run run) {
+      run.slots[aggregate.result.index()] = result();
+      count = 0;
+      integerSum = 0;
+      value = null;
+      if (seen != null) {
+        seen.clear();
+      }
+    }
+
+    private void addToSum(Object next) {
+      if (next instanceof Long integer) {
+        long sum = integerSum + integer;
+        if (((integerSum ^ sum) & (integer ^ sum)) < 0) {
+          value = numericSum();
+          sum = integer;
+        }
+        integerSum = sum;
+      } else {
+        value = value == null ? next : Arithmetic.add(aggregate.result.type(), value, next);
+      }
+    }
+
+    private @Nullable Object result() {
+      if (aggregate.kind == Kind.COUNT) {
+        return count;
+      }
+      if (count == 0 || aggregate.kind == Kind.MIN || aggregate.kind == Kind.MAX) {
+        return value;
+      }
+      if (value instanceof Double sum) {
+        return aggregate.kind == Kind.AVG ? sum / (double) count : sum;
+      }
+      if (aggregate.kind == Kind.AVG) {
+        return Arithmetic.average(numericSum(), count);
+      }
+      if (aggregate.result.type() == SqlType.BIGINT) {
+        return integerSum;
+      }
+      return numericSum();
+    }
+
+    private BigDecimal numericSum() {
+      if (!(value instanceof BigDecimal moved)) {
+        return BigDecimal.valueOf(integerSum);
+      }
+      return integerSum == 0 ? moved : moved.add(BigDecimal.valueOf(integerSum));
+    }
+  }
+}

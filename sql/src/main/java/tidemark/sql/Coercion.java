@@ -1,0 +1,146 @@
+package tidemark.sql;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import tidemark.core.Casts;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
+import tidemark.core.TypeModifier;
+
+/** Gives expressions the types that their places need, by PostgreSQL's rules. */
+final class Coercion {
+  private final Compilation compilation;
+
+  Coercion(Compilation compilation) {
+    this.compilation = compilation;
+  }
+
+  /** Whether values of the two types are held, compared and indexed alike. */
+  static boolean areAlike(SqlType a, SqlType b) {
+    if (a.isArray() && b.isArray()) {
+      return areAlike(a.element(), b.element());
+    }
+    return a == b || (a.isInteger() && b.isInteger()) || (a.isText() && b.isText());
+  }
+
+  /** Makes a conversion that is known to be implicit. It is left out if it changes no value. */
+  Expr implicit(Expr value, SqlType type) {
+    if (value.type() == SqlType.UNKNOWN) {
+      return typed(value, type);
+    }
+    return areAlike(value.type(), type)
+        ? value
+        : compilation.hoist(convert(value, DeclaredType.of(type), false));
+  }
+
+  List<Expr> implicit(List<Expr> values, SqlType type) {
+    return values.stream().map(value -> implicit(value, type)).toList();
+  }
+
+  /** A value that nothing gives a type is text. */
+  Expr resolved(Expr value) {
+    return value.type() == SqlType.UNKNOWN ? typed(value, SqlType.TEXT) : value;
+  }
+
+  Expr explicit(Expr value, DeclaredType target) {
+    if (!Casts.isExplicit(value.type(), target.type())) {
+      throw Errors.of(
+          "42846", "cannot cast type %s to %s", value.type().sqlName(), target.type().sqlName());
+    }
+    return convert(value, target, true);
+  }
+
+  Expr assigned(Expr value, Column column) {
+    if (!Casts.isAssignable(value.type(), column.type())) {
+      throw Errors.of(
+          "42804",
+          "column \"%s\" is of type %s but expression is of type %s",
+          column.name(),
+          column.type().sqlName(),
+          value.type().sqlName());
+    }
+    return convert(value, column.declared(), false);
+  }
+
+  /** The argument of a clause or keyword that takes one type. */
+  Expr argument(Expr value, SqlType type, String construct) {
+    if (!Casts.isAssignable(value.type(), type)) {
+      throw Errors.of(
+          "42804",
+          "argument of %s must be type %s, not type %s",
+          construct,
+          type.sqlName(),
+          value.type().sqlName());
+    }
+    return convert(value, DeclaredType.of(type), false);
+  }
+
+  /** The type in which an operator meets two values. */
+  static SqlType operandType(SqlType left, String operator, SqlType right) {
+    SqlType common = Casts.commonType(left, right);
+    if (common == null) {
+      throw noOperator(left, operator, right);
+    }
+    if (common.isArray()) {
+      throw Errors.unsupported("operator " + operator + " on arrays");
+    }
+    return common == SqlType.UNKNOWN || common.isText() ? SqlType.TEXT : common;
+  }
+
+  /** The type of a construct that may give any of these values. */
+  static SqlType resultType(List<Expr> values, String construct) {
+    SqlType type = SqlType.UNKNOWN;
+    for (Expr value : values) {
+      SqlType common = Casts.commonType(type, value.type());
+      if (common == null) {
+        throw Errors.of(
+            "42804",
+            "%s types %s and %s cannot be matched",
+            construct,
+            type.sqlName(),
+            value.type().sqlName());
+      }
+      type = common;
+    }
+    return type == SqlType.UNKNOWN ? SqlType.TEXT : type;
+  }
+
+  /** Arrays can be passed and returned, but have no order here. */
+  static Expr requireComparable(Expr value) {
+    if (value.type().isArray()) {
+      throw Errors.unsupported("comparing, sorting or grouping arrays");
+    }
+    return value;
+  }
+
+  static SqlException noOperator(SqlType left, String operator, SqlType right) {
+    return Errors.of(
+        "42883", "operator does not exist: %s %s %s", left.sqlName(), operator, right.sqlName());
+  }
+
+  private Expr convert(Expr value, DeclaredType target, boolean explicit) {
+    SqlType type = target.type();
+    Expr typed = value.type() == SqlType.UNKNOWN ? typed(value, type) : value;
+    if (typed.type() == type && target.modifier().equals(TypeModifier.NONE)) {
+      return typed;
+    }
+    compilation.usesTimeZone |= Casts.usesTimeZone(typed.type(), type);
+    return new Scalar.Cast(typed, type, target.modifier(), explicit);
+  }
+
+  /** Gives a type to a parameter, a string or a null that has none. */
+  private Expr typed(Expr unknown, SqlType type) {
+    if (unknown instanceof Expr.Argument argument) {
+      return compilation.inferParameter(argument.index(), type);
+    }
+    if (!(((Expr.Constant) unknown).value() instanceof String text)) {
+      return new Expr.Constant(null, type);
+    }
+    Object value = TextFormat.parse(type, text, ZoneOffset.UTC);
+    // The plan is shared between time zones, so such a value has to wait for the call.
+    return TextFormat.dependsOnZone(type)
+        ? implicit(new Expr.Constant(text, SqlType.TEXT), type)
+        : new Expr.Constant(value, type);
+  }
+}

@@ -1,0 +1,29 @@
+package tidemark.sql;
+
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows that a mutation touches, and gathers its {@code RETURNING}. */
+final class Effects {
+  private static final ResultRows NOTHING = new ResultRows(0, new byte[0]);
+
+  private final Expr[] returning;
+  private final @Nullable ResultWriter returned;
+  private long rowCount;
+
+  Effects(Outputs outputs) {
+    returning = outputs.values().toArray(Expr[]::new);
+    returned = returning.length == 0 ? null : new ResultWriter(returning.length);
+  }
+
+  /** Notes the target's current row. */
+  void addRow(Run run) {
+    rowCount++;
+    if (returned != null) {
+      returned.accept(Expr.evalAll(returning, run));
+    }
+  }
+
+  Mutation.Effect finish() {
+    return new Mutation.Effect(rowCount, returned == null ? NOTHING : returned.finish());
+  }
+}

@@ -1,0 +1,51 @@
+package tidemark.sql;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+
+/** The errors that several parts of the SQL layer raise. */
+final class Errors {
+  private static final int MAX_QUOTED_CHARS = 100;
+
+  private Errors() {}
+
+  static SqlException unsupported(String construct) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+  }
+
+  static SqlException syntax(String message) {
+    return new SqlException("42601", message);
+  }
+
+  static SqlException syntaxNear(String problem, String text) {
+    String shown = text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS));
+    return syntax(problem + " at or near \"" + shown + "\"");
+  }
+
+  static SqlException limit(String message) {
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
+  }
+
+  static SqlException tooDeep() {
+    return new SqlException("54001", "statement is nested too deeply");
+  }
+
+  @FormatMethod
+  static SqlException of(String state, @FormatString String format, Object... arguments) {
+    return new SqlException(state, format.formatted(arguments));
+  }
+
+  static SqlException noColumn(Table table, String column) {
+    return of("42703", "column \"%s\" of relation \"%s\" does not exist", column, table.name());
+  }
+
+  static SqlException noParameter(String name) {
+    return of("42P02", "there is no parameter %s", name);
+  }
+
+  static SqlException repeatedColumn(String column) {
+    return of("42701", "column \"%s\" specified more than once", column);
+  }
+}

@@ -1,0 +1,99 @@
+package tidemark.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.sql.Command.From;
+import tidemark.sql.Command.Join;
+
+/** Binds the relations of a {@code FROM} clause, and the conditions of its joins. */
+final class FromClause {
+  final List<JoinOrder.Input> inputs = new ArrayList<>();
+
+  /** Joins nest only to the left, so an inner join's condition can be treated as part of WHERE. */
+  final List<Expr> innerConditions = new ArrayList<>();
+
+  private final Compilation compilation;
+  private final Scope scope;
+
+  /** Adds the relations to the scope. */
+  FromClause(Compilation compilation, Scope scope, List<From> from) {
+    this.compilation = compilation;
+    this.scope = scope;
+    if (from.size() > Limits.RELATIONS_PER_SELECT) {
+      throw Errors.limit("a SELECT can join at most " + Limits.RELATIONS_PER_SELECT + " tables");
+    }
+    Scope joined = scope.sibling();
+    for (From item : from) {
+      if (item.join() == Join.NONE) {
+        scope.addAll(joined);
+        joined = scope.sibling();
+      }
+      Relation relation = relation(item);
+      List<Expr> on = join(joined, relation, item);
+      inputs.add(new JoinOrder.Input(relation, item.join() == Join.LEFT ? on : null));
+      if (item.join() != Join.LEFT) {
+        innerConditions.addAll(on);
+      }
+    }
+    scope.addAll(joined);
+  }
+
+  private List<Expr> join(Scope joined, Relation relation, From item) {
+    Binder binder = new Binder(compilation, joined, "JOIN/ON");
+    List<Expr> equalities = new ArrayList<>();
+    List<Scope.Field> merged = new ArrayList<>();
+    for (String name : item.using()) {
+      if (item.using().indexOf(name) != item.using().lastIndexOf(name)) {
+        throw Errors.repeatedColumn(name);
+      }
+      List<Expr> sides = List.of(shared(joined, name), shared(Scope.of(relation), name));
+      DeclaredType type = DeclaredType.of(Coercion.resultType(sides, "JOIN/USING"));
+      equalities.add(binder.compare(Comparison.EQUAL, sides.getFirst(), sides.getLast()));
+      merged.add(new Scope.Field(name, compilation.coercion.explicit(sides.getFirst(), type)));
+    }
+    joined.add(relation);
+    joined.merge(merged);
+    return item.on() == null ? equalities : binder.conjuncts(item.on());
+  }
+
+  private static Expr shared(Scope side, String name) {
+    if (!side.hasColumn(name)) {
+      throw Errors.of("42703", "column \"%s\" specified in USING clause does not exist", name);
+    }
+    return side.resolve(new Node.ColumnName(null, name));
+  }
+
+  private Relation relation(From item) {
+    Relation relation =
+        switch (item.origin()) {
+          case Command.NamedTable(String name) ->
+              compilation.relation(compilation.catalog.requireTable(name), item.alias());
+          case Command.DerivedTable(Command.Select select) -> derived(select, item.alias());
+          case Command.GenerateSeries(List<Node> arguments) -> series(arguments, item.alias());
+        };
+    List<ResultColumn> columns = new ArrayList<>(relation.columns());
+    List<String> aliases = item.columnAliases();
+    if (aliases.size() > columns.size()) {
+      throw Errors.of("42P10", "table \"%s\" has fewer columns than are named", item.alias());
+    }
+    for (int i = 0; i < aliases.size(); i++) {
+      columns.set(i, new ResultColumn(aliases.get(i), columns.get(i).type()));
+    }
+    return new Relation(
+        item.alias(), relation.firstSlot(), columns, relation.table(), relation.source());
+  }
+
+  private Relation derived(Command.Select select, String alias) {
+    return new SelectPlanner(compilation, scope.sibling(), select)
+        .plan(List.of())
+        .asRelation(compilation, alias);
+  }
+
+  private Relation series(List<Node> arguments, String alias) {
+    List<Expr> given = new Binder(compilation, scope.sibling(), "FROM").bindAll(arguments);
+    List<Expr> bounds = new Functions(compilation, "generate_series", given).series();
+    int slot = compilation.newSlots(1);
+    List<ResultColumn> columns = List.of(new ResultColumn(alias, bounds.getFirst().type()));
+    return new Relation(alias, slot, columns, null, Source.series(bounds, slot));
+  }
+}

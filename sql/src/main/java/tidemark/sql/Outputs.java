@@ -1,0 +1,74 @@
+package tidemark.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
+
+/** A select list, or that of {@code RETURNING}, with its stars expanded and its columns named. */
+record Outputs(List<ResultColumn> columns, List<Expr> values) {
+  /**
+   * Binds a list.
+   *
+   * @param expected the types that untyped values take, by position; past its end they are text
+   */
+  static Outputs bind(
+      List<Command.Item> items,
+      Binder binder,
+      Scope scope,
+      Coercion coercion,
+      List<SqlType> expected) {
+    List<ResultColumn> columns = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    for (Command.Item item : items) {
+      List<Scope.Field> fields =
+          item.node() instanceof Node.Star star ? scope.expand(star) : List.of(field(item, binder));
+      for (Scope.Field field : fields) {
+        Expr value = field.value();
+        if (value.type() == SqlType.UNKNOWN) {
+          int position = values.size();
+          value =
+              coercion.implicit(
+                  value, position < expected.size() ? expected.get(position) : SqlType.TEXT);
+        }
+        values.add(value);
+        columns.add(new ResultColumn(field.name(), value.type()));
+      }
+      if (values.size() > Limits.COLUMNS) {
+        throw Errors.of("54011", "a result can have at most %d columns", Limits.COLUMNS);
+      }
+    }
+    return new Outputs(List.copyOf(columns), values);
+  }
+
+  private static Scope.Field field(Command.Item item, Binder binder) {
+    return new Scope.Field(name(item), binder.bind(item.node()));
+  }
+
+  private static String name(Command.Item item) {
+    String name = item.alias() != null ? item.alias() : ownName(item.node());
+    if (name != null) {
+      return name;
+    }
+    return switch (item.node()) {
+      case Node.Cast(_, DeclaredType(SqlType type, _)) ->
+          (type.isArray() ? type.element() : type).catalogName();
+      case Node.Case _ -> "case";
+      default -> "?column?";
+    };
+  }
+
+  /** The name that an expression keeps even through a cast, or null if it has none. */
+  private static @Nullable String ownName(@Nullable Node node) {
+    return switch (node) {
+      case Node.ColumnName column -> column.column();
+      case Node.FunctionCall call -> call.name().substring(call.name().lastIndexOf('.') + 1);
+      case Node.Cast cast -> ownName(cast.operand());
+      case Node.Case choice -> ownName(choice.otherwise());
+      case Node.ArrayOf _ -> "array";
+      case Node.Subquery(Command.Select select, Node.Subquery.Use use) ->
+          use == Node.Subquery.Use.EXISTS ? "exists" : name(select.items().getFirst());
+      case null, default -> null;
+    };
+  }
+}

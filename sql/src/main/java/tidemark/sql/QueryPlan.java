@@ -1,0 +1,97 @@
+package tidemark.sql;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+
+/** A planned {@code SELECT} statement. */
+final class QueryPlan implements Query {
+  private final Selection selection;
+  private final Program program;
+  private final Statement.Kind kind;
+  private final boolean isVolatile;
+  private final boolean usesTimeZone;
+
+  /** The first scan whose ranges follow from the call alone. */
+  private final @Nullable TableScan leadingScan;
+
+  QueryPlan(Compilation compilation, Command.Select select, Statement.Kind kind) {
+    this.kind = kind;
+    selection = new SelectPlanner(compilation, new Scope(null), select).plan(List.of());
+    program = compilation.finish();
+    isVolatile = compilation.isVolatile;
+    usesTimeZone = compilation.usesTimeZone;
+    leadingScan =
+        compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
+  }
+
+  @Override
+  public List<SqlType> parameterTypes() {
+    return program.parameterTypes();
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return selection.columns();
+  }
+
+  @Override
+  public ResultRows execute(Call call, RowSource source, List<Scanned> scanned) {
+    return execute(new Run(program, call, source, scanned));
+  }
+
+  @Override
+  public ResultRows executeInSession(Call call, SessionFunctions session) {
+    Run run = new Run(program, call);
+    run.useSession(session);
+    return execute(run);
+  }
+
+  @Override
+  public ScanFilters filters(Call call) {
+    return program.filters(call);
+  }
+
+  @Override
+  public @Nullable KeyRange firstRange(Call call) {
+    try {
+      return leadingScan == null ? null : leadingScan.firstRange(new Run(program, call));
+    } catch (SqlException _) {
+      // Running the query raises the same error, before it reads anything.
+      return null;
+    }
+  }
+
+  @Override
+  public boolean readsTables() {
+    return kind != Statement.Kind.TABLELESS_SELECT;
+  }
+
+  @Override
+  public boolean isVolatile() {
+    return isVolatile;
+  }
+
+  @Override
+  public boolean usesTimeZone() {
+    return usesTimeZone;
+  }
+
+  @Override
+  public boolean locksRows() {
+    return kind == Statement.Kind.SELECT_FOR_UPDATE;
+  }
+
+  private ResultRows execute(Run run) {
+    ResultWriter result = new ResultWriter(selection.columns().size());
+    selection.forEach(run, result);
+    return result.finish();
+  }
+
+  private static boolean isBoundByCall(TableScan scan) {
+    return scan.access().restrictions().stream()
+        .noneMatch(restriction -> restriction.value().depends(Expr.ON_ROW | Expr.ON_TABLES));
+  }
+}

@@ -1,0 +1,144 @@
+package tidemark.sql;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+
+/** The columns that an expression can name. */
+final class Scope {
+  /** A column under the name by which it can be used alone. */
+  record Field(String name, Expr value) {}
+
+  private final @Nullable Scope outer;
+  private final Set<Expr> outerReferences;
+  private final List<Relation> relations = new ArrayList<>();
+  private final List<Field> fields = new ArrayList<>();
+
+  /** A scope for a statement, or with an outer one, for a subquery. */
+  Scope(@Nullable Scope outer) {
+    this(outer, new LinkedHashSet<>());
+  }
+
+  private Scope(@Nullable Scope outer, Set<Expr> outerReferences) {
+    this.outer = outer;
+    this.outerReferences = outerReferences;
+  }
+
+  static Scope of(Relation... relations) {
+    Scope scope = new Scope(null);
+    for (Relation relation : relations) {
+      scope.add(relation);
+    }
+    return scope;
+  }
+
+  /** An empty scope of the same query, which sees the enclosing queries but not this scope. */
+  Scope sibling() {
+    return new Scope(outer, outerReferences);
+  }
+
+  void add(Relation relation) {
+    addRelation(relation);
+    fields.addAll(fieldsOf(relation));
+  }
+
+  void addAll(Scope other) {
+    other.relations.forEach(this::addRelation);
+    fields.addAll(other.fields);
+  }
+
+  /** Puts the columns of a {@code USING} clause first, in place of those that they merge. */
+  void merge(List<Field> merged) {
+    for (Field field : merged) {
+      fields.removeIf(existing -> existing.name.equals(field.name));
+    }
+    fields.addAll(0, merged);
+  }
+
+  List<Relation> relations() {
+    return relations;
+  }
+
+  /** The columns of enclosing queries that have been named so far. */
+  List<Expr> outerReferences() {
+    return List.copyOf(outerReferences);
+  }
+
+  /** The relation that has a slot, or null if the slot is not this scope's. */
+  @Nullable Relation ownerOf(int slot) {
+    return relations.stream().filter(relation -> relation.hasSlot(slot)).findFirst().orElse(null);
+  }
+
+  boolean hasColumn(String name) {
+    return fields.stream().anyMatch(field -> field.name.equals(name));
+  }
+
+  List<Field> expand(Node.Star star) {
+    if (star.relation() == null) {
+      if (relations.isEmpty()) {
+        throw Errors.syntax("SELECT * with no tables specified is not valid");
+      }
+      return fields;
+    }
+    Relation relation = find(star.relation());
+    if (relation == null) {
+      throw missingRelation(star.relation());
+    }
+    return fieldsOf(relation);
+  }
+
+  Expr resolve(Node.ColumnName name) {
+    String qualifier = name.relation();
+    Relation relation = qualifier == null ? null : find(qualifier);
+    List<Field> candidates = relation != null ? fieldsOf(relation) : fields;
+    if (qualifier == null || relation != null) {
+      List<Field> found = candidates.stream().filter(f -> f.name.equals(name.column())).toList();
+      if (found.size() > 1) {
+        throw Errors.of("42702", "column reference \"%s\" is ambiguous", name.column());
+      }
+      if (found.size() == 1) {
+        return found.getFirst().value;
+      }
+    }
+    if (relation != null) {
+      throw Errors.of("42703", "column %s.%s does not exist", relation.alias(), name.column());
+    }
+    if (qualifier == null && outer == null && find(name.column()) != null) {
+      throw Errors.unsupported("a whole row as a value");
+    }
+    if (outer == null) {
+      throw qualifier != null
+          ? missingRelation(qualifier)
+          : Errors.of("42703", "column \"%s\" does not exist", name.column());
+    }
+    Expr column = outer.resolve(name);
+    outerReferences.add(column);
+    return column;
+  }
+
+  private void addRelation(Relation relation) {
+    if (find(relation.alias()) != null) {
+      throw Errors.of("42712", "table name \"%s\" specified more than once", relation.alias());
+    }
+    relations.add(relation);
+  }
+
+  private @Nullable Relation find(String alias) {
+    return relations.stream().filter(each -> each.alias().equals(alias)).findFirst().orElse(null);
+  }
+
+  private static List<Field> fieldsOf(Relation relation) {
+    List<Field> own = new ArrayList<>();
+    for (ResultColumn column : relation.columns()) {
+      own.add(new Field(column.name(), relation.slot(own.size())));
+    }
+    return own;
+  }
+
+  private static SqlException missingRelation(String alias) {
+    return Errors.of("42P01", "missing FROM-clause entry for table \"%s\"", alias);
+  }
+}

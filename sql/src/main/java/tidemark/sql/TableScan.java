@@ -1,0 +1,109 @@
+package tidemark.sql;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+
+/** Reads a table's rows through an index, and records the ranges that it read. */
+final class TableScan implements Source {
+  private final int number;
+  private final Table table;
+  private final int cursorSlot;
+  private final Access access;
+  private final boolean descending;
+  private final boolean isLookUp;
+  private final Expr[] conditions;
+  private final RowLoader beforeConditions;
+  private final RowLoader afterConditions;
+
+  /**
+   * Makes a scan.
+   *
+   * @param conditions those that the ranges do not settle
+   * @param needed the slots that are read once a row has passed
+   */
+  TableScan(
+      int number,
+      Relation relation,
+      Access access,
+      boolean descending,
+      List<Expr> conditions,
+      BitSet needed) {
+    this.number = number;
+    this.table = relation.requireTable();
+    this.cursorSlot = relation.cursorSlot();
+    this.access = access;
+    this.descending = descending;
+    this.isLookUp = access.isLookUp();
+    this.conditions = conditions.toArray(Expr[]::new);
+    BitSet tested = Expr.slotsOf(conditions);
+    BitSet rest = (BitSet) needed.clone();
+    rest.andNot(tested);
+    beforeConditions = RowLoader.of(relation, tested);
+    afterConditions = RowLoader.of(relation, rest);
+  }
+
+  Access access() {
+    return access;
+  }
+
+  @Override
+  public boolean forEach(Run run, Sink sink) {
+    if (!access.hasOneRange()) {
+      return access.forEachRange(run, descending, range -> read(range, run, sink));
+    }
+    KeyRange range = access.onlyRange(run);
+    return range == null || read(range, run, sink);
+  }
+
+  /** The first of its ranges, or null. Its bounds must depend on the call alone. */
+  @Nullable KeyRange firstRange(Run run) {
+    if (access.hasOneRange()) {
+      return access.onlyRange(run);
+    }
+    @Nullable KeyRange[] first = {null};
+    access.forEachRange(
+        run,
+        descending,
+        range -> {
+          first[0] = range;
+          return false;
+        });
+    return first[0];
+  }
+
+  private boolean read(KeyRange range, Run run, Sink sink) {
+    int recorded = run.record(number, range);
+    @Nullable Object[] slots = run.slots;
+    try (RowCursor rows =
+        isLookUp ? run.source.lookUp(range) : run.source.scan(range, descending)) {
+      slots[cursorSlot] = rows;
+      while (rows.next()) {
+        run.visitRow();
+        byte[] row = rows.array();
+        int offset = rows.offset();
+        int length = rows.length();
+        beforeConditions.load(row, offset, length, slots);
+        if (Expr.allHold(conditions, run)) {
+          afterConditions.load(row, offset, length, slots);
+          if (!sink.accept()) {
+            if (!isLookUp) {
+              run.narrow(recorded, upTo(table.key(access.index(), row, offset, length), range));
+            }
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** The part of a range that has been read once the scan has reached a key. */
+  private KeyRange upTo(byte[] key, KeyRange range) {
+    int indexId = range.indexId();
+    return descending
+        ? new KeyRange(indexId, key, range.high())
+        : new KeyRange(indexId, range.low(), KeyRange.prefix(indexId, key).high());
+  }
+}
