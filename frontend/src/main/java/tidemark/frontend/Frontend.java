@@ -1,5 +1,6 @@
 package tidemark.frontend;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,10 @@ import tidemark.frontend.session.Sessions;
  * are called from any other.
  */
 public final class Frontend {
-  public static final int MAX_CONNECTIONS = 20_000;
+  private static final int MAX_CONNECTIONS = 20_000;
+
+  /** File descriptors that clients leave for the node's files and for other nodes. */
+  private static final int RESERVED_DESCRIPTORS = 2000;
 
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
@@ -61,7 +66,16 @@ public final class Frontend {
     this.backend = backend;
     this.security = security;
     sessions = new Sessions(backend);
-    clients = new Clients(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory() / 4, metrics);
+    clients = new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
+  }
+
+  private static int maxConnections() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      long descriptors = system.getMaxFileDescriptorCount();
+      return Math.clamp(
+          Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS), 1, MAX_CONNECTIONS);
+    }
+    return MAX_CONNECTIONS;
   }
 
   /** Gives the port that it has bound. */

@@ -3,6 +3,7 @@ package tidemark.frontend.session;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
@@ -78,6 +79,10 @@ public final class Scope {
   long nowMicros() {
     if (nowMicros == 0) {
       nowMicros = backend.nowMicros();
+    }
+    if (nowMicros == 0) {
+      // The node has not heard from home yet.
+      nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     }
     return nowMicros;
   }

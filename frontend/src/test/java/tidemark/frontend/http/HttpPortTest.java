@@ -1,0 +1,173 @@
+package tidemark.frontend.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.FakeBackend;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.session.Sessions;
+
+class HttpPortTest {
+  private final FakeBackend backend = FakeBackend.withHotels();
+  private final HttpRoute echo =
+      new HttpRoute(
+          "GET",
+          "/echo",
+          false,
+          (request, respond) ->
+              respond.accept(HttpRoute.Response.text(200, request.query().get("say"))));
+  private final HttpPort port =
+      new HttpPort(
+          new Sessions(backend),
+          new Clients(10, 1L << 30, Metrics.NONE),
+          null,
+          backend::isReady,
+          List.of(echo));
+  private final EmbeddedChannel channel = new EmbeddedChannel(port);
+
+  @Test
+  void probesFollowTheBackend() {
+    assertEquals("200 ok\n", send("GET /readyz HTTP/1.1\r\n\r\n"));
+    backend.ready = false;
+    assertTrue(send("GET /readyz HTTP/1.1\r\n\r\n").startsWith("503"));
+    assertEquals("200 ok\n", send("GET /healthz HTTP/1.1\r\n\r\n"));
+  }
+
+  @Test
+  void routesGetTheirParameters() {
+    assertEquals("200 a b\n", send("GET /echo?say=a%20b HTTP/1.1\r\n\r\n"));
+    assertTrue(send("GET /other HTTP/1.1\r\n\r\n").startsWith("404"));
+    assertTrue(send("GET /v1/query HTTP/1.1\r\n\r\n").startsWith("405"));
+    assertTrue(send("GET /%zz HTTP/1.1\r\n\r\n").startsWith("400"));
+  }
+
+  @Test
+  void aQueryGivesRowsAndLabels() {
+    assertEquals(
+        """
+        200 {"columns":["id","name","price","ok"],"rows":[[2,"Savoy","1.50",true]],"row_count":1,\
+        "snapshot":"102","token":"102","source":"node"}\
+        """,
+        query(
+            """
+            {"sql": "SELECT id, name, $2::numeric AS price, true AS ok FROM hotels WHERE id = ANY($1)",
+             "params": [[2], 1.50], "token": "7", "max_staleness": "0"}
+            """));
+    assertEquals(7, backend.reads.getFirst().token());
+    assertEquals(0, backend.reads.getFirst().maxStalenessNanos());
+  }
+
+  @Test
+  void aTextIsOneTransaction() {
+    String response =
+        query("{\"sql\": \"BEGIN; DELETE FROM hotels; SELECT count(*) FROM hotels; COMMIT\"}");
+    assertTrue(response.contains("\"rows\":[[0]]"), response);
+    assertTrue(response.contains("\"token\":\"" + backend.lastTs()), response);
+    assertEquals("2:COMMIT", backend.parts());
+  }
+
+  @Test
+  void errorsHaveACodeAndAStatus() {
+    assertError(400, "08P01", "{\"sql\": ");
+    assertError(400, "08P01", "");
+    assertError(400, "08P01", "{\"sql\": \"SELECT 1\", \"tokn\": \"5\"}");
+    assertError(400, "08P01", "{\"sql\": \"SELECT $1\", \"params\": [1, 2]}");
+    assertError(400, "22023", "{\"sql\": \"SELECT 1\", \"token\": \"x\"}");
+    assertError(400, "22021", "{\"sql\": \"SELECT $1\", \"params\": [\"\\u0000\"]}");
+    assertError(400, "22003", "{\"sql\": \"SELECT $1::numeric\", \"params\": [1e999999999]}");
+    assertError(400, "42P01", "{\"sql\": \"SELECT * FROM missing\"}");
+    assertError(400, "0A000", "{\"sql\": \"BEGIN; DELETE FROM hotels\"}");
+    assertError(409, "23505", "{\"sql\": \"INSERT INTO hotels VALUES (1, 'x')\"}");
+    backend.writeFailure = new SqlException(SqlState.OVERLOADED, "shed");
+    assertError(503, "53000", "{\"sql\": \"DELETE FROM hotels\"}");
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() {
+    backend.holding = true;
+    assertEquals(
+        "",
+        send(post("", "{\"sql\": \"SELECT name FROM hotels\"}") + "GET /healthz HTTP/1.1\r\n\r\n"));
+    backend.release();
+    assertTrue(receive().matches("(?s)200 .*Ritz.*200 ok\n"));
+  }
+
+  @Test
+  void anotherSitesPageMayNotPost() {
+    String delete = "{\"sql\": \"DELETE FROM hotels\"}";
+    assertTrue(send(post("Origin: https://elsewhere.example\r\n", delete)).startsWith("403"));
+    assertEquals("", backend.parts());
+    assertTrue(send(post("Origin: http://node:80\r\n", delete)).startsWith("200"));
+  }
+
+  @Test
+  void anOversizedBodyIsRefusedBeforeItComes() {
+    assertTrue(
+        send("POST /v1/query HTTP/1.1\r\nContent-Length: 9999999\r\n\r\n").startsWith("413"));
+    assertFalse(channel.isOpen());
+  }
+
+  @Test
+  void damagedRequestsGetAnErrorOrAwaitTheirRest() {
+    String valid =
+        post(
+            "", "{\"sql\": \"SELECT $1::int[], $2::date\", \"params\": [[1], null], \"token\": 1}");
+    for (int seed = 0; seed < 3000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      byte[] bytes = valid.getBytes(StandardCharsets.UTF_8);
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+      EmbeddedChannel fresh = new EmbeddedChannel(port);
+      fresh.writeInbound(Unpooled.wrappedBuffer(bytes));
+      String response = receive(fresh);
+      assertTrue(
+          response.isEmpty() ? fresh.isOpen() : response.matches("(?s)[24]\\d\\d .*"),
+          "seed " + seed + ": " + response);
+      var _ = fresh.close();
+    }
+  }
+
+  private void assertError(int status, String code, String body) {
+    String response = query(body);
+    assertTrue(response.startsWith(status + " {\"code\":\"" + code + "\",\"message\":"), response);
+  }
+
+  private String query(String body) {
+    return send(post("", body));
+  }
+
+  private static String post(String headers, String body) {
+    return "POST /v1/query HTTP/1.1\r\nHost: node:80\r\n%sContent-Length: %d\r\n\r\n%s"
+        .formatted(headers, body.length(), body);
+  }
+
+  private String send(String request) {
+    channel.writeInbound(Unpooled.copiedBuffer(request, StandardCharsets.UTF_8));
+    return receive();
+  }
+
+  private String receive() {
+    return receive(channel);
+  }
+
+  /** Each response as its status and its body. */
+  private static String receive(EmbeddedChannel from) {
+    from.runPendingTasks();
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf next = from.readOutbound(); next != null; next = from.readOutbound()) {
+      text.append(next.toString(StandardCharsets.UTF_8));
+      next.release();
+    }
+    return text.toString().replaceAll("(?s)HTTP/1.1 (\\d+) .*?\r\n\r\n", "$1 ");
+  }
+}

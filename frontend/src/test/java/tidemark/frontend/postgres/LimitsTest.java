@@ -1,0 +1,96 @@
+package tidemark.frontend.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import tidemark.frontend.clients.Clients;
+
+class LimitsTest extends WireTest {
+  @Test
+  void anOversizedMessageIsRefusedBeforeItsBodyComes() {
+    assertEquals("E(54000)", client.raw(new byte[] {'Q', 0x10, 0, 0, 0}).send());
+    assertFalse(client.channel.isOpen());
+  }
+
+  @Test
+  void connectionsAreCounted() {
+    SqlPort small = port(1, 1 << 20);
+    Wire first = Wire.connect(small);
+    assertEquals("E(53300)", new Wire(small).startup().send());
+    var _ = first.channel.close();
+    assertEquals("1", Wire.connect(small).value("SELECT 1"));
+  }
+
+  @Test
+  void aClientThatNeverLogsInIsDropped() {
+    Wire silent = new Wire(port);
+    silent.channel.advanceTimeBy(11, TimeUnit.SECONDS);
+    silent.receive();
+    assertFalse(silent.channel.isOpen());
+  }
+
+  @Test
+  void statementsAndPortalsAreCounted() {
+    for (int i = 0; i <= Namespace.MAX_STATEMENTS; i++) {
+      client.parse("s" + i, "SELECT 1");
+    }
+    assertEquals("1 ".repeat(Namespace.MAX_STATEMENTS) + "E(54000) Z(I)", client.sync().send());
+    for (int i = 0; i <= Namespace.MAX_PORTALS; i++) {
+      client.bind("p" + i, "s0");
+    }
+    assertEquals("2 ".repeat(Namespace.MAX_PORTALS) + "E(54000) Z(I)", client.sync().send());
+  }
+
+  @Test
+  void aClientThatNeverReadsIsNoLongerServedOrHeard() {
+    backend.commit("UPDATE hotels SET name = '" + "x".repeat(10_000) + "'");
+    client.channel.pipeline().addFirst(new NeverFlushes());
+    for (int batches = 0; client.channel.config().isAutoRead(); batches++) {
+      assertTrue(batches < 200, "the node reads without bound");
+      for (int i = 0; i < 1000; i++) {
+        client.query("SELECT * FROM hotels");
+      }
+      client.send();
+    }
+    assertTrue(Clients.unsentBytes(client.channel) < 256 << 10);
+    assertTrue(backend.reads.size() < 10);
+  }
+
+  @Test
+  void theConnectionThatHoldsMostIsClosedWhenAllTogetherHoldTooMuch() {
+    SqlPort small = port(10, 1 << 20);
+    Wire greedy = Wire.connect(small);
+    Wire modest = Wire.connect(small);
+    greedy.raw(new byte[] {'Q', 0, 0x40, 0, 0}).raw(new byte[900_000]).send();
+    byte[] query = modest.query("SELECT 1 --" + "x".repeat(200_000)).take();
+    modest.raw(Arrays.copyOf(query, query.length - 1)).send();
+    assertEquals("E(53200)", greedy.receive());
+    assertFalse(greedy.channel.isOpen());
+    assertEquals("T(?column?) D(1) C(SELECT 1) Z(I)", modest.raw(new byte[1]).send());
+  }
+
+  @Test
+  void drainingLetsATransactionFinishAndThenCloses() {
+    Wire busy = Wire.connect(port);
+    busy.ask("BEGIN; DELETE FROM hotels");
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    port.clients.drain(() -> drained.complete(null));
+    assertEquals("E(57P01)", client.receive());
+    assertEquals("", busy.receive());
+    assertFalse(drained.isDone());
+    assertEquals("C(COMMIT) Z(I) E(57P01)", busy.ask("COMMIT"));
+    assertTrue(drained.isDone());
+  }
+
+  private static final class NeverFlushes extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void flush(ChannelHandlerContext context) {}
+  }
+}

@@ -1,0 +1,197 @@
+package tidemark.frontend.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.api.Read;
+import tidemark.api.Write;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+
+class TransactionTest extends WireTest {
+  private static final String READ = "SELECT name FROM hotels WHERE id = 1";
+  private static final String WRITE = "INSERT INTO hotels VALUES (4, 'Plaza')";
+
+  @Test
+  void aTransactionThatOnlyReadsStaysOnTheNode() {
+    assertEquals("C(BEGIN) Z(T)", client.ask("BEGIN"));
+    assertEquals("Ritz", client.value(READ));
+    assertEquals("C(COMMIT) Z(I)", client.ask("COMMIT"));
+    assertEquals("", backend.parts());
+  }
+
+  @Test
+  void aWholeMessageIsOneWriteWithItsReadsAsSteps() {
+    client.ask(
+        "BEGIN; " + READ + "; SET TimeZone = 'Asia/Tokyo'; " + WRITE + "; SHOW TimeZone; COMMIT");
+    assertEquals("2:COMMIT", backend.parts());
+    assertEquals(List.of(), backend.reads);
+    assertEquals(List.of(), backend.writes.getFirst().earlierReads());
+    assertEquals("Asia/Tokyo", backend.writes.getFirst().steps().getLast().call().timeZone());
+  }
+
+  @Test
+  void aPipelineIsOneWriteHoweverItsBytesArrive() {
+    assertEquals(
+        "1 2 D(Ritz) C(SELECT 1) 1 2 C(INSERT 0 1) 2 C(INSERT 0 1) Z(I)",
+        client.run(BY_ID, "1").run(INSERT, "4", "a").call("", "5", "b").sync().sendByteByByte());
+    assertEquals("3:COMMIT", backend.parts());
+    assertEquals(List.of(), backend.reads);
+  }
+
+  @Test
+  void anExplicitTransactionIsWholeAcrossTheSyncsThatHaveArrived() {
+    client.run("BEGIN").sync().run(WRITE).sync().query(READ).run("COMMIT").sync().send();
+    assertEquals("2:COMMIT", backend.parts());
+  }
+
+  @Test
+  void eachTransactionOfAMessageIsItsOwnWrite() {
+    assertEquals(
+        "C(BEGIN) C(INSERT 0 1) C(COMMIT) C(DELETE 4) E(22012) Z(I)",
+        client.ask("BEGIN; " + WRITE + "; COMMIT; DELETE FROM hotels; SELECT 1 / 0"));
+    assertEquals("1:COMMIT 1:STAY_OPEN 0:ROLL_BACK", backend.parts());
+    assertEquals("4", hotelCount());
+  }
+
+  @Test
+  void aMessageThatWillFailLaterKeepsThePipelineFromCommitting() {
+    assertEquals(
+        "1 2 C(INSERT 0 1) E(22P02) Z(I)",
+        client.run(INSERT, "4", "a").call("", "five", "b").sync().send());
+    assertEquals("3", hotelCount());
+  }
+
+  @Test
+  void aStepsErrorComesInItsPlace() {
+    assertEquals(
+        "1 2 C(INSERT 0 1) 2 E(23505) Z(I)",
+        client.run(INSERT, "4", "a").call("", "1", "b").call("", "6", "c").sync().send());
+    assertEquals("3:COMMIT", backend.parts());
+    assertEquals(backend.lastTs(), client.token());
+  }
+
+  @Test
+  void earlierReadsGoWithTheFirstWriteAndLaterOnesGoHome() {
+    client.ask("BEGIN");
+    client.ask(READ);
+    long label = client.token();
+    client.ask(WRITE);
+    assertEquals("4", client.value("SELECT count(*) FROM hotels"));
+    assertEquals("home", client.parameters.get("tidemark.source"));
+    client.ask("COMMIT");
+    assertEquals("1:STAY_OPEN 1:STAY_OPEN 0:COMMIT", backend.parts());
+    assertEquals(
+        List.of(label),
+        backend.writes.stream()
+            .flatMap(write -> write.earlierReads().stream())
+            .map(Write.EarlierRead::label)
+            .toList());
+  }
+
+  @Test
+  void aConflictEndsTheTransactionAndRaisesTheToken() {
+    client.ask("BEGIN; " + WRITE);
+    backend.commit("UPDATE hotels SET name = 'cause'");
+    backend.conflicts = true;
+    assertEquals("E(40001) Z(I)", client.ask("COMMIT"));
+    assertEquals(backend.lastTs(), client.token());
+  }
+
+  @Test
+  void aFailedTransactionRefusesAllButItsEnd() {
+    assertEquals(
+        "C(BEGIN) C(INSERT 0 1) E(23505) Z(E)", client.ask("BEGIN; " + WRITE + "; " + WRITE));
+    assertEquals("E(25P02) Z(E)", client.ask("SELECT 1"));
+    assertEquals("C(ROLLBACK) Z(I)", client.ask("COMMIT"));
+    assertEquals("N(25P01) C(COMMIT) Z(I)", client.ask("COMMIT"));
+    assertEquals("3", hotelCount());
+  }
+
+  @Test
+  void onlyACommitCanHaveAnUnknownOutcome() {
+    backend.writeFailure = new SqlException(SqlState.OUTCOME_UNKNOWN, "lost");
+    assertEquals("E(08007) Z(I)", client.ask(WRITE));
+    assertEquals("C(BEGIN) E(53000) Z(E)", client.ask("BEGIN; " + WRITE));
+  }
+
+  @Test
+  void aDroppedConnectionRollsBack() {
+    client.ask("BEGIN; " + WRITE);
+    var _ = client.channel.close();
+    assertEquals("1:STAY_OPEN 0:ROLL_BACK", backend.parts());
+  }
+
+  @Test
+  void repeatableReadPinsTheFirstLabel() {
+    client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; " + READ);
+    client.ask(READ);
+    assertEquals(List.of(0L, client.token()), backend.reads.stream().map(Read::pinnedTs).toList());
+    backend.commit(WRITE);
+    assertEquals(
+        "E(40001) Z(E)", client.ask("/* tidemark.token=" + (client.token() + 1) + " */" + READ));
+    client.ask("ROLLBACK; " + READ);
+    assertEquals(0, backend.reads.getLast().pinnedTs());
+  }
+
+  @Test
+  void modesComeFromTheSessionAndAreFixedByTheFirstQuery() {
+    client.ask(
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY");
+    assertEquals("serializable", client.value("SHOW TRANSACTION ISOLATION LEVEL"));
+    assertEquals("E(25006) Z(I)", client.ask(WRITE));
+    client.ask("BEGIN; " + READ);
+    assertEquals("E(25001) Z(E)", client.ask("SET TRANSACTION READ WRITE"));
+    assertEquals(
+        "C(ROLLBACK) C(BEGIN) C(INSERT 0 1) Z(T)",
+        client.ask("ROLLBACK; BEGIN READ WRITE; " + WRITE));
+  }
+
+  @Test
+  void forUpdateGoesHome() {
+    client.ask("BEGIN; " + READ + " FOR UPDATE");
+    assertEquals("1:STAY_OPEN", backend.parts());
+  }
+
+  @Test
+  void statementsSeeTheirTransactionsOwnDefinitions() {
+    assertEquals(
+        "C(CREATE TABLE) C(INSERT 0 1) T(day) D(2027-03-01) C(SELECT 1) Z(I)",
+        client.ask(
+            "CREATE TABLE t (day date PRIMARY KEY); INSERT INTO t VALUES ('2027-03-01'); SELECT * FROM t"));
+    assertEquals("3:COMMIT", backend.parts());
+    client.ask("BEGIN; ALTER TABLE t ADD COLUMN note text");
+    assertEquals(
+        "1 t T(day,note) Z(T)",
+        client.parse("", "SELECT * FROM t").describe('S', "").sync().send());
+    client.ask("ROLLBACK");
+    assertEquals("E(42703) Z(I)", client.ask("SELECT note FROM t"));
+  }
+
+  @Test
+  void aPlanningErrorIsConfirmedOnAFreshCatalog() {
+    backend.freezeCatalog();
+    backend.commit("CREATE TABLE fresh (id int PRIMARY KEY)");
+    assertEquals("C(INSERT 0 1) Z(I)", client.ask("INSERT INTO fresh VALUES (1)"));
+    assertEquals("E(42P01) Z(I)", client.ask("SELECT * FROM missing"));
+  }
+
+  @Test
+  void rowsOfANewerCatalogNeverComeUnderTheOldDescription() {
+    String all = "SELECT * FROM hotels WHERE id = 1";
+    client.parse("s", all).describe('S', "s").sync().send();
+    backend.freezeCatalog();
+    backend.commit("ALTER TABLE hotels ADD COLUMN stars int DEFAULT 3");
+    assertEquals("T(id,name,stars) D(1,Ritz,3) C(SELECT 1) Z(I)", Wire.connect(port).ask(all));
+    assertEquals("2 E(0A000) Z(I)", client.call("s").sync().send());
+  }
+
+  @Test
+  void aCommittedWriteReturnsTheColumnsThatItWasPreparedWith() {
+    client.parse("s", WRITE + " RETURNING *").sync().send();
+    backend.freezeCatalog();
+    backend.commit("ALTER TABLE hotels ADD COLUMN stars int DEFAULT 3");
+    assertEquals("2 D(4,Plaza) C(INSERT 0 1) Z(I)", client.call("s").sync().send());
+  }
+}

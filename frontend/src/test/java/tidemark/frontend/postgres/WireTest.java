@@ -1,0 +1,25 @@
+package tidemark.frontend.postgres;
+
+import tidemark.core.Metrics;
+import tidemark.frontend.FakeBackend;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.session.Sessions;
+
+/** A connection to a node whose database has three hotels. */
+abstract class WireTest {
+  static final String BY_ID = "SELECT name FROM hotels WHERE id = $1";
+  static final String INSERT = "INSERT INTO hotels VALUES ($1, $2)";
+
+  final FakeBackend backend = FakeBackend.withHotels();
+  final SqlPort port = port(1000, 1L << 30);
+  final Wire client = Wire.connect(port);
+
+  final SqlPort port(int maxConnections, long maxBytes) {
+    return new SqlPort(
+        new Sessions(backend), new Clients(maxConnections, maxBytes, Metrics.NONE), null);
+  }
+
+  final String hotelCount() {
+    return Wire.connect(port).value("SELECT count(*) FROM hotels");
+  }
+}
