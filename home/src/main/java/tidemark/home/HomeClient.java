@@ -253,7 +253,7 @@ public final class HomeClient {
         request.resendNanos = scheduler.nowNanos() + resendDelay(request);
         // A leader that has lost its majority also says that it is at work, but proves nothing.
         if (route.silenceNanos() < Scheduler.SECONDS + route.roundTripNanos()) {
-          long extendedNanos = scheduler.nowNanos() + PATIENCE_NANOS - Scheduler.SECONDS;
+          long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
           request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
         }
       }
