@@ -1,6 +1,7 @@
 package tidemark.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,10 +9,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.unix.SegmentedDatagramPacket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +37,16 @@ public final class Link {
   /** Packets that fall due within this of each other leave in one system call. */
   private static final long GRAIN_NANOS = 100_000;
 
-  private record Packet(long dueNanos, Channel socket, DatagramPacket datagram) {}
+  private static final int MAX_RUN = Sockets.EPOLL ? 32 : 1;
+
+  private record Packet(
+      long dueNanos, Channel socket, InetSocketAddress recipient, byte[] payload) {
+    boolean isLike(Packet other) {
+      return payload.length == other.payload.length
+          && socket.equals(other.socket)
+          && recipient.equals(other.recipient);
+    }
+  }
 
   private final EventLoopGroup group;
   private final EventLoop loop;
@@ -110,20 +122,16 @@ public final class Link {
       if (inFlight.isEmpty()) {
         releaseAfter(transitNanos);
       }
-      // A copy, because the payload is a slice of a much larger receive buffer.
-      ByteBuf copy = socket.alloc().directBuffer(bytes).writeBytes(payload);
       inFlight.add(
-          new Packet(nowNanos + transitNanos, socket, new DatagramPacket(copy, recipient)));
+          new Packet(nowNanos + transitNanos, socket, recipient, ByteBufUtil.getBytes(payload)));
     }
 
     private void release() {
       long nowNanos = System.nanoTime();
       while (!inFlight.isEmpty() && inFlight.getFirst().dueNanos() - nowNanos <= 0) {
         Packet packet = inFlight.removeFirst();
-        if (isCut) {
-          packet.datagram().release();
-        } else {
-          var _ = packet.socket().write(packet.datagram());
+        if (!isCut) {
+          var _ = packet.socket().write(withFollowers(packet, nowNanos));
           written.add(packet.socket());
         }
       }
@@ -133,6 +141,24 @@ public final class Link {
         long dueNanos = Math.max(inFlight.getFirst().dueNanos() - nowNanos, GRAIN_NANOS) + nowNanos;
         releaseAfter(dueNanos - System.nanoTime());
       }
+    }
+
+    /** A run of like packets goes through the kernel as one, which is several times cheaper. */
+    private DatagramPacket withFollowers(Packet first, long nowNanos) {
+      int size = first.payload().length;
+      List<byte[]> run = new ArrayList<>(List.of(first.payload()));
+      while (run.size() < MAX_RUN && size > 0 && !inFlight.isEmpty()) {
+        Packet next = inFlight.getFirst();
+        if (next.dueNanos() - nowNanos > 0 || !next.isLike(first)) {
+          break;
+        }
+        run.add(inFlight.removeFirst().payload());
+      }
+      ByteBuf bytes = first.socket().alloc().directBuffer(size * run.size());
+      run.forEach(bytes::writeBytes);
+      return run.size() == 1
+          ? new DatagramPacket(bytes, first.recipient())
+          : new SegmentedDatagramPacket(bytes, size, first.recipient());
     }
 
     private void releaseAfter(long delayNanos) {

@@ -5,31 +5,57 @@ import io.netty.handler.codec.quic.DefaultQuicStreamFrame;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicStreamChannel;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tidemark.api.Network.Lane;
 import tidemark.core.Scheduler;
 
 /**
- * Feeds large messages to QUIC a slice at a time, at the pace that the {@link SitePath} allows.
- * Requests go first, each on a stream of its own. Bulk messages follow one another on one stream.
+ * Feeds messages to QUIC a slice at a time, at the pace that the {@link SitePath} allows. Requests
+ * go first, each on a stream of its own; then live messages, and then bulk.
  */
 final class PacedSender {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  /** Live messages are of no use after a few seconds. */
+  private static final long MAX_QUEUED_LIVE_BYTES = 4 << 20;
+
+  /**
+   * A stream ends with the message that takes it past this. On one endless stream, each repaired
+   * packet would release a round trip's worth of bytes, and reading them would delay the other
+   * lanes.
+   */
+  private static final int STREAM_BYTES = 128 << 10;
+
+  /**
+   * About half of what one QUIC thread can receive. A busier thread is late with the other lanes.
+   */
+  private static final long MAX_BYTES_PER_SECOND = 40_000_000;
+
   private static final long NO_STREAM_RETRY_NANOS = 10 * Scheduler.MILLIS;
 
   /** Messages that wait their turn, and how far the first has got. */
   private static final class Backlog {
+    final Lane lane;
     final ArrayDeque<Envelope> messages = new ArrayDeque<>();
     long bytes;
     int sentOfFirst;
+    long streamBytes;
     @Nullable QuicStreamChannel stream;
+
+    Backlog(Lane lane) {
+      this.lane = lane;
+    }
   }
 
   private final QuicChannel channel;
   private final SitePath path;
   private final PathSampler sampler;
-  private final Backlog requests = new Backlog();
-  private final Backlog bulk = new Backlog();
+  private final Backlog requests = new Backlog(Lane.REQUEST);
+  private final Backlog live = new Backlog(Lane.LIVE);
+  private final Backlog bulk = new Backlog(Lane.BULK);
+  private long nextSliceNanos = System.nanoTime();
   private boolean running;
 
   PacedSender(QuicChannel channel, SitePath path, PathSampler sampler) {
@@ -39,9 +65,14 @@ final class PacedSender {
   }
 
   /** False if the message was dropped because too much is queued. */
-  boolean add(Envelope message, boolean isBulk) {
-    Backlog backlog = isBulk ? bulk : requests;
-    if (backlog.bytes > MAX_QUEUED_BYTES) {
+  boolean add(Envelope message) {
+    Backlog backlog =
+        switch (message.lane()) {
+          case REQUEST -> requests;
+          case LIVE -> live;
+          case BULK -> bulk;
+        };
+    if (backlog.bytes > (backlog.lane == Lane.LIVE ? MAX_QUEUED_LIVE_BYTES : MAX_QUEUED_BYTES)) {
       return false;
     }
     backlog.messages.add(message);
@@ -53,23 +84,34 @@ final class PacedSender {
     return true;
   }
 
+  boolean holdsLive() {
+    return live.bytes > 0;
+  }
+
   /** Returns how many messages were dropped. */
   int stop() {
-    int dropped = requests.messages.size() + bulk.messages.size();
-    requests.messages.clear();
-    bulk.messages.clear();
+    int dropped = 0;
+    for (Backlog backlog : List.of(requests, live, bulk)) {
+      dropped += backlog.messages.size();
+      backlog.messages.clear();
+    }
     return dropped;
   }
 
   private void reserveSlice() {
-    Backlog backlog = requests.messages.isEmpty() ? bulk : requests;
+    Backlog backlog = requests.bytes > 0 ? requests : live.bytes > 0 ? live : bulk;
     if (backlog.messages.isEmpty()) {
       running = false;
       return;
     }
     sampler.maybeSample();
     int bytes = (int) Math.min(backlog.bytes, path.sliceBytes());
-    after(path.reserve(System.nanoTime(), bytes), () -> sendSlice(backlog, bytes));
+    long nowNanos = System.nanoTime();
+    long sliceNanos = bytes * Scheduler.SECONDS / MAX_BYTES_PER_SECOND;
+    long ownWaitNanos = Math.max(nextSliceNanos - nowNanos, -sliceNanos);
+    nextSliceNanos = nowNanos + ownWaitNanos + sliceNanos;
+    long waitNanos = Math.max(ownWaitNanos, path.reserve(nowNanos, bytes, backlog.lane));
+    after(waitNanos, () -> sendSlice(backlog, bytes));
   }
 
   private void sendSlice(Backlog backlog, int bytes) {
@@ -87,10 +129,15 @@ final class PacedSender {
     ByteBuf slice = channel.alloc().directBuffer(bytes + Envelope.HEADER_BYTES);
     boolean endsStream = false;
     while (!endsStream && slice.readableBytes() < bytes && !backlog.messages.isEmpty()) {
-      endsStream = copyFirst(backlog, slice, bytes) && backlog.equals(requests);
+      endsStream =
+          copyFirst(backlog, slice, bytes)
+              && (backlog.lane == Lane.REQUEST
+                  || backlog.streamBytes + slice.readableBytes() >= STREAM_BYTES);
     }
     backlog.bytes -= slice.readableBytes();
+    backlog.streamBytes += slice.readableBytes();
     if (endsStream) {
+      backlog.streamBytes = 0;
       backlog.stream = null;
     }
     // The write completes once QUIC's window has taken it, so at most one slice waits there.

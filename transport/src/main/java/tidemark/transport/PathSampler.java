@@ -20,6 +20,7 @@ final class PathSampler {
   private long baseSinceNanos = nextNanos;
   private long baseNanos = Long.MAX_VALUE;
   private long previousBaseNanos = Long.MAX_VALUE;
+  private long sentBytes;
   private long sent;
   private long received;
   private long lost;
@@ -46,7 +47,15 @@ final class PathSampler {
     }
     baseNanos = Math.min(baseNanos, stats.rtt());
     long queueNanos = stats.rtt() - Math.min(baseNanos, previousBaseNanos);
-    path.observe(nowNanos, stats.rtt(), queueNanos, stats.sent() - sent, stats.lost() - lost);
+    path.observe(
+        nowNanos,
+        new PathMeter.Sample(
+            stats.rtt(),
+            queueNanos,
+            stats.sentBytes() - sentBytes,
+            stats.sent() - sent,
+            stats.lost() - lost));
+    sentBytes = stats.sentBytes();
     sent = stats.sent();
     received = stats.recv();
     lost = stats.lost();

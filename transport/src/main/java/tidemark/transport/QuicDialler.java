@@ -174,7 +174,7 @@ final class QuicDialler implements QuicSession.Owner {
 
   @Override
   public void onClosed(QuicSession closed) {
-    if (closed.equals(session)) {
+    if (closed.equals(session) && !endpoint.isClosed()) {
       session = null;
       sender = null;
       giveUp();

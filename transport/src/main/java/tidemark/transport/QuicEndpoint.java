@@ -59,6 +59,7 @@ final class QuicEndpoint implements AutoCloseable {
   private final EventLoopGroup loops = Sockets.newLoops("quic", LISTENING_THREADS);
   private final EventLoop diallingLoop = loops.next();
   private @Nullable ChannelFuture diallingSocket;
+  private volatile boolean closed;
 
   QuicEndpoint(NodeContext node) {
     this.node = node;
@@ -159,8 +160,13 @@ final class QuicEndpoint implements AutoCloseable {
         });
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   @Override
   public void close() {
+    closed = true;
     sessions.forEach(QuicSession::closeSoon);
     Sockets.stop(loops);
   }

@@ -7,25 +7,28 @@ import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.handler.codec.quic.QuicStreamType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Network.Lane;
+import tidemark.core.Scheduler;
 
 /**
  * Chooses how each message crosses one QUIC connection. Runs on its QUIC thread.
  *
  * <ul>
- *   <li>Live messages go as datagrams, with spares.
- *   <li>Small requests go the same way, and also on a shared stream. The stream is only a backstop,
- *       so that a lost packet there holds up no other request.
- *   <li>Larger requests, and all of them while the link has no room for copies, get a stream each.
- *   <li>Bulk messages share a stream. It and the largest requests are paced.
+ *   <li>Live messages go as datagrams, with spares. On a full link they are gathered for a while
+ *       first, because a large parcel needs fewer spares for its size. If even that is too much,
+ *       they are paced.
+ *   <li>Small requests go as datagrams too, and a little later on a shared stream. That stream is
+ *       only a backstop, so a lost packet there holds up no other request.
+ *   <li>Larger requests, and those that the link has no room to copy, get a stream each.
+ *   <li>Bulk messages and the largest requests are paced.
  * </ul>
  */
 final class QuicSender {
-  private static final int MAX_COPIED_REQUEST_BYTES = 64 << 10;
   private static final int MAX_UNPACED_BYTES = Shard.MAX_PARCEL_BYTES - 1024;
   private static final long MAX_BLOCKED_BYTES = 16 << 20;
+  private static final long BACKSTOP_DELAY_NANOS = 10 * Scheduler.MILLIS;
 
   private final QuicChannel channel;
   private final SitePath path;
@@ -33,6 +36,11 @@ final class QuicSender {
   private final PathSampler sampler;
   private final DatagramSender datagrams;
   private final PacedSender paced;
+  private final ParcelPacker live = new ParcelPacker(this::sendAsDatagrams);
+  private final ParcelPacker requests = new ParcelPacker(this::sendBothWays);
+  private final List<Envelope> dueOnBackstop = new ArrayList<>();
+  private final Alarm liveAlarm;
+  private final Alarm backstopAlarm;
   private @Nullable QuicStreamChannel backstop;
   private long lastParcelId;
 
@@ -43,9 +51,11 @@ final class QuicSender {
     this.channel = channel;
     this.path = path;
     this.traffic = traffic;
-    this.sampler = new PathSampler(channel, path);
-    this.datagrams = new DatagramSender(channel, path);
-    this.paced = new PacedSender(channel, path, sampler);
+    sampler = new PathSampler(channel, path);
+    datagrams = new DatagramSender(channel, path);
+    paced = new PacedSender(channel, path, sampler);
+    liveAlarm = new Alarm(channel.eventLoop(), this::sendGatheredLive);
+    backstopAlarm = new Alarm(channel.eventLoop(), this::writeBackstop);
   }
 
   /** Null if the connection has closed, or the peer allows no more streams yet. */
@@ -59,35 +69,32 @@ final class QuicSender {
       return;
     }
     sampler.maybeSample();
-    boolean copyRequests = path.hasRoomForCopies() && !DatagramSender.SCHEME.equals("stream");
-    List<Envelope> live = new ArrayList<>();
-    List<Envelope> requests = new ArrayList<>();
-    List<Envelope> others = new ArrayList<>();
+    double share = path.redundancyShare();
+    boolean copyRequests = ThreadLocalRandom.current().nextDouble() < share;
+    // Once paced, the live lane stays so until it has caught up.
+    boolean paceLive = path.isOverloaded() || (share < 1 && paced.holdsLive());
+    boolean wasGathering = !live.isEmpty();
     for (Envelope message : messages) {
       Lane lane = message.isMessage() ? message.lane() : Lane.REQUEST;
       int bytes = message.framedBytes();
-      if (lane == Lane.LIVE && DatagramSender.SCHEME.equals("stream")) {
-        sendOnBackstop(message);
-      } else if (lane == Lane.LIVE && bytes <= MAX_UNPACED_BYTES) {
+      if (lane == Lane.BULK || bytes > MAX_UNPACED_BYTES || (lane == Lane.LIVE && paceLive)) {
+        sendPaced(message);
+      } else if (lane == Lane.LIVE) {
         live.add(message);
-      } else if (lane == Lane.REQUEST && copyRequests && bytes <= MAX_COPIED_REQUEST_BYTES) {
+      } else if (copyRequests && bytes <= ParcelPacker.FULL_BYTES) {
         requests.add(message);
-      } else {
-        others.add(message);
+      } else if (!write(isBlocked() ? null : openStream(channel), List.of(message), true)) {
+        traffic.dropped(Traffic.Drop.QUEUE_FULL, 1);
       }
     }
-    pack(live, parcel -> datagrams.send(parcel.id(), parcel.encode()));
-    List<Parcel> backstopped = new ArrayList<>();
-    pack(requests, backstopped::add);
-    List<Envelope> copies = new ArrayList<>();
-    for (Parcel parcel : backstopped) {
-      byte[] encoded = parcel.encode();
-      datagrams.send(parcel.id(), encoded);
-      copies.add(new Envelope(Envelope.PARCEL, encoded));
+    long gatherNanos = Redundancy.gatherNanos(share);
+    if (gatherNanos == 0) {
+      live.finish();
+    } else if (!wasGathering && !live.isEmpty()) {
+      liveAlarm.setFor(System.nanoTime() + gatherNanos);
     }
+    requests.finish();
     datagrams.flush();
-    copies.forEach(this::sendOnBackstop);
-    others.forEach(this::sendAlone);
   }
 
   void ping() {
@@ -98,51 +105,57 @@ final class QuicSender {
     traffic.dropped(Traffic.Drop.UNREACHABLE, paced.stop());
   }
 
-  /** Fills each parcel up to the size that may be sent at once. */
-  private void pack(List<Envelope> messages, Consumer<Parcel> onParcel) {
-    int start = 0;
-    int bytes = 0;
-    for (int i = 0; i < messages.size(); i++) {
-      int size = messages.get(i).framedBytes();
-      if (bytes > 0 && bytes + size > MAX_COPIED_REQUEST_BYTES) {
-        onParcel.accept(new Parcel(++lastParcelId, messages.subList(start, i)));
-        start = i;
-        bytes = 0;
-      }
-      bytes += size;
-    }
-    if (bytes > 0) {
-      onParcel.accept(new Parcel(++lastParcelId, messages.subList(start, messages.size())));
-    }
+  private void sendGatheredLive() {
+    live.finish();
+    datagrams.flush();
   }
 
-  private void sendOnBackstop(Envelope parcel) {
+  private byte[] sendAsDatagrams(List<Envelope> messages) {
+    byte[] parcel = new Parcel(++lastParcelId, messages).encode();
+    datagrams.send(lastParcelId, parcel);
+    return parcel;
+  }
+
+  private void sendBothWays(List<Envelope> messages) {
+    byte[] parcel = sendAsDatagrams(messages);
+    path.countRedundancy(parcel.length);
+    if (dueOnBackstop.isEmpty()) {
+      backstopAlarm.setFor(System.nanoTime() + BACKSTOP_DELAY_NANOS);
+    }
+    dueOnBackstop.add(new Envelope(Envelope.PARCEL, parcel));
+  }
+
+  private void writeBackstop() {
     if (backstop == null) {
       backstop = openStream(channel);
     }
-    path.countRedundancy(parcel.framedBytes());
-    write(backstop, parcel, false);
+    if (!write(isBlocked() ? null : backstop, dueOnBackstop, false)) {
+      traffic.dropped(Traffic.Drop.QUEUE_FULL, dueOnBackstop.size());
+    }
+    dueOnBackstop.clear();
   }
 
-  private void sendAlone(Envelope message) {
-    boolean bulk = message.isMessage() && message.lane() == Lane.BULK;
-    if (!bulk && message.framedBytes() <= MAX_UNPACED_BYTES) {
-      write(blockedBytes > MAX_BLOCKED_BYTES ? null : openStream(channel), message, true);
-    } else if (!paced.add(message, bulk)) {
+  private void sendPaced(Envelope message) {
+    if (!paced.add(message)) {
       traffic.dropped(Traffic.Drop.QUEUE_FULL, 1);
     }
   }
 
-  private void write(@Nullable QuicStreamChannel stream, Envelope envelope, boolean last) {
-    if (stream == null || blockedBytes > MAX_BLOCKED_BYTES) {
-      traffic.dropped(Traffic.Drop.QUEUE_FULL, 1);
-      return;
+  private boolean isBlocked() {
+    return blockedBytes > MAX_BLOCKED_BYTES;
+  }
+
+  private boolean write(@Nullable QuicStreamChannel stream, List<Envelope> frames, boolean last) {
+    if (stream == null) {
+      return false;
     }
-    int bytes = envelope.framedBytes();
+    int bytes = frames.stream().mapToInt(Envelope::framedBytes).sum();
+    ByteBuf buffer = channel.alloc().directBuffer(bytes);
+    frames.forEach(frame -> frame.writeFrame(buffer));
     blockedBytes += bytes;
-    ByteBuf frame = envelope.writeFrame(channel.alloc().directBuffer(bytes));
     stream
-        .writeAndFlush(new DefaultQuicStreamFrame(frame, last))
+        .writeAndFlush(new DefaultQuicStreamFrame(buffer, last))
         .addListener(_ -> blockedBytes -= bytes);
+    return true;
   }
 }

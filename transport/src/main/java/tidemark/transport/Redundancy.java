@@ -1,5 +1,7 @@
 package tidemark.transport;
 
+import tidemark.core.Scheduler;
+
 /** How many spares a parcel needs on a link that loses packets independently. */
 final class Redundancy {
   /**
@@ -11,10 +13,21 @@ final class Redundancy {
   /** No measurement proves that a link is better than this. */
   private static final double LEAST_LOSS = 0.001;
 
+  private static final long GATHER_UNIT_NANOS = 2 * Scheduler.MILLIS;
+  private static final long MAX_GATHER_NANOS = 40 * Scheduler.MILLIS;
+
   private Redundancy() {}
 
+  /**
+   * How long to gather live messages into one parcel. A parcel's spares grow far slower than its
+   * size, so their cost falls about as the share does, and the messages stay as safe.
+   */
+  static long gatherNanos(double redundancyShare) {
+    return Math.min(MAX_GATHER_NANOS, (long) (GATHER_UNIT_NANOS * (1 / redundancyShare - 1)));
+  }
+
   static int spares(int dataShards, double measuredLoss) {
-    double loss = Math.clamp(measuredLoss, LEAST_LOSS, SitePath.CONGESTIVE_LOSS);
+    double loss = Math.clamp(measuredLoss, LEAST_LOSS, PathMeter.CONGESTIVE_LOSS);
     // The negative binomial: the chance that exactly this many spares are needed.
     double exactly = Math.pow(1 - loss, dataShards);
     double failure = 1 - exactly;

@@ -1,68 +1,68 @@
 package tidemark.transport;
 
+import tidemark.api.Network.Lane;
 import tidemark.core.Scheduler;
 
 /**
  * Congestion control for all that a node sends to one other site. Thread-safe.
  *
  * <p>Long links lose packets at random, so ordinary loss says nothing about room. A queue does: a
- * round trip that stays above its least means that the link is full. Two things can then give way,
- * the pace of bulk transfers and the share of redundancy that is sent. Both come back slowly at
- * first and then faster, so that a full link is probed gently and an empty one is soon used.
+ * round trip that stays above its least means that the link is full, and what comes through
+ * meanwhile is its capacity. Sending is then cut to just under that. Three things give way in turn:
+ * the pace of bulk transfers, the share of redundancy, and last the live lane, which is then paced
+ * like bulk. They come back quickly while well under the capacity, and slowly near it.
  */
 final class SitePath {
-  private static final long INTERVAL_NANOS = 50 * Scheduler.MILLIS;
-  private static final long QUEUE_NANOS = 5 * Scheduler.MILLIS;
-  private static final long LONG_QUEUE_NANOS = 25 * Scheduler.MILLIS;
+  private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
 
-  /** A link with no buffer shows congestion only as loss, well above what random loss reaches. */
-  static final double CONGESTIVE_LOSS = 0.12;
+  /** Redundancy gives way only to a queue that a busy machine is unlikely to mimic. */
+  private static final long LONG_QUEUE_NANOS = 20 * Scheduler.MILLIS;
 
-  private static final double FIRST_LOSS = 0.01;
-
-  /** Losing this many packets and a third of those sent in one sample is not chance. */
-  private static final int BURST_PACKETS = 6;
-
-  private static final long BURST_MEMORY_NANOS = 30 * Scheduler.SECONDS;
-  private static final int PACKETS_PER_LOSS_SAMPLE = 250;
   private static final double MIN_BULK_RATE = 128 << 10;
   private static final double FIRST_BULK_RATE = 4 << 20;
   private static final double MAX_BULK_RATE = 256 << 20;
-  private static final double FIRST_GROWTH = 0.01;
-  private static final double ROUNDS_TO_DOUBLE_GROWTH = 2;
-  private static final double GENTLE_BACK_OFF = 0.85;
-  private static final double HARD_BACK_OFF = 0.5;
+
+  /** Bulk keeps this much of a full link, because a cache that is behind catches up with it. */
+  private static final double BULK_SHARE_OF_FULL_LINK = 0.15;
+
+  private static final double MIN_REDUNDANCY_SHARE = 0.05;
+  private static final double USE_OF_CAPACITY = 0.85;
+  private static final double DEEPEST_CUT = 0.4;
+  private static final double WELL_PAST_CAPACITY = 1.1;
+
+  /** A pace that is not kept up with is not raised. */
+  private static final double PACE_IN_USE = 0.85;
+
+  /** Bounds on the fraction by which sending rises in a round trip. */
+  private static final double MIN_GROWTH = 0.005;
+
+  private static final double MAX_GROWTH = 0.5;
+  private static final double ROUNDS_TO_DOUBLE_PROBING = 12;
 
   /** A sender that was late may catch up by this much. */
   private static final long CATCH_UP_NANOS = 2 * Scheduler.MILLIS;
 
   private static final int MAX_SLICE_BYTES = 40 << 10;
 
+  private final PathMeter meter;
   private double bulkRate = FIRST_BULK_RATE;
   private double redundancyShare = 1;
-  private double spareCredit;
-
-  /** By what fraction the pace rises in a round trip. */
-  private double growth = 1;
-
+  private boolean overloaded;
+  private double capacity = Double.POSITIVE_INFINITY;
+  private double probingGrowth = MIN_GROWTH;
   private long nextSliceNanos;
-  private long roundTripNanos;
-  private long intervalStartNanos;
-  private long leastQueueNanos = Long.MAX_VALUE;
+  private long lastCutNanos;
   private long previousQueueNanos;
-  private long holdUntilNanos;
-  private long bulkBytes;
+
+  // What was sent in the meter's current interval.
+  private long pacedBytes;
   private long redundantBytes;
-  private long packetsSent;
-  private long packetsLost;
-  private double loss = FIRST_LOSS;
-  private long burstyUntilNanos;
+  private boolean pacedLive;
 
   SitePath(long nowNanos) {
+    meter = new PathMeter(nowNanos);
     nextSliceNanos = nowNanos;
-    intervalStartNanos = nowNanos;
-    holdUntilNanos = nowNanos;
-    burstyUntilNanos = nowNanos;
+    lastCutNanos = nowNanos;
   }
 
   /** About a millisecond's worth of bulk. */
@@ -71,107 +71,127 @@ final class SitePath {
   }
 
   /** Books the next turn on the link for a slice, and returns how long to wait for it. */
-  synchronized long reserve(long nowNanos, int bytes) {
+  synchronized long reserve(long nowNanos, int bytes, Lane lane) {
     long waitNanos = Math.max(nextSliceNanos - nowNanos, -CATCH_UP_NANOS);
     nextSliceNanos = nowNanos + waitNanos + (long) (bytes / bulkRate * Scheduler.SECONDS);
-    bulkBytes += bytes;
+    pacedBytes += bytes;
+    pacedLive |= lane == Lane.LIVE;
     return Math.max(waitNanos, 0);
-  }
-
-  /** How many of the wanted spares there is room for. */
-  synchronized int allowSpares(int wanted, int bytesEach) {
-    spareCredit += wanted * redundancyShare;
-    int allowed = Math.min(wanted, (int) spareCredit);
-    spareCredit -= allowed;
-    redundantBytes += (long) allowed * bytesEach;
-    return allowed;
-  }
-
-  /** Whether a parcel is worth sending again later, because losses come in bursts. */
-  synchronized boolean allowLateCopy(long nowNanos, int bytes) {
-    return burstyUntilNanos - nowNanos > 0 && hasRoomForCopies() && allowSpares(1, bytes) > 0;
-  }
-
-  synchronized boolean hasRoomForCopies() {
-    return redundancyShare > HARD_BACK_OFF;
   }
 
   synchronized void countRedundancy(int bytes) {
     redundantBytes += bytes;
   }
 
-  /** Takes one connection's round trip, how much of it is queueing, and its packets since last. */
-  synchronized void observe(long nowNanos, long rttNanos, long queueNanos, long sent, long lost) {
-    roundTripNanos = rttNanos;
-    leastQueueNanos = Math.min(leastQueueNanos, queueNanos);
-    packetsSent += sent;
-    packetsLost += lost;
-    if (lost >= BURST_PACKETS && lost * 3 >= sent) {
-      burstyUntilNanos = nowNanos + BURST_MEMORY_NANOS;
-    }
-    long elapsedNanos = nowNanos - intervalStartNanos;
-    if (elapsedNanos < INTERVAL_NANOS) {
+  synchronized void observe(long nowNanos, PathMeter.Sample sample) {
+    PathMeter.Interval interval = meter.add(nowNanos, sample);
+    if (interval == null) {
       return;
     }
-    if (packetsSent >= PACKETS_PER_LOSS_SAMPLE) {
-      loss += (Math.min(1, (double) packetsLost / packetsSent) - loss) / 4;
-      packetsSent = 0;
-      packetsLost = 0;
+    // Until then, what is measured was sent before the last cut.
+    long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
+    boolean draining = interval.queueNanos() < previousQueueNanos - Scheduler.MILLIS;
+    if (nowNanos - cutShowsNanos >= 0) {
+      if (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS) {
+        grow(interval);
+      } else if (!draining) {
+        cut(nowNanos, interval);
+      }
     }
-    if (nowNanos - holdUntilNanos >= 0) {
-      adjust(nowNanos, elapsedNanos);
-    }
-    previousQueueNanos = leastQueueNanos;
-    leastQueueNanos = Long.MAX_VALUE;
-    intervalStartNanos = nowNanos;
-    bulkBytes = 0;
+    previousQueueNanos = interval.queueNanos();
+    pacedBytes = 0;
     redundantBytes = 0;
+    pacedLive = false;
   }
 
-  private void adjust(long nowNanos, long elapsedNanos) {
-    double usedRate = (double) bulkBytes * Scheduler.SECONDS / elapsedNanos;
-    boolean lossy = loss > CONGESTIVE_LOSS;
-    if (!lossy && leastQueueNanos < QUEUE_NANOS) {
-      double rounds = Math.min(1, (double) elapsedNanos / Math.max(roundTripNanos, INTERVAL_NANOS));
-      if (usedRate > bulkRate / 2) {
-        bulkRate = Math.min(MAX_BULK_RATE, bulkRate * Math.pow(1 + growth, rounds));
-      }
-      redundancyShare = Math.min(1, redundancyShare + growth * rounds);
-      growth = Math.min(1, growth * Math.pow(2, rounds / ROUNDS_TO_DOUBLE_GROWTH));
+  private void grow(PathMeter.Interval interval) {
+    overloaded = false;
+    double rate = meter.usualSendRate();
+    boolean shareMayGrow = redundancyShare < 1 && !pacedLive;
+    boolean bulkMayGrow =
+        interval.perSecond(pacedBytes) > bulkRate * PACE_IN_USE
+            && (!shareMayGrow || bulkRate < rate * BULK_SHARE_OF_FULL_LINK);
+    long roundNanos = Math.max(meter.roundTripNanos(), PathMeter.INTERVAL_NANOS);
+    double rounds = Math.min(1, (double) interval.nanos() / roundNanos);
+    double room = capacity * USE_OF_CAPACITY / rate - 1;
+    double step = Math.clamp(room / 3, probingGrowth, MAX_GROWTH) * rounds;
+    if (shareMayGrow) {
+      double rise = step * rate / Math.max(interval.perSecond(redundantBytes), 1);
+      redundancyShare = Math.min(1, redundancyShare * (1 + Math.min(rise, rounds)));
+    }
+    if (bulkMayGrow) {
+      bulkRate = Math.min(MAX_BULK_RATE, bulkRate + step * Math.min(rate, 2 * bulkRate));
+    }
+    if (shareMayGrow || bulkMayGrow) {
+      boolean outgrown = meter.usualDeliveryRate() > capacity * WELL_PAST_CAPACITY;
+      double faster =
+          probingGrowth * Math.pow(2, outgrown ? rounds : rounds / ROUNDS_TO_DOUBLE_PROBING);
+      probingGrowth = Math.min(MAX_GROWTH, faster);
+    }
+  }
+
+  private void cut(long nowNanos, PathMeter.Interval interval) {
+    boolean severe = interval.lossy() || interval.queueNanos() > LONG_QUEUE_NANOS;
+    if (pacedBytes == 0 && !severe) {
       return;
     }
-    boolean draining = leastQueueNanos < previousQueueNanos - Scheduler.MILLIS;
-    if (draining && !lossy) {
+    double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
+    double delivered = Math.max(interval.deliveryRate(), meter.usualDeliveryRate());
+    capacity = Math.max(delivered, rate * DEEPEST_CUT);
+    double excess = rate - capacity * USE_OF_CAPACITY;
+    if (excess <= 0) {
+      // The queue is the echo of one large message.
       return;
     }
-    boolean severe = lossy || leastQueueNanos > LONG_QUEUE_NANOS;
-    if (severe && redundantBytes > bulkBytes) {
-      redundancyShare *= HARD_BACK_OFF;
-    } else if (bulkBytes == 0) {
-      return;
+    if (pacedBytes > 0) {
+      double least = Math.max(MIN_BULK_RATE, capacity * BULK_SHARE_OF_FULL_LINK);
+      double before = Math.clamp(interval.perSecond(pacedBytes), bulkRate / 2, bulkRate);
+      bulkRate = Math.min(before, Math.max(least, before - excess));
+      bulkRate = Math.max(MIN_BULK_RATE, bulkRate);
+      excess -= before - bulkRate;
+      // A pause drains the queue.
+      nextSliceNanos += Math.min(interval.queueNanos(), meter.roundTripNanos() / 2);
     }
-    if (bulkBytes > 0) {
-      double backOff = severe ? HARD_BACK_OFF : GENTLE_BACK_OFF;
-      bulkRate = Math.max(MIN_BULK_RATE, Math.clamp(usedRate, bulkRate / 2, bulkRate) * backOff);
+    if (severe && excess > 0 && !pacedLive) {
+      cutRedundancy(excess, interval.perSecond(redundantBytes));
     }
-    growth = FIRST_GROWTH;
-    // The effect shows a round trip from now.
-    holdUntilNanos = nowNanos + roundTripNanos + INTERVAL_NANOS;
+    probingGrowth = MIN_GROWTH;
+    lastCutNanos = nowNanos;
+  }
+
+  private void cutRedundancy(double excess, double redundantRate) {
+    if (redundancyShare > MIN_REDUNDANCY_SHARE) {
+      double kept = Math.max(DEEPEST_CUT / 2, 1 - excess / Math.max(redundantRate, 1));
+      redundancyShare = Math.max(MIN_REDUNDANCY_SHARE, redundancyShare * kept);
+    } else if (excess > redundantRate) {
+      overloaded = true;
+      bulkRate = Math.max(MIN_BULK_RATE, capacity * DEEPEST_CUT);
+    }
   }
 
   synchronized long roundTripNanos() {
-    return roundTripNanos;
+    return meter.roundTripNanos();
   }
 
   synchronized double loss() {
-    return loss;
+    return meter.loss();
+  }
+
+  synchronized boolean losesBursts(long nowNanos) {
+    return meter.losesBursts(nowNanos);
   }
 
   synchronized double bulkBytesPerSecond() {
     return bulkRate;
   }
 
+  /** From just above 0 to 1: how much of the wanted redundancy the link has room for. */
   synchronized double redundancyShare() {
     return redundancyShare;
+  }
+
+  /** Whether the link is too small for the live lane, even with the least redundancy. */
+  synchronized boolean isOverloaded() {
+    return overloaded;
   }
 }

@@ -34,6 +34,7 @@ final class LinkBenchmark {
   private static final int BULK_MESSAGE_BYTES = 256 << 10;
   private static final int BULK_MESSAGES_IN_FLIGHT = 384;
   private static final Duration WARM_UP = Duration.ofSeconds(10);
+  private static final Duration STRAGGLER_WAIT = Duration.ofSeconds(7);
 
   private final TestNode db;
   private final TestNode cache;
@@ -95,7 +96,7 @@ final class LinkBenchmark {
     quicNanos += quicCpuNanos();
     long bulk = bulkBytes.sum();
     long payload = payloadBytes.sum() + bulk;
-    Thread.sleep(Duration.ofSeconds(2));
+    Thread.sleep(STRAGGLER_WAIT);
     double overhead = (double) wire / payload;
     double cpuPercent = 100.0 * quicNanos / seconds / Scheduler.SECONDS;
     return cache.scheduler.call(

@@ -50,7 +50,7 @@ final class TestCluster implements AfterEachCallback, AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(TestNode::close);
+    nodes.reversed().forEach(TestNode::close);
     emulator.close();
     nodes.forEach(node -> assertEquals(List.of(), List.copyOf(node.bugs)));
   }

@@ -1,0 +1,165 @@
+package tidemark.transport;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+import tidemark.api.Network.Lane;
+import tidemark.api.Network.Service;
+import tidemark.api.Peer;
+import tidemark.core.Scheduler;
+
+/**
+ * Measures the clock, a message inside a site, the emulator's accuracy and recovery from faults.
+ */
+final class CostBenchmark {
+  private static final Duration WARM_UP = Duration.ofSeconds(3);
+  private static final Duration TIMED = Duration.ofSeconds(5);
+
+  private CostBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    if (args.length > 0) {
+      emulator(100_000);
+      return;
+    }
+    clock();
+    for (int inFlight : new int[] {1, 64}) {
+      inSite(inFlight);
+    }
+    emulator(100_000);
+    recovery();
+  }
+
+  private static void clock() {
+    int calls = 20_000_000;
+    long nanos = 0;
+    for (int round = 0; round < 3; round++) {
+      nanos = -BootClock.nowNanos();
+      for (int i = 0; i < calls; i++) {
+        var _ = BootClock.nowNanos();
+      }
+      nanos += BootClock.nowNanos();
+    }
+    System.out.printf("clock: %d ns a reading%n", nanos / calls);
+  }
+
+  private static void inSite(int inFlight) throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      TestNode a = cluster.start("a", "eu");
+      TestNode b = cluster.start("b", "eu");
+      LongAdder echoed = new LongAdder();
+      a.listen(
+          Service.HOME, (from, body) -> a.network.send(from, Service.HOME, Lane.REQUEST, body));
+      b.listen(
+          Service.HOME,
+          (from, body) -> {
+            echoed.increment();
+            b.network.send(from, Service.HOME, Lane.REQUEST, body);
+          });
+      for (int i = 0; i < inFlight; i++) {
+        a.send(b.peer, Lane.REQUEST, new byte[200]);
+      }
+      Supplier<Long> cpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+      Thread.sleep(WARM_UP);
+      echoed.reset();
+      long nanos = -b.scheduler.call(cpuNanos);
+      Thread.sleep(TIMED);
+      nanos += b.scheduler.call(cpuNanos);
+      System.out.printf(
+          "in a site, %d in flight: %d round trips/s, %.2f us of CPU to take one and answer it%n",
+          inFlight, echoed.sum() / TIMED.toSeconds(), nanos / 1e3 / echoed.sum());
+    }
+  }
+
+  private static void emulator(int packetsPerSecond) throws Exception {
+    try (LinkEmulator emulator = new LinkEmulator();
+        DatagramSocket home = new DatagramSocket(TestNode.freeAddress());
+        DatagramSocket far = new DatagramSocket(TestNode.freeAddress())) {
+      InetSocketAddress entrance = TestNode.freeAddress();
+      emulator
+          .addLink("far", LinkConditions.of(250, 0))
+          .forward(entrance, (InetSocketAddress) home.getLocalSocketAddress());
+      home.setReceiveBufferSize(8 << 20);
+      home.setSoTimeout(2000);
+      long timedFromNanos = System.nanoTime() + WARM_UP.toNanos();
+      long endNanos = timedFromNanos + TIMED.toNanos();
+      Thread sender = Thread.ofPlatform().start(() -> flood(far, entrance, packetsPerSecond));
+      Histogram late = new Histogram(3);
+      DatagramPacket packet = new DatagramPacket(new byte[1500], 1500);
+      for (long sentNanos = 0; sentNanos < endNanos; ) {
+        home.receive(packet);
+        sentNanos = ByteBuffer.wrap(packet.getData()).getLong();
+        if (sentNanos > timedFromNanos) {
+          late.recordValue(System.nanoTime() - sentNanos - 125 * Scheduler.MILLIS);
+        }
+      }
+      sender.interrupt();
+      sender.join();
+      System.out.printf(
+          "emulator: %d packets/s arrived, late by p50 %.2f ms, p99 %.2f ms%n",
+          late.getTotalCount() / TIMED.toSeconds(),
+          late.getValueAtPercentile(50) / 1e6,
+          late.getValueAtPercentile(99) / 1e6);
+    }
+  }
+
+  private static void flood(DatagramSocket socket, InetSocketAddress to, int packetsPerSecond) {
+    DatagramPacket packet = new DatagramPacket(new byte[1350], 1350, to);
+    long dueNanos = System.nanoTime();
+    try {
+      for (; !Thread.interrupted(); dueNanos += Scheduler.SECONDS / packetsPerSecond) {
+        LockSupport.parkNanos(dueNanos - System.nanoTime());
+        ByteBuffer.wrap(packet.getData()).putLong(System.nanoTime());
+        socket.send(packet);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void recovery() throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      TestNode db = cluster.start("db-1", "home");
+      TestNode cache = cluster.start("far-1", "far");
+      Link link = cluster.link(LinkConditions.of(250, 1));
+      Peer replica = db.behind(link);
+      db.listen(
+          Service.HOME, (from, body) -> db.network.send(from, Service.HOME, Lane.REQUEST, body));
+      awaitFreshAnswer(cache, replica);
+      for (int cutMillis : new int[] {2000, 10_000, 10_080, 10_160, 10_240}) {
+        Thread.sleep(Duration.ofSeconds(1));
+        cache.unreachable.clear();
+        long cutNanos = System.nanoTime();
+        link.cut();
+        TestNode.next(cache.unreachable);
+        long noticedMillis = (System.nanoTime() - cutNanos) / Scheduler.MILLIS;
+        Thread.sleep(cutMillis - noticedMillis);
+        link.heal();
+        System.out.printf(
+            "a cut of %d ms: noticed after %d ms, a new request answered %d ms after it healed%n",
+            cutMillis, noticedMillis, awaitFreshAnswer(cache, replica));
+      }
+    }
+  }
+
+  private static long awaitFreshAnswer(TestNode cache, Peer replica) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(startNanos).array();
+    TestNode.await(
+        () -> {
+          cache.send(replica, Lane.REQUEST, request);
+          return cache.received.stream().anyMatch(reply -> Arrays.equals(reply.message(), request));
+        });
+    return (System.nanoTime() - startNanos) / Scheduler.MILLIS;
+  }
+}
