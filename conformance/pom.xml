@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-sql</artifactId>
+      <artifactId>tidemark-harness</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

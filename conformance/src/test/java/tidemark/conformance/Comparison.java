@@ -42,7 +42,8 @@ final class Comparison {
     if (agree(step, expected, actual)) {
       return expected;
     }
-    if (step.leeway().contains(Leeway.WHETHER_ERROR) && onlyOneFailsOnData(expected, actual)) {
+    if ((step.leeway().contains(Leeway.WHETHER_ERROR) && onlyOneFailsOnData(expected, actual))
+        || (actual instanceof Failure failure && failure.refusesNonFiniteNumeric())) {
       undecided++;
     } else {
       mismatches.add(

@@ -48,7 +48,12 @@ sealed interface Outcome {
   record Failure(String state, String message) implements Outcome {
     /** Whether it comes from a value or a constraint, rather than from the statement's form. */
     boolean dependsOnData() {
-      return state.matches("2[123]...") || message.contains("numeric NaN");
+      return state.matches("2[123]...");
+    }
+
+    /** Tidemark's numerics are finite, and it says so. */
+    boolean refusesNonFiniteNumeric() {
+      return state.equals("0A000") && message.contains("numeric NaN");
     }
   }
 }

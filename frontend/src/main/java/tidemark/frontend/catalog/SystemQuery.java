@@ -14,5 +14,8 @@ public interface SystemQuery {
   List<ResultColumn> columns();
 
   List<@Nullable Object[]> rows(
-      Catalog catalog, @Nullable Object[] arguments, SessionFunctions session);
+      Catalog catalog,
+      @Nullable Object[] arguments,
+      SessionFunctions session,
+      List<String> settingNames);
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -18,6 +19,8 @@ import tidemark.sql.Statement;
 
 /** Runs the statements that touch no table and end no transaction. They change only the scope. */
 final class LocalStatements {
+  private static final List<String> SETTING_NAMES =
+      Stream.of(Setting.values()).map(Setting::sqlName).toList();
   private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("QUERY PLAN"));
   private static final List<ResultColumn> ALL_COLUMNS =
       List.of(text("name"), text("setting"), text("description"));
@@ -43,7 +46,8 @@ final class LocalStatements {
       Catalog catalog = Objects.requireNonNull(prepared.catalog);
       return Answer.selected(
           prepared.columns(),
-          Answer.encode(system.rows(catalog, Rows.decode(execution.arguments), parameters)));
+          Answer.encode(
+              system.rows(catalog, Rows.decode(execution.arguments), parameters, SETTING_NAMES)));
     }
     return switch (execution.statement()) {
       case Statement.Empty _ -> Answer.done("");
