@@ -70,6 +70,8 @@ class ClusterTest {
   @Test
   void toolsSeeTheSameSchema() throws Exception {
     int port = cluster.node("home-1").sqlPort();
-    assertEquals(SchemaReport.of(server.port(), "postgres"), SchemaReport.of(port, "tidemark"));
+    String expected = SchemaReport.of(server.port(), "postgres");
+    assertTrue(expected.contains("Check constraints:") && !expected.contains("ERROR"), expected);
+    assertEquals(expected, SchemaReport.of(port, "tidemark"));
   }
 }
