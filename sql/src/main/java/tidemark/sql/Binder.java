@@ -271,12 +271,15 @@ final class Binder {
     }
     Expr.Slot result = new Expr.Slot(compilation.newSlots(1), kind.resultType(argument.type()));
     aggregates.add(new Aggregate(kind, node.distinct(), argument, result));
+    Errors.checkListLength(aggregates.size());
     return result;
   }
 
   private Expr subquery(Node.Subquery node) {
+    int openRelations = compilation.openRelations;
     Scope inner = new Scope(scope);
     Selection selection = new SelectPlanner(compilation, inner, node.select()).plan(List.of());
+    compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
     if (node.use() != Use.EXISTS) {
       if (selection.columns().size() > 1) {

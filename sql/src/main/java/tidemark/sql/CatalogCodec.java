@@ -1,6 +1,5 @@
 package tidemark.sql;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -26,7 +25,9 @@ final class CatalogCodec {
     out.string(table.name())
         .list(table.columns(), CatalogCodec::writeColumn)
         .list(table.indexes(), CatalogCodec::writeIndex)
-        .list(table.checks(), (check, to) -> to.string(check.name()).string(check.sql()));
+        .list(
+            table.checks(),
+            (check, to) -> writeExpression(check.condition(), to.string(check.name())));
   }
 
   private static Table readTable(ByteReader in) {
@@ -34,7 +35,7 @@ final class CatalogCodec {
         in.string(),
         in.list(CatalogCodec::readColumn),
         in.list(CatalogCodec::readIndex),
-        in.list(from -> new Table.Check(from.string(), from.string())));
+        in.list(from -> new Table.Check(from.string(), readExpression(from))));
   }
 
   private static void writeColumn(Column column, ByteWriter out) {
@@ -44,10 +45,13 @@ final class CatalogCodec {
         .varLong(declared.precision())
         .varLong(declared.scale())
         .bool(column.notNull())
-        .string(Objects.requireNonNullElse(column.defaultSql(), ""))
         .string(column.generation().name())
         .varLong(column.sequenceId())
-        .bytes(Rows.encode(new @Nullable Object[] {column.missingValue()}));
+        .bytes(Rows.encode(new @Nullable Object[] {column.missingValue()}))
+        .bool(column.defaultValue() != null);
+    if (column.defaultValue() != null) {
+      writeExpression(column.defaultValue(), out);
+    }
   }
 
   private static Column readColumn(ByteReader in) {
@@ -56,7 +60,7 @@ final class CatalogCodec {
         new DeclaredType(
             SqlType.valueOf(in.string()), new TypeModifier((int) in.varLong(), (int) in.varLong()));
     boolean notNull = in.bool();
-    String defaultSql = in.string();
+
     Column.Generation generation = Column.Generation.valueOf(in.string());
     int sequenceId = in.varInt();
     byte[] missing = in.bytes();
@@ -64,10 +68,18 @@ final class CatalogCodec {
         name,
         declared,
         notNull,
-        defaultSql.isEmpty() ? null : defaultSql,
+        in.bool() ? readExpression(in) : null,
         generation,
         sequenceId,
         Rows.decode(missing, 0, missing.length)[0]);
+  }
+
+  private static void writeExpression(StoredExpression expression, ByteWriter out) {
+    out.string(expression.sql()).string(expression.timeZone());
+  }
+
+  private static StoredExpression readExpression(ByteReader in) {
+    return new StoredExpression(in.string(), in.string());
   }
 
   private static void writeIndex(Index index, ByteWriter out) {

@@ -1,19 +1,35 @@
 package tidemark.sql;
 
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
+import tidemark.core.TimeZones;
 import tidemark.core.TypeModifier;
 
 /** Gives expressions the types that their places need, by PostgreSQL's rules. */
 final class Coercion {
   private final Compilation compilation;
 
+  /** The zone of the stored expression that is being bound, if one is. */
+  private @Nullable ZoneId storedZone;
+
   Coercion(Compilation compilation) {
     this.compilation = compilation;
+  }
+
+  /** Binds an expression from the catalog, whose literals mean what they did to its writer. */
+  Expr bindStored(StoredExpression stored, Function<Node, Expr> bind) {
+    storedZone = TimeZones.parse(stored.timeZone());
+    Expr bound = bind.apply(Parser.parseExpression(stored.sql()));
+    storedZone = null;
+    return bound;
   }
 
   /** Whether values of the two types are held, compared and indexed alike. */
@@ -137,9 +153,10 @@ final class Coercion {
     if (!(((Expr.Constant) unknown).value() instanceof String text)) {
       return new Expr.Constant(null, type);
     }
-    Object value = TextFormat.parse(type, text, ZoneOffset.UTC);
+    Object value =
+        TextFormat.parse(type, text, Objects.requireNonNullElse(storedZone, ZoneOffset.UTC));
     // The plan is shared between time zones, so such a value has to wait for the call.
-    return TextFormat.dependsOnZone(type)
+    return storedZone == null && TextFormat.dependsOnZone(type)
         ? implicit(new Expr.Constant(text, SqlType.TEXT), type)
         : new Expr.Constant(value, type);
   }

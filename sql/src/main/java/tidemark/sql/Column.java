@@ -6,7 +6,7 @@ import tidemark.core.SqlType;
 /**
  * A column of a table.
  *
- * @param defaultSql the text of its {@code DEFAULT} expression
+ * @param defaultValue its {@code DEFAULT}
  * @param sequenceId where its values come from, unless {@code generation} is {@code NONE}
  * @param missingValue its value in rows that were stored before it was added
  */
@@ -14,7 +14,7 @@ public record Column(
     String name,
     DeclaredType declared,
     boolean notNull,
-    @Nullable String defaultSql,
+    @Nullable StoredExpression defaultValue,
     Generation generation,
     int sequenceId,
     @Nullable Object missingValue) {
@@ -31,15 +31,23 @@ public record Column(
     return declared.type();
   }
 
+  public @Nullable String defaultSql() {
+    return defaultValue == null ? null : defaultValue.sql();
+  }
+
+  Column withDefault(StoredExpression value) {
+    return new Column(name, declared, notNull, value, generation, sequenceId, missingValue);
+  }
+
   Column withNotNull() {
-    return new Column(name, declared, true, defaultSql, generation, sequenceId, missingValue);
+    return new Column(name, declared, true, defaultValue, generation, sequenceId, missingValue);
   }
 
   Column withSequence(int id) {
-    return new Column(name, declared, notNull, defaultSql, generation, id, missingValue);
+    return new Column(name, declared, notNull, defaultValue, generation, id, missingValue);
   }
 
   Column withMissingValue(@Nullable Object value) {
-    return new Column(name, declared, notNull, defaultSql, generation, sequenceId, value);
+    return new Column(name, declared, notNull, defaultValue, generation, sequenceId, value);
   }
 }

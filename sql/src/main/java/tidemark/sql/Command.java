@@ -101,8 +101,9 @@ sealed interface Command {
   /** A part of a table's definition. */
   sealed interface Element {}
 
-  /** A column, which has no sequence yet, with the constraints written beside it. */
-  record NewColumn(Column column, boolean ifNotExists, List<Element> constraints)
+  /** A column, which has no default or sequence yet, with what is written beside it. */
+  record NewColumn(
+      Column column, @Nullable String defaultSql, boolean ifNotExists, List<Element> constraints)
       implements Element {}
 
   record NewKey(@Nullable String name, boolean primary, List<String> columns) implements Element {}

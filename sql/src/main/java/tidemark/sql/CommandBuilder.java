@@ -232,8 +232,8 @@ final class CommandBuilder {
       throw Errors.syntax("conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
     }
     DeclaredType type = serial != null ? DeclaredType.of(serial) : Trees.type(tree.type());
-    Column column = new Column(name, type, notNull, defaultSql, generation, 0, null);
-    return new Command.NewColumn(column, ifNotExists, constraints);
+    Column column = new Column(name, type, notNull, null, generation, 0, null);
+    return new Command.NewColumn(column, defaultSql, ifNotExists, constraints);
   }
 
   private static @Nullable SqlType serialType(TypeContext type) {

@@ -19,6 +19,9 @@ final class Compilation {
   boolean isVolatile;
   boolean usesSession;
 
+  /** The relations whose scans may be open around the expression that is being bound. */
+  int openRelations;
+
   private final List<SqlType> parameterTypes;
   private final BitSet usedParameters = new BitSet();
   private final Map<Expr, Expr> hoisted = new HashMap<>();

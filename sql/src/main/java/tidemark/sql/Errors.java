@@ -37,6 +37,13 @@ final class Errors {
     return new SqlException(state, format.formatted(arguments));
   }
 
+  /** Bounds a query's columns, sort keys, group keys or aggregates. */
+  static void checkListLength(int length) {
+    if (length > Limits.COLUMNS) {
+      throw of("54011", "a query's lists can have at most %d entries", Limits.COLUMNS);
+    }
+  }
+
   static SqlException noColumn(Table table, String column) {
     return of("42703", "column \"%s\" of relation \"%s\" does not exist", column, table.name());
   }

@@ -20,6 +20,10 @@ final class ExistingRows {
     this.source = source;
   }
 
+  StoredExpression stored(String sql) {
+    return new StoredExpression(sql, call.timeZone());
+  }
+
   /** A run for expressions that will be stored in the catalog, and so cannot use their caller. */
   Run runOf(Compilation compilation) {
     if (compilation.usesSession) {

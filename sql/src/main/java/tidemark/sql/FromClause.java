@@ -22,6 +22,10 @@ final class FromClause {
     if (from.size() > Limits.RELATIONS_PER_SELECT) {
       throw Errors.limit("a SELECT can join at most " + Limits.RELATIONS_PER_SELECT + " tables");
     }
+    compilation.openRelations += from.size();
+    if (compilation.openRelations > Limits.NESTED_RELATIONS) {
+      throw Errors.tooDeep();
+    }
     Scope joined = scope.sibling();
     for (From item : from) {
       if (item.join() == Join.NONE) {

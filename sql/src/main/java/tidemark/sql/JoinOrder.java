@@ -2,18 +2,21 @@ package tidemark.sql;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Access.ColumnOrder;
 
 /**
- * Chooses the order of a query's relations and the way into each. It tries every relation as the
+ * Chooses the order of a query's relations and the way into each. It tries several relations as the
  * driver, adds the cheapest next one until none is left, and takes the cheapest of those orders.
  * Its guesses depend on the catalog alone.
  */
 final class JoinOrder {
+  private static final int DRIVERS_TRIED = 6;
   private static final double UNINDEXED_ROWS = 100;
   private static final double ROWS_PER_HASH_KEY = 10;
   private static final double KEPT_BY_CONDITION = 0.5;
@@ -84,10 +87,14 @@ final class JoinOrder {
   List<Step> choose() {
     List<Step> best = List.of();
     double bestCost = 0;
-    for (int driver = 0; driver < inputs.size(); driver++) {
-      if (inputs.get(driver).leftOn != null) {
-        continue;
-      }
+    List<Integer> drivers =
+        IntStream.range(0, inputs.size())
+            .filter(i -> inputs.get(i).leftOn == null)
+            .boxed()
+            .sorted(Comparator.comparingDouble(i -> step(i, 0, 1).cost))
+            .limit(DRIVERS_TRIED)
+            .toList();
+    for (int driver : drivers) {
       List<Step> steps = orderFrom(driver);
       double cost = steps.stream().mapToDouble(Step::cost).sum() * share(steps.getFirst().ordered);
       if (best.isEmpty() || cost < bestCost) {

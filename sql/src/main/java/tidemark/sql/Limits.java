@@ -9,6 +9,8 @@ final class Limits {
   /** Of parentheses, and of {@code CASE} and prefix operators. */
   static final int NESTING = 64;
 
+  static final int SUBQUERY_DEPTH = 16;
+
   /** Of an expression's tree, which a chain such as {@code a + b + c} also deepens. */
   static final int EXPRESSION_DEPTH = 256;
 
@@ -18,6 +20,10 @@ final class Limits {
   static final int INDEXES_PER_TABLE = 64;
   static final int KEY_BYTES = 2_700;
   static final int RELATIONS_PER_SELECT = 32;
+
+  /** Of a query with all that enclose it, since each relation deepens the executor's stack. */
+  static final int NESTED_RELATIONS = 96;
+
   static final int NAME_BYTES = 63;
   static final int RESULT_BYTES = 64 << 20;
   static final int ROW_BYTES = 16 << 20;

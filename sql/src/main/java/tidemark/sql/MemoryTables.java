@@ -73,8 +73,11 @@ public final class MemoryTables implements Workspace {
 
   @Override
   public RowCursor scan(KeyRange range, boolean descending) {
-    Iterator<byte[]> rows =
-        (descending ? entries(range).descendingMap() : entries(range)).values().iterator();
+    return cursor(
+        (descending ? entries(range).descendingMap() : entries(range)).values().iterator());
+  }
+
+  static RowCursor cursor(Iterator<byte[]> rows) {
     return new RowCursor() {
       private byte[] row = new byte[0];
 

@@ -34,9 +34,7 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
         values.add(value);
         columns.add(new ResultColumn(field.name(), value.type()));
       }
-      if (values.size() > Limits.COLUMNS) {
-        throw Errors.of("54011", "a result can have at most %d columns", Limits.COLUMNS);
-      }
+      Errors.checkListLength(values.size());
     }
     return new Outputs(List.copyOf(columns), values);
   }

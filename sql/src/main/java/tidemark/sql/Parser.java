@@ -18,7 +18,7 @@ import tidemark.sql.grammar.SqlGrammar;
 
 /** Runs the grammar, once for each shape. What it gives depends on the text alone. */
 final class Parser {
-  private static final int CACHED_CHARS = 2 << 20;
+  private static final int CACHED_CHARS = 1 << 20;
 
   /** The grammar passes through up to this many rules for each level of nesting. */
   private static final int RULES_PER_LEVEL = 12;

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 
 /** The plans of one catalog. It is bounded, and safe for any thread. */
 public final class Plans {
-  private static final int CACHED_CHARS = 2 << 20;
+  private static final int CACHED_CHARS = 1 << 20;
 
   private final Catalog catalog;
   private final LoadingCache<Shape, Plan> cache;

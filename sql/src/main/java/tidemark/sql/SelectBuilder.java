@@ -23,6 +23,7 @@ final class SelectBuilder {
   private final NodeBuilder nodes;
   private boolean hasFrom;
   private boolean locks;
+  private int depth;
 
   SelectBuilder(NodeBuilder nodes) {
     this.nodes = nodes;
@@ -40,21 +41,28 @@ final class SelectBuilder {
     if (tree.limit().size() > 1 || tree.offset().size() > 1) {
       throw Errors.syntax("multiple LIMIT or OFFSET clauses not allowed");
     }
+    if (++depth > Limits.SUBQUERY_DEPTH) {
+      throw Errors.tooDeep();
+    }
+    Errors.checkListLength(Math.max(tree.groupBy.size(), tree.sortItem().size()));
     List<From> from = new ArrayList<>();
     tree.fromItem().forEach(item -> addFromItem(item, from));
     hasFrom |= !from.isEmpty();
     locks |= !tree.lock().isEmpty();
-    return new Command.Select(
-        tree.DISTINCT() != null,
-        items(tree.selectItems()),
-        from,
-        where(tree.where()),
-        nodes.expressions(tree.groupBy),
-        nodes.optional(tree.having),
-        tree.sortItem().stream().map(this::sort).toList(),
-        tree.limit().isEmpty() ? null : limit(tree.limit(0)),
-        tree.offset().isEmpty() ? null : nodes.expression(tree.offset(0).expression()),
-        !tree.lock().isEmpty());
+    Command.Select select =
+        new Command.Select(
+            tree.DISTINCT() != null,
+            items(tree.selectItems()),
+            from,
+            where(tree.where()),
+            nodes.expressions(tree.groupBy),
+            nodes.optional(tree.having),
+            tree.sortItem().stream().map(this::sort).toList(),
+            tree.limit().isEmpty() ? null : limit(tree.limit(0)),
+            tree.offset().isEmpty() ? null : nodes.expression(tree.offset(0).expression()),
+            !tree.lock().isEmpty());
+    depth--;
+    return select;
   }
 
   List<Item> items(SelectItemsContext tree) {

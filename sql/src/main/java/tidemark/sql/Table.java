@@ -15,8 +15,12 @@ import tidemark.core.Rows;
  * @param indexes the primary key first
  */
 public record Table(String name, List<Column> columns, List<Index> indexes, List<Check> checks) {
-  /** A {@code CHECK} constraint, with the text of its condition. */
-  public record Check(String name, String sql) {}
+  /** A {@code CHECK} constraint. */
+  public record Check(String name, StoredExpression condition) {
+    public String sql() {
+      return condition.sql();
+    }
+  }
 
   public Index primaryKey() {
     return indexes.getFirst();

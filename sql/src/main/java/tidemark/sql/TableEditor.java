@@ -35,7 +35,11 @@ final class TableEditor {
       if (!(element instanceof NewColumn added)) {
         constraints.add(element);
       } else if (!added.ifNotExists() || current().position(added.column().name()) < 0) {
-        addColumn(added.column());
+        String defaultSql = added.defaultSql();
+        addColumn(
+            defaultSql == null
+                ? added.column()
+                : added.column().withDefault(rows.stored(defaultSql)));
         constraints.addAll(added.constraints());
       }
     }
@@ -141,7 +145,7 @@ final class TableEditor {
   private void addCheck(NewCheck check) {
     Compilation compilation = new Compilation(Catalog.EMPTY, List.of());
     Relation relation = compilation.relation(current(), original.name());
-    Expr condition = TargetTable.bindCheck(compilation, relation, check.sql());
+    Expr condition = TargetTable.bindCheck(compilation, relation, rows.stored(check.sql()));
     Run run = rows.runOf(compilation);
     BitSet used = relation.columnsAmong(Expr.slotsOf(List.of(condition)));
     String name = check.name();
@@ -156,7 +160,7 @@ final class TableEditor {
     if (!isNew()) {
       rows.requireCheck(relation, name, condition, run);
     }
-    checks.add(new Table.Check(name, check.sql()));
+    checks.add(new Table.Check(name, rows.stored(check.sql())));
   }
 
   private List<Integer> keyPositions(NewKey key) {

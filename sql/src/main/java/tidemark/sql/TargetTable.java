@@ -28,7 +28,8 @@ final class TargetTable {
     table = compilation.catalog.requireTable(name);
     relation = compilation.relation(table, alias);
     checks = table.checks().stream().sorted(Comparator.comparing(Table.Check::name)).toList();
-    checks.forEach(check -> checkConditions.add(bindCheck(compilation, relation, check.sql())));
+    checks.forEach(
+        check -> checkConditions.add(bindCheck(compilation, relation, check.condition())));
     notNull = new boolean[table.columns().size()];
     for (int i = 0; i < notNull.length; i++) {
       notNull[i] = table.columns().get(i).notNull();
@@ -37,23 +38,26 @@ final class TargetTable {
     Arrays.setAll(uniquenessScans, _ -> compilation.addDependency(Program.Dependency.EVERYTHING));
   }
 
-  static Expr bindCheck(Compilation compilation, Relation relation, String sql) {
+  static Expr bindCheck(Compilation compilation, Relation relation, StoredExpression check) {
     Scope scope = Scope.of(relation.named(relation.requireTable().name()));
     Binder binder = new Binder(compilation, scope, "check constraints");
-    return withoutSubquery(binder.condition(Parser.parseExpression(sql), "CHECK"), "CHECK");
+    return withoutSubquery(
+        compilation.coercion.bindStored(check, node -> binder.condition(node, "CHECK")), "CHECK");
   }
 
   static Expr bindDefault(Compilation compilation, Column column) {
     if (column.generation() != Column.Generation.NONE) {
       return new Scalar.NextValue(column.sequenceId(), column.type());
     }
-    if (column.defaultSql() == null) {
+    if (column.defaultValue() == null) {
       return new Expr.Constant(null, column.type());
     }
     Binder binder = new Binder(compilation, Scope.of(), "DEFAULT expressions");
+    Coercion coercion = compilation.coercion;
     Expr value =
-        withoutSubquery(binder.bind(Parser.parseExpression(column.defaultSql())), "DEFAULT");
-    return compilation.hoist(compilation.coercion.assigned(value, column));
+        coercion.bindStored(
+            column.defaultValue(), node -> coercion.assigned(binder.bind(node), column));
+    return compilation.hoist(withoutSubquery(value, "DEFAULT"));
   }
 
   static Expr withoutSubquery(Expr expression, String clause) {

@@ -1,0 +1,105 @@
+package tidemark.sql;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.KeyRange;
+
+/** What must hold for every statement. {@code -Dsql.seeds=N} runs more seeds. */
+class PropertiesTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("sql.seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aWriteThatChangesAResultMatchesWhatItsQueryRead(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels database = filled(seed, true);
+    int changed = 0;
+    int spared = 0;
+    for (int i = 0; i < 100; i++) {
+      String query = random.query(false);
+      Observed before = Observed.of(database, query);
+      for (int j = 0; j < 15; j++) {
+        String write = random.smallWrite();
+        boolean hit = before.isHitBy(database, write);
+        Observed after = Observed.of(database, query);
+        boolean differs = !Arrays.equals(before.rows().bytes(), after.rows().bytes());
+        assertTrue(hit || !differs, () -> query + " missed " + write);
+        changed += differs ? 1 : 0;
+        spared += hit ? 0 : 1;
+        // As in a cache, a result that is spared keeps its first ranges.
+        before = hit ? after : before;
+      }
+    }
+    assertTrue(changed > 10 && spared > 750, changed + " changed, " + spared + " spared");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void indexesAndLiftedLiteralsChangeNoResult(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels indexed = filled(seed, true);
+    Hotels plain = filled(seed, false);
+    int withRows = 0;
+    for (int i = 0; i < 200; i++) {
+      String query = random.query(true);
+      Call unlifted = new Call(new Shape(query, List.of()), new byte[0], plain.timeZone, 0);
+      List<List<Object>> expected = plain.tables.execute(unlifted).decode();
+      assertEquals(expected, indexed.tables.execute(indexed.call(query)).decode(), query);
+      withRows += expected.isEmpty() ? 0 : 1;
+    }
+    assertTrue(withRows > 40, withRows + " had rows");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRewriteDoesToEachRowWhatItsStatementDoes(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    for (int i = 0; i < 20; i++) {
+      Hotels database = filled(seed, true);
+      Table table = database.tables.catalog().requireTable("a");
+      KeyRange all = KeyRange.all(table.primaryKey().id());
+      String write = random.bulkWrite();
+      Call call = database.call(write);
+      RowRewrite rewrite = ((Mutation) database.tables.plan(call.shape())).asRewrite(call);
+      List<byte[]> expected = new ArrayList<>();
+      for (byte[] row : database.tables.entries(all).values()) {
+        boolean selected = rewrite.selects(row, 0, row.length);
+        for (Index index : table.indexes()) {
+          KeyRange own = KeyRange.prefix(index.id(), table.key(index, row, 0, row.length));
+          assertTrue(!selected || rewrite.maySelect(own), write);
+        }
+        expected.add(selected ? rewrite.rewrite(row, 0, row.length) : row);
+      }
+      expected.removeIf(Objects::isNull);
+      database.tables.execute(call);
+      assertArrayEquals(expected.toArray(), database.tables.entries(all).values().toArray(), write);
+    }
+  }
+
+  private static Hotels filled(long seed, boolean indexed) {
+    Hotels database = new Hotels();
+    database.timeZone = "Pacific/Auckland";
+    RandomStatements schemas = new RandomStatements(~seed);
+    RandomStatements rows = new RandomStatements(seed + 1_000_003);
+    for (String table : List.of("a", "b")) {
+      database.run(schemas.schema(table, indexed));
+      for (int key = 0; key < 20; key++) {
+        if (rows.usually()) {
+          database.run(rows.insert(table, key / 4, key % 4));
+        }
+      }
+    }
+    return database;
+  }
+}

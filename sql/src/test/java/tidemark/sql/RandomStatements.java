@@ -1,0 +1,182 @@
+package tidemark.sql;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Seeded statements over two small tables, whose values come from so few choices that joins match,
+ * groups form and writes hit what queries read.
+ */
+final class RandomStatements {
+  private static final List<String> NUMBERS = List.of("k", "n", "x", "y");
+
+  private final Random random;
+
+  RandomStatements(long seed) {
+    random = new Random(seed);
+  }
+
+  /** With no usable index the primary key is a column that no statement mentions. */
+  String schema(String table, boolean indexed) {
+    String columns = "k int NOT NULL, n int NOT NULL, x smallint, y numeric, s text, d date";
+    if (!indexed) {
+      return "CREATE TABLE %s (%s, id serial PRIMARY KEY)".formatted(table, columns);
+    }
+    StringBuilder sql =
+        new StringBuilder("CREATE TABLE %s (%s, PRIMARY KEY (k, n))".formatted(table, columns));
+    for (String index : List.of("x", "x, y", "y", "s, n", "d", "n, d")) {
+      if (random.nextBoolean()) {
+        sql.append("; CREATE INDEX ON %s (%s)".formatted(table, index));
+      }
+    }
+    return sql.toString();
+  }
+
+  String insert(String table, int k, int n) {
+    return "INSERT INTO %s (k, n, x, y, s, d) VALUES (%d, %d, %s, %s, %s, %s)"
+        .formatted(table, k, n, stored("x"), stored("y"), stored("s"), stored("d"));
+  }
+
+  /** A write to one row, which may not exist. */
+  String smallWrite() {
+    String table = pick("a", "b");
+    int k = random.nextInt(5);
+    int n = random.nextInt(4);
+    String where = " WHERE k = %d AND n = %d".formatted(k, n);
+    String column = pick("x", "y", "s", "d");
+    return switch (random.nextInt(5)) {
+      case 0, 1 -> insert(table, k, n) + " ON CONFLICT DO NOTHING";
+      case 2 -> "DELETE FROM " + table + where;
+      default -> "UPDATE %s SET %s = %s%s".formatted(table, column, stored(column), where);
+    };
+  }
+
+  String bulkWrite() {
+    String where = " WHERE " + conditions("a");
+    return pick(
+        "DELETE FROM a" + where,
+        "UPDATE a SET x = n - x, y = x / 2.0" + where,
+        "UPDATE a SET s = s || k, d = d + 1" + where);
+  }
+
+  /** With a total order, every correct plan gives the same rows. */
+  String query(boolean totalOrder) {
+    boolean joins = random.nextBoolean();
+    String from = joins ? "a " + pick("JOIN", "LEFT JOIN") + " b ON " + on() : "a";
+    if (joins && random.nextInt(4) == 0) {
+      from +=
+          " "
+              + pick("JOIN", "LEFT JOIN")
+              + " a c ON c.k = b."
+              + pick("k", "x")
+              + " AND "
+              + condition("c");
+    }
+    String where = conditions("a");
+    if (joins && random.nextInt(3) == 0) {
+      where += " AND " + condition("b");
+    }
+    if (random.nextInt(5) == 0) {
+      where += " AND " + subquery();
+    }
+    String other = joins ? "b" : "a";
+    String first = column("a");
+    String keys = pick(first, first + ", " + column(other), "a.k, a.n", first + ", a.k, a.n");
+    int width = keys.split(",", -1).length;
+    String groupBy = "";
+    String list = pick("", "", "DISTINCT ") + keys;
+    if (random.nextInt(3) == 0) {
+      list = "%s, count(%s), sum(%s.x)".formatted(keys, column(other), other);
+      groupBy = " GROUP BY " + keys + pick("", " HAVING count(*) > 1");
+    }
+    String direction = pick("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST");
+    String orderBy =
+        IntStream.rangeClosed(1, totalOrder ? width : random.nextInt(width + 1))
+            .mapToObj(position -> position + direction)
+            .collect(Collectors.joining(", "));
+    return "SELECT %s FROM %s WHERE %s%s%s%s"
+        .formatted(
+            list,
+            from,
+            where,
+            groupBy,
+            orderBy.isEmpty() ? "" : " ORDER BY " + orderBy,
+            pick("", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1"));
+  }
+
+  private String on() {
+    String join = "b.%s %s a.%s".formatted(number(), pick("=", "=", "=", "<"), number());
+    return join + pick("", " AND " + condition("b"), " AND " + condition("a"), " AND b.n = a.n");
+  }
+
+  private String subquery() {
+    String inner = " FROM b q WHERE " + condition("q");
+    return pick(
+        "a.%s %sIN (SELECT q.%s%s)".formatted(number(), pick("", "NOT "), number(), inner),
+        "%sEXISTS (SELECT 1%s AND q.%s = a.%s)"
+            .formatted(pick("", "NOT "), inner, number(), number()),
+        "a.%s >= (SELECT %s(q.%s)%s)".formatted(number(), pick("min", "max"), number(), inner));
+  }
+
+  private String conditions(String table) {
+    return pick("true", condition(table), condition(table) + " AND " + condition(table));
+  }
+
+  private String condition(String table) {
+    String name = pick("k", "k", "n", "x", "y", "s", "d");
+    String column = table + "." + name;
+    return switch (random.nextInt(10)) {
+      case 0 -> column + pick(" IS NULL", " IS NOT NULL");
+      case 1 ->
+          "%s %sIN (%s, %s)".formatted(column, pick("", "", "NOT "), probe(name), probe(name));
+      case 2 -> "%s BETWEEN %s AND %s".formatted(column, probe(name), probe(name));
+      case 3 ->
+          "(%s = %s OR %s)"
+              .formatted(column, probe(name), pick(column + " = " + probe(name), table + ".n = 1"));
+      case 4 -> table + ".s LIKE " + pick("'a%'", "'ab'", "'%b'", "'a_'", "''");
+      case 5 -> probe(name) + pick(" = ", " < ", " >= ") + column;
+      default -> column + pick(" = ", " = ", " < ", " <= ", " > ", " >= ", " <> ") + probe(name);
+    };
+  }
+
+  /** A value to compare with, often of another type than the column. */
+  private String probe(String column) {
+    if (column.equals("s") || random.nextInt(3) > 0) {
+      return stored(column);
+    }
+    return column.equals("d")
+        ? pick("timestamp", "timestamptz")
+            + " '2027-01-0%d %s'".formatted(1 + random.nextInt(4), pick("00:00", "12:00"))
+        : random.nextInt(5) + pick(".0", ".5", "::float8", ".5::float8", "::bigint", "e30");
+  }
+
+  private String stored(String column) {
+    if (random.nextInt(8) == 0) {
+      return "NULL";
+    }
+    return switch (column) {
+      case "s" -> pick("''", "'a'", "'ab'", "'abc'", "'b'");
+      case "d" -> "'2027-01-0" + (1 + random.nextInt(4)) + "'";
+      case "y" -> random.nextInt(4) + pick(".0", ".5");
+      default -> Integer.toString(random.nextInt(5));
+    };
+  }
+
+  private String column(String table) {
+    return table + "." + pick("k", "n", "x", "y", "s", "d");
+  }
+
+  private String number() {
+    return NUMBERS.get(random.nextInt(NUMBERS.size()));
+  }
+
+  private String pick(String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  boolean usually() {
+    return random.nextInt(4) > 0;
+  }
+}

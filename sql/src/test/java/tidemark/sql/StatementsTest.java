@@ -1,0 +1,161 @@
+package tidemark.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.core.SqlException;
+import tidemark.sql.Statement.Isolation;
+import tidemark.sql.Statement.Modes;
+
+class StatementsTest {
+  @Test
+  void queriesThatDifferOnlyInLiteralsAndCommentsShareOneShape() {
+    Parsed first =
+        only("/* tidemark.token=7 */ SELECT a FROM t WHERE b=5 AND c LIKE'it''s'AND d > 1.5");
+    Parsed second =
+        only("SELECT a FROM t WHERE b=6 AND c LIKE'x'AND d > 2.0; /*tidemark.token = 9*/");
+    assertSame(first.statement(), second.statement());
+    assertEquals(List.of(5L, "it's", new BigDecimal("1.5")), first.literals());
+    assertEquals(List.of(7L, 9L), List.of(first.token(), second.token()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT 1 FROM t ORDER BY 1 LIMIT 2 | SELECT $1 FROM t ORDER BY 1 LIMIT $2
+          SELECT a + 1 FROM t WHERE b = 2 GROUP BY a + 1 | SELECT a + 1 FROM t WHERE b = $1 GROUP BY a + 1
+          SELECT a FROM t GROUP BY a HAVING count(*) = 3 | SELECT a FROM t GROUP BY a HAVING count(*) = $1
+          SELECT a + 1 FROM t GROUP BY 1 HAVING a + 1 > 2 | SELECT a + 1 FROM t GROUP BY 1 HAVING a + 1 > 2
+          SELECT a IS DISTINCT FROM 1 FROM t GROUP BY 1 | SELECT a IS DISTINCT FROM 1 FROM t GROUP BY 1
+          SELECT t.limit FROM t ORDER BY t.limit, 1 | SELECT t.limit FROM t ORDER BY t.limit, 1
+          SELECT '1'::numeric(5, 2), -2147483648, -5 | SELECT $1::numeric(5, 2), -2147483648, -$2
+          SELECT date '2027-01-01' + interval '1 day' | SELECT date $1 + interval '1 day'
+          CREATE TABLE t (a int DEFAULT 1) | CREATE TABLE t (a int DEFAULT 1)
+          """)
+  void aLiteralStaysWhereAParameterWouldMeanSomethingElse(String sql, String shape) {
+    assertEquals(shape, ((Statement.Plannable) only(sql).statement()).shape().sql());
+  }
+
+  @Test
+  void semicolonsInQuotesAndCommentsSplitNothing() {
+    List<Parsed> parsed =
+        Statements.simple(";SELECT ';', $x$;$x$ AS \";\" /* ; /* ; */ ; */ -- ;\n;; END;");
+    assertEquals(2, parsed.size());
+    assertEquals(new Statement.Commit(), parsed.getLast().statement());
+    assertEquals(new Statement.Empty(), only(" ; -- nothing").statement());
+  }
+
+  @Test
+  void sessionStatementsGiveTheirParts() {
+    Map<String, Statement> expected =
+        Map.of(
+            "START TRANSACTION READ ONLY, ISOLATION LEVEL REPEATABLE READ",
+            new Statement.Begin(new Modes(Isolation.REPEATABLE_READ, true), "START TRANSACTION"),
+            "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+            new Statement.SetTransaction(new Modes(Isolation.SERIALIZABLE, null), true),
+            "SET Tidemark.Token = '12'",
+            new Statement.SetParameter("tidemark.token", "12", false),
+            "SET LOCAL TIME ZONE 'Europe/Berlin'",
+            new Statement.SetParameter("timezone", "Europe/Berlin", true),
+            "SET search_path TO Public, 'B'",
+            new Statement.SetParameter("search_path", "public, B", false),
+            "SET a TO DEFAULT",
+            new Statement.SetParameter("a", null, false),
+            "SHOW TRANSACTION ISOLATION LEVEL",
+            new Statement.Show("transaction_isolation"),
+            "RESET ALL",
+            new Statement.Reset(null),
+            "DEALLOCATE PREPARE \"S_1\"",
+            new Statement.Deallocate("S_1"),
+            "COPY t (a) FROM STDIN WITH DELIMITER AS ';' CSV HEADER",
+            new Statement.CopyIn(
+                "t", List.of("a"), new Statement.CopyOptions(true, true, ';', "", '"', '"')));
+    expected.forEach((sql, statement) -> assertEquals(statement, only(sql).statement(), sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT 1 UNION SELECT 2 | UNION
+          WITH a AS (SELECT 1) SELECT * FROM a | WITH
+          SELECT sum(a) OVER (ORDER BY b) FROM t | a window function
+          SELECT count(*) FILTER (WHERE a) FROM t | FILTER
+          SELECT DISTINCT ON (a) b FROM t | DISTINCT ON
+          SELECT * FROM a RIGHT JOIN b ON true | RIGHT JOIN
+          SELECT * FROM a FULL JOIN b ON true | FULL JOIN
+          SELECT * FROM a LEFT JOIN LATERAL (SELECT 1) b ON true | LATERAL
+          SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
+          SELECT a AT TIME ZONE 'UTC' FROM t | AT TIME ZONE
+          SELECT extract(year FROM a) FROM t | EXTRACT
+          SELECT a ->> 'b' FROM t | operator ->>
+          SELECT a::jsonb FROM t | type jsonb
+          SELECT a FROM t ORDER BY a COLLATE "C" | COLLATE
+          UPDATE a SET x = 1 FROM b | UPDATE with FROM
+          DELETE FROM a USING b | DELETE with USING
+          SAVEPOINT a | SAVEPOINT
+          ROLLBACK TO a | SAVEPOINT
+          VACUUM ANALYZE | VACUUM
+          CREATE VIEW v AS SELECT 1 | CREATE VIEW
+          CREATE TABLE t (a int REFERENCES u) | a foreign key
+          CREATE TABLE t (a int) WITH (fillfactor = 9) | a storage parameter
+          CREATE INDEX ON t (lower(a)) | an index on an expression
+          CREATE INDEX ON t (a) WHERE b | a partial index
+          ALTER TABLE t DROP COLUMN a | ALTER TABLE DROP
+          EXPLAIN ANALYZE SELECT 1 | ANALYZE
+          COPY t TO STDOUT (FORMAT binary) | BINARY
+          """)
+  void sqlOutsideTheSubsetIsRefusedByName(String sql, String construct) {
+    SqlException error = assertThrows(SqlException.class, () -> Statements.simple(sql));
+    assertEquals("0A000", error.state(), error.getMessage());
+    assertTrue(error.getMessage().startsWith(construct), error.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELEC 1 | 42601 | syntax error at or near "SELEC"
+          SELECT 1 2 | 42601 | syntax error at or near "2"
+          SELECT 1 FROM | 42601 | syntax error at end of input
+          SELECT 1 < 2 < 3 | 42601 | syntax error at or near "<"
+          SELECT 'a | 42601 | unterminated quoted string at or near "'a"
+          SELECT 1 /* a | 42601 | unterminated /* comment at or near "/* a"
+          SELECT 1a | 42601 | trailing junk after numeric literal at or near "1a"
+          SELECT $1 | 42P02 | there is no parameter $1
+          /* tidemark.token=-1 */ SELECT 1 | 22023 | the token in a comment must be a decimal timestamp
+          """)
+  void badTextGetsAnErrorThatQuotesIt(String sql, String state, String message) {
+    SqlException error = assertThrows(SqlException.class, () -> Statements.simple(sql));
+    assertEquals(List.of(state, message), List.of(error.state(), error.getMessage()));
+  }
+
+  @Test
+  void aPreparedStatementIsOneStatementAndKeepsItsLiterals() {
+    Parsed parsed = Statements.prepared("SELECT 1, $1 /* tidemark.token=3 */;", List.of());
+    assertEquals("SELECT 1, $1", ((Statement.Plannable) parsed.statement()).shape().sql());
+    assertEquals(3, parsed.token());
+    assertThrows(SqlException.class, () -> Statements.prepared("SELECT 1; SELECT 2", List.of()));
+  }
+
+  private static Parsed only(String sql) {
+    List<Parsed> parsed = Statements.simple(sql);
+    assertEquals(1, parsed.size());
+    return parsed.getFirst();
+  }
+}
