@@ -208,6 +208,8 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     @Override
     public void onMessage(Connection connection, Envelope message) {
       Peer from = connection.peer();
+      // In case the newest has closed, and this one has outlived it.
+      connections.putIfAbsent(from.name(), connection);
       if (isCutFrom(from)) {
         node.traffic().dropped(Drop.CUT, 1);
       } else {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import tidemark.api.Network.Lane;
 import tidemark.core.Scheduler;
 
 /**
@@ -36,11 +37,11 @@ final class DatagramSender {
   }
 
   /** Nothing leaves until {@link #flush}. */
-  void send(long parcelId, byte[] parcel) {
+  void send(Lane lane, long parcelId, byte[] parcel) {
     long nowNanos = System.nanoTime();
     int count = Shard.dataShards(parcel.length);
     double share = path.redundancyShare();
-    int spares = Redundancy.spares(count, path.loss());
+    int spares = Redundancy.spares(lane, count, path.loss());
     List<Shard> shards = Shard.cut(parcelId, parcel, count > 1 ? spares : 0);
     shards.forEach(this::write);
     if (count == 1 && spares > 0) {

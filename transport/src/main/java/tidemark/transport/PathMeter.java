@@ -14,6 +14,9 @@ final class PathMeter {
   /** A link with no buffer shows congestion only as loss, well above what random loss reaches. */
   static final double CONGESTIVE_LOSS = 0.12;
 
+  /** This much loss beyond twice the usual, while a queue stands, is that queue overflowing. */
+  private static final double OVERFLOW_LOSS = 0.04;
+
   private static final double FIRST_LOSS = 0.01;
   private static final int PACKETS_PER_LOSS_UPDATE = 250;
   private static final double AVERAGING_WEIGHT = 0.25;
@@ -32,10 +35,16 @@ final class PathMeter {
    * @param sendRate bytes a second put on the link
    * @param deliveryRate bytes a second that came through. While a queue stands, that is the
    *     capacity.
-   * @param lossy whether it brought fresh proof of more loss than chance explains
+   * @param overflowing whether packets were lost to a full queue
+   * @param lossy whether more were lost than chance explains, with no queue to show for it
    */
   record Interval(
-      long nanos, long queueNanos, double sendRate, double deliveryRate, boolean lossy) {
+      long nanos,
+      long queueNanos,
+      double sendRate,
+      double deliveryRate,
+      boolean overflowing,
+      boolean lossy) {
     double perSecond(long bytes) {
       return (double) bytes * Scheduler.SECONDS / nanos;
     }
@@ -49,7 +58,8 @@ final class PathMeter {
   private long lostPackets;
   private double loss = FIRST_LOSS;
   private double latestLoss;
-  private boolean overflowed;
+  private boolean countedWhileQueued;
+  private boolean overflowing;
   private boolean lossy;
   private long burstyUntilNanos;
   private long roundTripNanos;
@@ -89,7 +99,9 @@ final class PathMeter {
             leastQueueNanos,
             (bytes - start.bytes()) / seconds,
             (answered - answeredBytes) * (1 - latestLoss) / seconds,
+            overflowing,
             lossy);
+    overflowing = false;
     lossy = false;
     usualSendRate += (interval.sendRate() - usualSendRate) * AVERAGING_WEIGHT;
     usualDeliveryRate += (interval.deliveryRate() - usualDeliveryRate) * AVERAGING_WEIGHT;
@@ -101,10 +113,10 @@ final class PathMeter {
   private void countLoss(long nowNanos, Sample sample) {
     // Spares are no cure for a queue that overflows, so its losses must not call for more.
     if (sample.queueNanos() >= QUEUE_NANOS) {
-      queuedUntilNanos = nowNanos + 2 * INTERVAL_NANOS;
+      queuedUntilNanos = nowNanos + sample.roundTripNanos();
     }
     boolean queued = queuedUntilNanos - nowNanos > 0;
-    overflowed |= queued;
+    countedWhileQueued |= queued;
     if (!queued
         && sample.lostPackets() >= BURST_PACKETS
         && sample.lostPackets() * 3 >= sample.packets()) {
@@ -114,11 +126,13 @@ final class PathMeter {
     lostPackets += sample.lostPackets();
     if (packets >= PACKETS_PER_LOSS_UPDATE) {
       latestLoss = Math.min(1, (double) lostPackets / packets);
-      if (!overflowed || latestLoss < loss) {
+      if (countedWhileQueued && latestLoss > 2 * loss + OVERFLOW_LOSS) {
+        overflowing = true;
+      } else {
         loss += (latestLoss - loss) * AVERAGING_WEIGHT;
         lossy |= Math.min(loss, latestLoss) > CONGESTIVE_LOSS;
       }
-      overflowed = false;
+      countedWhileQueued = false;
       packets = 0;
       lostPackets = 0;
     }

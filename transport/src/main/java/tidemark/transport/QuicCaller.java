@@ -48,7 +48,8 @@ final class QuicCaller implements QuicSession.Owner {
   public void onClosed(QuicSession session) {
     FarConnection ended = connection;
     if (ended != null) {
-      node.scheduler().execute(() -> node.events().onClosed(ended));
+      // By way of this thread's queue, so that its last messages reach the node first.
+      session.thread().execute(() -> node.scheduler().execute(() -> node.events().onClosed(ended)));
     }
   }
 }

@@ -45,7 +45,7 @@ final class QuicEndpoint implements AutoCloseable {
    */
   private static final long UNLIMITED_BYTES = 1L << 60;
 
-  private static final int MAX_OPEN_STREAMS = 16_384;
+  private static final int MAX_OPEN_STREAMS = 131_072;
   private static final int MAX_QUEUED_DATAGRAMS = 2048;
   private static final int MAX_SESSIONS = 8192;
   private static final int IDLE_TIMEOUT_SECONDS = 5;
@@ -56,13 +56,15 @@ final class QuicEndpoint implements AutoCloseable {
   private final NodeContext node;
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
   private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
-  private final EventLoopGroup loops = Sockets.newLoops("quic", LISTENING_THREADS);
-  private final EventLoop diallingLoop = loops.next();
+  private final EventLoopGroup loops;
+  private final EventLoop diallingLoop;
   private @Nullable ChannelFuture diallingSocket;
   private volatile boolean closed;
 
   QuicEndpoint(NodeContext node) {
     this.node = node;
+    loops = Sockets.newLoops("quic-" + node.self().name(), LISTENING_THREADS);
+    diallingLoop = loops.next();
   }
 
   /** One socket a thread. The kernel keeps each remote address on the same socket. */

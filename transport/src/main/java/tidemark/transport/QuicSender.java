@@ -36,7 +36,8 @@ final class QuicSender {
   private final PathSampler sampler;
   private final DatagramSender datagrams;
   private final PacedSender paced;
-  private final ParcelPacker live = new ParcelPacker(this::sendAsDatagrams);
+  private final ParcelPacker live =
+      new ParcelPacker(messages -> sendAsDatagrams(Lane.LIVE, messages));
   private final ParcelPacker requests = new ParcelPacker(this::sendBothWays);
   private final List<Envelope> dueOnBackstop = new ArrayList<>();
   private final Alarm liveAlarm;
@@ -110,14 +111,14 @@ final class QuicSender {
     datagrams.flush();
   }
 
-  private byte[] sendAsDatagrams(List<Envelope> messages) {
+  private byte[] sendAsDatagrams(Lane lane, List<Envelope> messages) {
     byte[] parcel = new Parcel(++lastParcelId, messages).encode();
-    datagrams.send(lastParcelId, parcel);
+    datagrams.send(lane, lastParcelId, parcel);
     return parcel;
   }
 
   private void sendBothWays(List<Envelope> messages) {
-    byte[] parcel = sendAsDatagrams(messages);
+    byte[] parcel = sendAsDatagrams(Lane.REQUEST, messages);
     path.countRedundancy(parcel.length);
     if (dueOnBackstop.isEmpty()) {
       backstopAlarm.setFor(System.nanoTime() + BACKSTOP_DELAY_NANOS);

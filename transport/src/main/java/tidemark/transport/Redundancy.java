@@ -1,5 +1,6 @@
 package tidemark.transport;
 
+import tidemark.api.Network.Lane;
 import tidemark.core.Scheduler;
 
 /** How many spares a parcel needs on a link that loses packets independently. */
@@ -8,7 +9,13 @@ final class Redundancy {
    * A lost log frame holds up a round trip's worth of frames. At 667 frames a second and 250 ms,
    * this share of them stalls the log for 0.05% of the time.
    */
-  private static final double TOLERATED_PARCEL_LOSS = 3e-6;
+  private static final double TOLERATED_LIVE_LOSS = 3e-6;
+
+  /**
+   * A lost request delays only itself. With its reply, this keeps loss out of the 99.9th
+   * percentile.
+   */
+  private static final double TOLERATED_REQUEST_LOSS = 3e-4;
 
   /** No measurement proves that a link is better than this. */
   private static final double LEAST_LOSS = 0.001;
@@ -26,13 +33,14 @@ final class Redundancy {
     return Math.min(MAX_GATHER_NANOS, (long) (GATHER_UNIT_NANOS * (1 / redundancyShare - 1)));
   }
 
-  static int spares(int dataShards, double measuredLoss) {
+  static int spares(Lane lane, int dataShards, double measuredLoss) {
+    double tolerated = lane == Lane.LIVE ? TOLERATED_LIVE_LOSS : TOLERATED_REQUEST_LOSS;
     double loss = Math.clamp(measuredLoss, LEAST_LOSS, PathMeter.CONGESTIVE_LOSS);
     // The negative binomial: the chance that exactly this many spares are needed.
     double exactly = Math.pow(1 - loss, dataShards);
     double failure = 1 - exactly;
     int spares = 0;
-    while (failure > TOLERATED_PARCEL_LOSS && dataShards + spares < ReedSolomon.MAX_SHARDS) {
+    while (failure > tolerated && dataShards + spares < ReedSolomon.MAX_SHARDS) {
       exactly *= loss * (dataShards + spares) / (spares + 1);
       failure -= exactly;
       spares++;

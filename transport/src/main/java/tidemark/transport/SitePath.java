@@ -11,15 +11,24 @@ import tidemark.core.Scheduler;
  * meanwhile is its capacity. Sending is then cut to just under that. Three things give way in turn:
  * the pace of bulk transfers, the share of redundancy, and last the live lane, which is then paced
  * like bulk. They come back quickly while well under the capacity, and slowly near it.
+ *
+ * <p>A busy machine at either end looks like a queue too, and sending less does not cure it. So
+ * until a queue has overflowed, which proves that the link is the limit, only bulk gives way, and
+ * only down to its first pace.
  */
 final class SitePath {
   private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
 
-  /** Redundancy gives way only to a queue that a busy machine is unlikely to mimic. */
+  /** A shorter queue never costs redundancy. */
   private static final long LONG_QUEUE_NANOS = 20 * Scheduler.MILLIS;
 
+  /** A queue this long is as good a proof as an overflow. */
+  private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
+
+  private static final long PROOF_MEMORY_NANOS = 120 * Scheduler.SECONDS;
+
   private static final double MIN_BULK_RATE = 128 << 10;
-  private static final double FIRST_BULK_RATE = 4 << 20;
+  private static final double FIRST_BULK_RATE = 8 << 20;
   private static final double MAX_BULK_RATE = 256 << 20;
 
   /** Bulk keeps this much of a full link, because a cache that is behind catches up with it. */
@@ -52,6 +61,7 @@ final class SitePath {
   private double probingGrowth = MIN_GROWTH;
   private long nextSliceNanos;
   private long lastCutNanos;
+  private long provenUntilNanos;
   private long previousQueueNanos;
 
   // What was sent in the meter's current interval.
@@ -63,6 +73,7 @@ final class SitePath {
     meter = new PathMeter(nowNanos);
     nextSliceNanos = nowNanos;
     lastCutNanos = nowNanos;
+    provenUntilNanos = nowNanos;
   }
 
   /** About a millisecond's worth of bulk. */
@@ -87,6 +98,9 @@ final class SitePath {
     PathMeter.Interval interval = meter.add(nowNanos, sample);
     if (interval == null) {
       return;
+    }
+    if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
+      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
     }
     // Until then, what is measured was sent before the last cut.
     long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
@@ -131,8 +145,9 @@ final class SitePath {
   }
 
   private void cut(long nowNanos, PathMeter.Interval interval) {
-    boolean severe = interval.lossy() || interval.queueNanos() > LONG_QUEUE_NANOS;
-    if (pacedBytes == 0 && !severe) {
+    boolean proven = provenUntilNanos - nowNanos > 0;
+    boolean severe = proven && (interval.lossy() || interval.queueNanos() > LONG_QUEUE_NANOS);
+    if (!severe && (pacedBytes == 0 || (!proven && bulkRate <= FIRST_BULK_RATE))) {
       return;
     }
     double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
@@ -147,13 +162,16 @@ final class SitePath {
       double least = Math.max(MIN_BULK_RATE, capacity * BULK_SHARE_OF_FULL_LINK);
       double before = Math.clamp(interval.perSecond(pacedBytes), bulkRate / 2, bulkRate);
       bulkRate = Math.min(before, Math.max(least, before - excess));
-      bulkRate = Math.max(MIN_BULK_RATE, bulkRate);
+      bulkRate = Math.max(proven ? MIN_BULK_RATE : FIRST_BULK_RATE, bulkRate);
       excess -= before - bulkRate;
       // A pause drains the queue.
       nextSliceNanos += Math.min(interval.queueNanos(), meter.roundTripNanos() / 2);
     }
     if (severe && excess > 0 && !pacedLive) {
       cutRedundancy(excess, interval.perSecond(redundantBytes));
+    }
+    if (proven) {
+      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
     }
     probingGrowth = MIN_GROWTH;
     lastCutNanos = nowNanos;

@@ -9,6 +9,10 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -19,7 +23,7 @@ import tidemark.api.Peer;
 import tidemark.core.Scheduler;
 
 /**
- * Measures the clock, a message inside a site, the emulator's accuracy and recovery from faults.
+ * Measures the clock, a message inside a site, the emulator's accuracy, recovery, and 750 caches.
  */
 final class CostBenchmark {
   private static final Duration WARM_UP = Duration.ofSeconds(3);
@@ -28,16 +32,14 @@ final class CostBenchmark {
   private CostBenchmark() {}
 
   public static void main(String[] args) throws Exception {
-    if (args.length > 0) {
-      emulator(100_000);
-      return;
-    }
+
     clock();
     for (int inFlight : new int[] {1, 64}) {
       inSite(inFlight);
     }
     emulator(100_000);
     recovery();
+    manyCaches(5, 150);
   }
 
   private static void clock() {
@@ -149,6 +151,53 @@ final class CostBenchmark {
             "a cut of %d ms: noticed after %d ms, a new request answered %d ms after it healed%n",
             cutMillis, noticedMillis, awaitFreshAnswer(cache, replica));
       }
+    }
+  }
+
+  private static void manyCaches(int sites, int cachesPerSite) throws Exception {
+    try (TestCluster cluster = new TestCluster()) {
+      TestNode db = cluster.start("db-1", "home");
+      Map<TestNode, Peer> replicaOf = new HashMap<>();
+      for (int site = 0; site < sites; site++) {
+        Peer replica = db.behind(cluster.link(LinkConditions.of(250, 1)));
+        for (int i = 0; i < cachesPerSite; i++) {
+          replicaOf.put(cluster.start(site + "-" + i, "site-" + site), replica);
+        }
+      }
+      Set<Peer> heard = ConcurrentHashMap.newKeySet();
+      db.listen(Service.HOME, (from, _) -> heard.add(from));
+      long startNanos = System.nanoTime();
+      TestNode.await(
+          () -> {
+            replicaOf.forEach(
+                (cache, replica) -> {
+                  if (!heard.contains(cache.peer)) {
+                    cache.send(replica, Lane.REQUEST, new byte[0]);
+                  }
+                });
+            return heard.size() == replicaOf.size();
+          });
+      long connectedMillis = (System.nanoTime() - startNanos) / Scheduler.MILLIS;
+      Thread.sleep(WARM_UP.multipliedBy(3));
+      long idleNanos = -LinkBenchmark.cpuNanos("quic-db");
+      Thread.sleep(TIMED);
+      idleNanos += LinkBenchmark.cpuNanos("quic-db");
+
+      byte[] page = new byte[256 << 10];
+      int pagesEach = 4;
+      LongAdder pages = new LongAdder();
+      replicaOf.keySet().forEach(cache -> cache.listen(Service.HOME, (_, _) -> pages.increment()));
+      startNanos = System.nanoTime();
+      for (int i = 0; i < pagesEach; i++) {
+        heard.forEach(cache -> db.send(cache, Lane.BULK, page));
+      }
+      TestNode.await(() -> pages.sum() == (long) pagesEach * heard.size());
+      System.out.printf(
+          "%d caches: all connected in %d ms, %.0f%% of a core on the replica while idle, 1 MiB to each in %d ms%n",
+          heard.size(),
+          connectedMillis,
+          100.0 * idleNanos / TIMED.toNanos(),
+          (System.nanoTime() - startNanos) / Scheduler.MILLIS);
     }
   }
 

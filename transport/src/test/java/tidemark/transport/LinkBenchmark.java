@@ -85,7 +85,7 @@ final class LinkBenchmark {
     Thread.sleep(WARM_UP);
     int firstFrame = frames;
     long wire = -link.bytesFromHome();
-    long quicNanos = -quicCpuNanos();
+    long quicNanos = -cpuNanos("quic");
     payloadBytes.reset();
     bulkBytes.reset();
     timing = true;
@@ -93,7 +93,7 @@ final class LinkBenchmark {
     timing = false;
     int endFrame = frames;
     wire += link.bytesFromHome();
-    quicNanos += quicCpuNanos();
+    quicNanos += cpuNanos("quic");
     long bulk = bulkBytes.sum();
     long payload = payloadBytes.sum() + bulk;
     Thread.sleep(STRAGGLER_WAIT);
@@ -195,12 +195,11 @@ final class LinkBenchmark {
             nanos.getValueAtPercentile(99.9) / 1e6);
   }
 
-  /** Of both ends. */
-  private static long quicCpuNanos() {
+  static long cpuNanos(String threadPrefix) {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long total = 0;
     for (ThreadInfo thread : threads.dumpAllThreads(false, false, 0)) {
-      if (thread.getThreadName().startsWith("quic")) {
+      if (thread.getThreadName().startsWith(threadPrefix)) {
         total += threads.getThreadCpuTime(thread.getThreadId());
       }
     }

@@ -67,13 +67,14 @@ class ParcelTest {
 
   @Test
   void sparesFollowTheLossAndCostLessForLargerParcels() {
-    assertEquals(1, Redundancy.spares(1, 0));
-    assertEquals(2, Redundancy.spares(1, 0.01));
-    assertEquals(4, Redundancy.spares(1, 0.05));
-    assertEquals(3, Redundancy.spares(3, 0.01));
-    assertEquals(10, Redundancy.spares(157, 0.01));
+    assertEquals(1, Redundancy.spares(Lane.LIVE, 1, 0));
+    assertEquals(2, Redundancy.spares(Lane.LIVE, 1, 0.01));
+    assertEquals(4, Redundancy.spares(Lane.LIVE, 1, 0.05));
+    assertEquals(1, Redundancy.spares(Lane.REQUEST, 1, 0.01));
+    assertEquals(3, Redundancy.spares(Lane.LIVE, 3, 0.01));
+    assertEquals(10, Redundancy.spares(Lane.LIVE, 157, 0.01));
     assertEquals(
         ReedSolomon.MAX_SHARDS - Shard.MAX_DATA_SHARDS,
-        Redundancy.spares(Shard.MAX_DATA_SHARDS, 1));
+        Redundancy.spares(Lane.LIVE, Shard.MAX_DATA_SHARDS, 1));
   }
 }

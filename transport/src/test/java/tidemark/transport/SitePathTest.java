@@ -32,6 +32,7 @@ class SitePathTest {
   private long queueNanos;
   private long packets;
   private long lost;
+  private long hostDelayNanos;
   private boolean pacedLive;
 
   // Of the last run.
@@ -86,7 +87,7 @@ class SitePathTest {
       if (answer.lost()) {
         lost++;
       } else {
-        queueNanos = answer.queueNanos();
+        queueNanos = answer.queueNanos() + hostDelayNanos;
       }
     }
     if (nowNanos % SAMPLE_NANOS == 0) {
@@ -156,6 +157,19 @@ class SitePathTest {
     run(20, 3, false);
     assertWithin(1.4, 2, pacedMegabytesPerSecond);
     assertWithin(0, 5, meanQueueMillis);
+  }
+
+  @Test
+  void aBusyMachineCostsNoRedundancyAndDoesNotHideTheLoss() {
+    connect(LinkConditions.of(250, 1));
+    run(1, 1, false);
+    for (int second = 0; second < 30; second++) {
+      hostDelayNanos = random.nextLong(10, 100) * Scheduler.MILLIS;
+      run(1, 1, true);
+      assertEquals(1, path.redundancyShare());
+      assertWithin(7, 300, pacedMegabytesPerSecond);
+      assertWithin(0.003, 0.03, path.loss());
+    }
   }
 
   @Test
