@@ -98,7 +98,11 @@ final class CheckedCache implements Feed.Listener {
 
   /** Whether a read could be served now. A floor, if there is one, is checked. */
   boolean serves() {
-    long floor = checkedFloor(Read.MAX_STALENESS_NANOS);
+    return serves(Read.MAX_STALENESS_NANOS);
+  }
+
+  boolean serves(long maxStalenessNanos) {
+    long floor = checkedFloor(maxStalenessNanos);
     return floor != Feed.UNPROVED && positionTs >= floor;
   }
 
