@@ -30,6 +30,7 @@
     <module>bench</module>
     <module>check</module>
     <module>cli</module>
+    <module>simulator</module>
     <module>harness</module>
     <module>e2e</module>
     <module>client</module>

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import tidemark.core.Metrics;
@@ -32,6 +33,13 @@ public final class RecordedMetrics implements Metrics {
       return counter.doubleValue();
     }
     return Objects.requireNonNull(gauges.get(key), () -> "no metric " + key).getAsDouble();
+  }
+
+  /** Every counter by name, with its labels added together. */
+  public Map<String, Long> counters() {
+    Map<String, Long> sums = new TreeMap<>();
+    counters.forEach((key, counter) -> sums.merge(key.getFirst(), counter.sum(), Long::sum));
+    return sums;
   }
 
   private static List<String> key(String name, String... labels) {

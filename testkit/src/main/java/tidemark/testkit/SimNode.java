@@ -17,6 +17,7 @@ public final class SimNode implements Scheduler, Network {
   private final List<Runnable> overdueTimers = new ArrayList<>();
   private final List<Runnable> unreadMessages = new ArrayList<>();
   private boolean paused;
+  private int resumeCount;
   private boolean alive = true;
   private boolean refusesConnections;
 
@@ -69,6 +70,7 @@ public final class SimNode implements Scheduler, Network {
   /** Overdue timers run before waiting messages, which is the order that misleads a timeout. */
   public void resume() {
     paused = false;
+    resumeCount++;
     List<Runnable> backlog = new ArrayList<>(overdueTimers);
     backlog.addAll(unreadMessages);
     overdueTimers.clear();
@@ -95,6 +97,14 @@ public final class SimNode implements Scheduler, Network {
 
   public boolean isPaused() {
     return paused;
+  }
+
+  public boolean isRunning() {
+    return alive && !paused;
+  }
+
+  public int resumeCount() {
+    return resumeCount;
   }
 
   boolean refusesConnections() {

@@ -1,0 +1,57 @@
+package tidemark.simulator;
+
+import java.util.function.Supplier;
+
+/** What Tidemark promises, each as the simulator checks it. */
+public enum Promise {
+  /** A result is what the model gives at its label, which is a timestamp that home has closed. */
+  RESULT_MATCHES_LABEL,
+  /** A label is at or above the token, and is the pinned snapshot if there is one. */
+  LABEL_COVERS_TOKEN,
+  /** A label covers every commit that was durable {@code max_staleness} before the read began. */
+  STALENESS_BOUND,
+  /** A cache gives no label below its recovered watermark. */
+  RECOVERED_WATERMARK,
+  /** A token that a restore has lost is never honoured in the new history. */
+  ONE_HISTORY,
+  /** A confirmed write is in the durable log, at its label. */
+  CONFIRMED_WRITE_IS_SAVED,
+  /** A write commits at most once, and nothing commits that was not asked for. */
+  WRITE_APPLIES_ONCE,
+  /** A write that got any error but 08007 never commits. */
+  ERROR_MEANS_NOT_COMMITTED,
+  /** A transaction saw what it would have seen had it run alone at its commit timestamp. */
+  SERIALIZABLE,
+  /** An error is one that the statement, the data or the faults can explain. */
+  ERROR_HAS_CAUSE,
+  /** A running node answers each request once, within five seconds. */
+  ANSWER_IN_TIME,
+  /** After the faults end, every cache takes writes and serves repeated reads in its site. */
+  SERVICE_RETURNS;
+
+  /** A promise that was not kept. It is an error, so that no handler in the product catches it. */
+  public static final class Broken extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    private final Promise promise;
+
+    private Broken(Promise promise, String detail) {
+      super(promise + ": " + detail);
+      this.promise = promise;
+    }
+
+    public Promise promise() {
+      return promise;
+    }
+  }
+
+  void require(boolean kept, Supplier<String> detail) {
+    if (!kept) {
+      throw broken(detail.get());
+    }
+  }
+
+  Broken broken(String detail) {
+    return new Broken(this, detail);
+  }
+}

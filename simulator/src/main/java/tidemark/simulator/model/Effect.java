@@ -1,0 +1,14 @@
+package tidemark.simulator.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement does to the model.
+ *
+ * @param rowCount the rows that it touches or selects; {@link #UNCOUNTED} for a definition
+ * @param rows those that it returns
+ */
+public record Effect(State after, long rowCount, List<List<@Nullable Object>> rows) {
+  public static final long UNCOUNTED = -1;
+}
