@@ -57,6 +57,7 @@ final class Cluster {
   private final Map<String, FeedFault> feedFaults = new TreeMap<>();
   private final RecordedMetrics metrics = new RecordedMetrics();
   private Consensus consensus;
+  private long workerDelayNanos = MILLIS;
   private @Nullable Backup backup;
 
   Cluster(World world, Scenario scenario, Ledger ledger, Diary diary, Consumer<UUID> onRunning) {
@@ -134,6 +135,11 @@ final class Cluster {
     machine(replica).disk = new MemoryStorage();
   }
 
+  /** Sets how long work off a replica's main threads may take. */
+  void setWorkerDelay(long nanos) {
+    workerDelayNanos = nanos;
+  }
+
   void shiftClock(Peer replica, long micros) {
     machine(replica).clockErrorMicros += micros;
   }
@@ -179,7 +185,7 @@ final class Cluster {
   }
 
   private Endpoint startReplica(SimNode node, DatabaseMachine machine) {
-    Executor workers = task -> node.schedule(random.nextLong(scenario.workerDelayNanos()), task);
+    Executor workers = task -> node.schedule(random.nextLong(workerDelayNanos), task);
     Environment environment =
         new Environment(
             node,

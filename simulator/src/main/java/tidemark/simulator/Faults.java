@@ -67,6 +67,7 @@ final class Faults {
   }
 
   void start() {
+    cluster.setWorkerDelay(scenario.workerDelayNanos());
     if (kinds.contains(Kind.RESTORE)) {
       cluster.backUp();
     }
@@ -76,6 +77,7 @@ final class Faults {
   /** Undoes everything. Wrong clocks stay wrong, and the caches stay as they were left. */
   void end() {
     ended = true;
+    cluster.setWorkerDelay(MILLIS);
     diary.note("faults ended", () -> "");
     List.copyOf(pendingUndos.keySet()).forEach(this::undo);
   }

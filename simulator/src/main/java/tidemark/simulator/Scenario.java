@@ -18,7 +18,7 @@ import tidemark.testkit.Links;
  * millions would otherwise.
  *
  * @param definitionShare how many of the single statements change the schema
- * @param workerDelayNanos how long work off a replica's main threads may take
+ * @param workerDelayNanos how long work off a replica's main threads may take, until the faults end
  * @param faultGapNanos the mean time from one fault to the next
  */
 record Scenario(

@@ -30,6 +30,9 @@ public final class Simulation {
   private static final long CALL_NANOS = 6 * SECONDS;
   private static final int READS_TO_WARM = 4;
 
+  /** A smaller cache may have no room for a single wide row's result. */
+  private static final long ROOM_FOR_A_ROW = 64 << 10;
+
   private final World world;
   private final Scenario scenario;
   private final Diary diary;
@@ -116,7 +119,7 @@ public final class Simulation {
         query,
         token,
         result -> {
-          if (result.source() == Source.HOME) {
+          if (result.source() == Source.HOME && scenario.cache().memoryBytes() >= ROOM_FOR_A_ROW) {
             Promise.SERVICE_RETURNS.require(
                 attempt < READS_TO_WARM, () -> endpoint.name() + " still forwards " + query);
             outstanding++;

@@ -84,7 +84,6 @@ public final class Application {
     return Mutations.touch(tables.getFirst(), draft(0));
   }
 
-  /** A query whose result fits the smallest cache. */
   public ModelStatement pointQuery() {
     return Queries.point(tables.getFirst(), draft(0));
   }
