@@ -27,6 +27,9 @@ public final class Simulation {
   /** An election, then the three seconds in which a site must serve again. */
   private static final long RECOVERY_NANOS = 4 * SECONDS;
 
+  /** With tiny chunks a bulk statement takes a second, and clients may have sent dozens. */
+  private static final long BACKLOG_NANOS = 120 * SECONDS;
+
   private static final long CALL_NANOS = 6 * SECONDS;
   private static final int READS_TO_WARM = 4;
 
@@ -75,9 +78,13 @@ public final class Simulation {
     world.runFor(SECONDS);
     clients.stop();
     world.runFor(RECOVERY_NANOS - SECONDS);
-    checkService();
+    for (Peer cache : cluster.caches()) {
+      Promise.SERVICE_RETURNS.require(
+          cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
+    }
     Promise.ANSWER_IN_TIME.require(
-        world.runUntil(calls::allAnswered, CALL_NANOS), () -> "home never finishes a write");
+        world.runUntil(calls::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
+    checkService();
     diary.count("events", world.eventCount());
     diary.count("simulated seconds", world.nowNanos() / SECONDS);
     cluster.metrics().counters().forEach(diary::count);
@@ -101,10 +108,7 @@ public final class Simulation {
       read(leader, query, ledger.closedTs(), _ -> {});
     }
     for (Peer cache : cluster.caches()) {
-      Endpoint endpoint = cluster.endpoint(cache);
-      Promise.SERVICE_RETURNS.require(
-          endpoint.backend().isReady(), () -> cache.name() + " is not ready");
-      write(endpoint, withReceipt(application.touch()), _ -> {});
+      write(cluster.endpoint(cache), withReceipt(application.touch()), _ -> {});
     }
     await();
     ModelStatement query = application.pointQuery();
