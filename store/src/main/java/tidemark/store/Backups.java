@@ -15,7 +15,7 @@ public final class Backups {
    * The place in the Raft log at which a restored state stands. It is a snapshot there, and not the
    * start of the log, so that a replica with an empty disk is sent it.
    */
-  private static final TermIndex RESTORED = TermIndex.valueOf(0, 1_000);
+  static final TermIndex RESTORED = TermIndex.valueOf(1, 1_000);
 
   private Backups() {}
 
@@ -42,7 +42,8 @@ public final class Backups {
 
   static void restore(Path backup, Path target, long aboveTs) throws IOException {
     DataDirectory.checkFormat(backup);
-    if (Files.exists(new DataDirectory(backup).raft())) {
+    if (Files.exists(new DataDirectory(backup).raft())
+        || !Files.isDirectory(backup.resolve("state"))) {
       throw new IOException(backup + " is a replica's own directory, not a backup");
     }
     requireEmpty(target);
@@ -54,7 +55,7 @@ public final class Backups {
       storage.flush();
       Path checkpoint = directory.scratch("snapshot");
       storage.checkpoint(checkpoint);
-      DataDirectory.move(checkpoint, directory.snapshot(RESTORED));
+      DataDirectory.move(checkpoint, directory.restored());
     }
     FileUtils.deleteFully(draft);
     DataDirectory.writeFormat(target);

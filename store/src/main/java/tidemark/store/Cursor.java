@@ -8,6 +8,11 @@ public interface Cursor extends AutoCloseable {
 
   byte[] value();
 
+  /** Starts an ascending walk of another range, if that is cheaper than a new cursor. */
+  default boolean restart(byte[] low, byte[] high) {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

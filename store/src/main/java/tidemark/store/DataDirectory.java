@@ -19,6 +19,8 @@ import org.apache.ratis.util.FileUtils;
  *
  * <pre>
  * FORMAT                          the version of everything here
+ * JOINING                         there until a replica that began empty has caught up
+ * restored/                       a restored checkpoint, until the replica first starts
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
  * raft/GROUP/sm/TERM_INDEX/       a checkpoint of the state, which lets the log before it go
@@ -33,10 +35,14 @@ record DataDirectory(Path root) {
   /** Makes the directory, or checks that this program can read it. */
   static DataDirectory open(Path root) throws IOException {
     DataDirectory directory = new DataDirectory(root.toAbsolutePath());
-    if (Files.exists(root.resolve("FORMAT")) || Files.exists(directory.raft())) {
+    if (Files.exists(root.resolve("FORMAT"))
+        || Files.exists(directory.raft())
+        || Files.exists(directory.restored())) {
       checkFormat(root);
     } else {
-      writeFormat(Files.createDirectories(root));
+      Files.createDirectories(root);
+      sync(Files.writeString(directory.joining(), ""));
+      writeFormat(root);
     }
     return directory;
   }
@@ -58,6 +64,23 @@ record DataDirectory(Path root) {
           "%s is in the format \"%s\", and this version of Tidemark reads only \"%s\""
               .formatted(directory, found, FORMAT));
     }
+  }
+
+  boolean isJoining() {
+    return Files.exists(joining());
+  }
+
+  void endJoining() throws IOException {
+    Files.delete(joining());
+    sync(root);
+  }
+
+  private Path joining() {
+    return root.resolve("JOINING");
+  }
+
+  Path restored() {
+    return root.resolve("restored");
   }
 
   Path state() {

@@ -45,7 +45,7 @@ public final class DiskDatabase implements AutoCloseable {
   private final ScheduledExecutorService watchers =
       Executors.newScheduledThreadPool(2, threads("watcher"));
   private final Replica replica;
-  private final ReplicaFilter filter = new ReplicaFilter();
+  private volatile Set<String> unreachable = Set.of();
   private final Object backupLock = new Object();
   private volatile @Nullable RaftNode node;
   private boolean isFull;
@@ -69,11 +69,11 @@ public final class DiskDatabase implements AutoCloseable {
         new Environment(
             scheduler,
             pool("sequencer", 1),
-            // More threads than cores, so that a few slow statements do not keep the rest waiting.
-            pool("writer", Math.max(8, cores)),
-            pool("reader", Math.max(8, cores)),
-            // Fewer, so that sites that are warming up cannot take every core.
-            pool("copier", Math.clamp(cores / 2, 1, 8)),
+            // Pools of their own, none with every core, so that no kind of work shuts out another.
+            // Each has a few threads even so, for one slow statement not to hold up the next.
+            pool("writer", Math.max(4, cores / 2)),
+            pool("reader", Math.max(4, cores / 3)),
+            pool("copier", Math.max(2, cores / 3)),
             pool("folder", 1),
             () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
             System::nanoTime,
@@ -105,8 +105,7 @@ public final class DiskDatabase implements AutoCloseable {
       throws IOException {
     DiskDatabase database = new DiskDatabase(settings, scheduler, metrics, limits, usableBytes);
     try {
-      database.node =
-          RaftNode.start(settings, database.directory, database.replica, database.filter);
+      database.node = database.startNode();
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -125,7 +124,7 @@ public final class DiskDatabase implements AutoCloseable {
 
   /** Injects a fault: refuses whatever these replicas send, until the next call. */
   public void setUnreachable(Set<String> replicas) {
-    filter.setUnreachable(replicas);
+    unreachable = Set.copyOf(replicas);
   }
 
   /**
@@ -160,6 +159,10 @@ public final class DiskDatabase implements AutoCloseable {
     running().snapshot();
   }
 
+  private RaftNode startNode() throws IOException {
+    return RaftNode.start(settings, directory, replica, name -> unreachable.contains(name));
+  }
+
   private RaftNode running() throws IOException {
     RaftNode current = node;
     if (current == null) {
@@ -187,7 +190,7 @@ public final class DiskDatabase implements AutoCloseable {
       if (current != null) {
         current.maintain();
       } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
-        node = RaftNode.start(settings, directory, replica, filter);
+        node = startNode();
         LOG.info("The database is open again");
       }
     } catch (IOException | RuntimeException e) {

@@ -33,4 +33,9 @@ public record Environment(
     return new Environment(
         thread, thread, thread, thread, thread, thread, wallMicros, thread::nowNanos, random);
   }
+
+  Environment withSequencer(Executor other) {
+    return new Environment(
+        scheduler, other, writers, readers, copiers, folder, wallMicros, nanos, random);
+  }
 }

@@ -10,7 +10,7 @@ interface Layer {
   /** Null if this layer says nothing of the key. */
   byte @Nullable [] get(byte[] key);
 
-  /** Null if it is plain that this layer has nothing in the range. */
+  /** Null if it is plain that this layer, which is not the storage, has nothing in the range. */
   @Nullable Cursor scan(byte[] low, byte[] high, boolean descending);
 
   static boolean isDeleted(byte[] row) {

@@ -1,17 +1,25 @@
 package tidemark.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import tidemark.core.KeyRange;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowSource;
 
-/** The tables as a stack of layers shows them. Closing it closes any cursor left open. */
+/**
+ * The tables as a stack of layers shows them. The storage is at the bottom. Its cursors are costly
+ * to open, so they are used again until this is closed.
+ */
 final class LayeredRows implements RowSource, AutoCloseable {
+  private static final int MAX_IDLE = 8;
+
   private final List<Layer> layers;
   private final Runnable onRow;
-  private final List<Cursor> open = new ArrayList<>();
+  private final List<Cursor> opened = new ArrayList<>();
+  private final ArrayDeque<Cursor> idle = new ArrayDeque<>();
 
   /**
    * @param layers topmost first
@@ -28,20 +36,45 @@ final class LayeredRows implements RowSource, AutoCloseable {
     if (Arrays.compareUnsigned(range.low(), range.high()) < 0) {
       byte[] low = StorageKeys.of(range.indexId(), range.low());
       byte[] high = StorageKeys.of(range.indexId(), range.high());
-      for (Layer layer : layers) {
+      for (Layer layer : layers.subList(0, layers.size() - 1)) {
         Cursor cursor = layer.scan(low, high, descending);
         if (cursor != null) {
           cursors.add(cursor);
         }
       }
+      cursors.add(scanStorage(low, high, descending));
     }
-    return new MergedCursor(cursors, descending);
+    return new MergedCursor(cursors, descending, this::retire);
+  }
+
+  private Cursor scanStorage(byte[] low, byte[] high, boolean descending) {
+    Cursor cursor = descending ? null : idle.poll();
+    if (cursor == null || !cursor.restart(low, high)) {
+      if (cursor != null) {
+        discard(cursor);
+      }
+      cursor = Objects.requireNonNull(layers.getLast().scan(low, high, descending));
+      opened.add(cursor);
+    }
+    return cursor;
+  }
+
+  private void retire(Cursor storage) {
+    if (idle.size() < MAX_IDLE) {
+      idle.push(storage);
+    } else {
+      discard(storage);
+    }
+  }
+
+  private void discard(Cursor storage) {
+    opened.remove(storage);
+    storage.close();
   }
 
   @Override
   public RowCursor scan(KeyRange range, boolean descending) {
     Cursor cursor = entries(range, descending);
-    open.add(cursor);
     return new OneRow(Layer.DELETED) {
       @Override
       public boolean next() {
@@ -53,9 +86,7 @@ final class LayeredRows implements RowSource, AutoCloseable {
 
       @Override
       public void close() {
-        if (open.remove(cursor)) {
-          cursor.close();
-        }
+        cursor.close();
       }
     };
   }
@@ -75,8 +106,8 @@ final class LayeredRows implements RowSource, AutoCloseable {
 
   @Override
   public void close() {
-    open.forEach(Cursor::close);
-    open.clear();
+    opened.forEach(Cursor::close);
+    opened.clear();
   }
 
   private static class OneRow implements RowCursor {

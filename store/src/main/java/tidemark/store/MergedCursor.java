@@ -3,12 +3,14 @@ package tidemark.store;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges cursors, topmost first, and leaves out the deleted rows. */
 final class MergedCursor implements Cursor {
   private final List<Cursor> cursors;
   private final int direction;
+  private final Consumer<Cursor> onClose;
 
   /** The key at which each cursor stands; null once it has ended. */
   private final byte[] @Nullable [] heads;
@@ -16,7 +18,9 @@ final class MergedCursor implements Cursor {
   private int current = -1;
   private boolean started;
 
-  MergedCursor(List<Cursor> cursors, boolean descending) {
+  /** Only the bottom cursor holds anything that needs closing. It is handed back at the end. */
+  MergedCursor(List<Cursor> cursors, boolean descending, Consumer<Cursor> onClose) {
+    this.onClose = onClose;
     this.cursors = cursors;
     this.direction = descending ? -1 : 1;
     this.heads = new byte[cursors.size()][];
@@ -71,6 +75,9 @@ final class MergedCursor implements Cursor {
 
   @Override
   public void close() {
-    cursors.forEach(Cursor::close);
+    if (!cursors.isEmpty()) {
+      onClose.accept(cursors.getLast());
+      cursors.clear();
+    }
   }
 }

@@ -78,6 +78,7 @@ final class Pipeline {
     this.plans = start.plans();
     this.sealedTs = start.closedTs();
     this.timestamps = new Timestamps(environment, sealedTs);
+    this.sealedNanos = environment.nanos().getAsLong() - IDLE_NANOS;
     this.stager = new Stager(start.progress().lastRunId());
     this.recent = inherit(start);
     restack();

@@ -27,8 +27,7 @@ final class RaftConfiguration {
     InetSocketAddress address = NetUtils.createSocketAddr(settings.address());
     GrpcConfigKeys.Server.setHost(properties, address.getHostString());
     GrpcConfigKeys.Server.setPort(properties, address.getPort());
-    GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-    GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
 
     // A follower notices a silent leader after one to two of these.

@@ -1,6 +1,7 @@
 package tidemark.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -45,6 +46,7 @@ final class RaftMachine extends BaseStateMachine {
   private final long cacheBytes;
   private final Replica replica;
   private final ReplicatedLog log;
+  private final Newcomer newcomer;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile @Nullable RocksStorage storage;
   private volatile @Nullable SnapshotInfo snapshot;
@@ -53,7 +55,13 @@ final class RaftMachine extends BaseStateMachine {
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
   private boolean isCaughtUp;
 
-  RaftMachine(DataDirectory directory, long cacheBytes, Replica replica, ReplicatedLog log) {
+  RaftMachine(
+      DataDirectory directory,
+      long cacheBytes,
+      Replica replica,
+      ReplicatedLog log,
+      Newcomer newcomer) {
+    this.newcomer = newcomer;
     this.directory = directory;
     this.cacheBytes = cacheBytes;
     this.replica = replica;
@@ -64,6 +72,10 @@ final class RaftMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage files)
       throws IOException {
     super.initialize(server, group, files);
+    // Only now, because Ratis empties its directories when it first uses them.
+    if (Files.exists(directory.restored())) {
+      DataDirectory.move(directory.restored(), directory.snapshot(Backups.RESTORED));
+    }
     reinitialize();
   }
 
@@ -117,6 +129,9 @@ final class RaftMachine extends BaseStateMachine {
     try {
       isCaughtUp = isCaughtUp || isNearLeader(entry);
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
+      if (isCaughtUp) {
+        newcomer.onApplied(entry.getIndex());
+      }
     } catch (RuntimeException | Error e) {
       failure = e;
       throw e;
@@ -145,8 +160,10 @@ final class RaftMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
-    // This replica is announced once it can take entries.
-    if (!leader.equals(member.getPeerId())) {
+    if (leader.equals(member.getPeerId())) {
+      // It is announced only once it can take entries.
+      newcomer.join();
+    } else {
       replica.onLeader(leader.toString());
     }
   }
@@ -237,6 +254,7 @@ final class RaftMachine extends BaseStateMachine {
   @Override
   public synchronized void close() {
     state = LifeCycle.State.CLOSED;
+    replica.onLeader(null);
     closeStorage();
   }
 

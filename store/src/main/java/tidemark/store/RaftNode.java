@@ -1,12 +1,15 @@
 package tidemark.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -35,13 +38,15 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final Newcomer newcomer;
   private final RaftMachine machine;
   private final RaftServer server;
 
   private RaftNode(
-      StoreSettings settings, DataDirectory directory, Replica replica, ReplicaFilter filter)
+      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
-    machine = new RaftMachine(directory, settings.blockCacheBytes(), replica, this);
+    newcomer = new Newcomer(directory, this::allowCandidacy);
+    machine = new RaftMachine(directory, settings.blockCacheBytes(), replica, this, newcomer);
     List<RaftPeer> peers =
         settings.members().stream()
             .map(
@@ -55,18 +60,23 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RaftConfiguration.properties(settings, directory))
-            .setParameters(RaftConfiguration.parameters(settings, filter))
+            .setParameters(
+                RaftConfiguration.parameters(settings, new ReplicaFilter(isCutOff, newcomer)))
             .build();
   }
 
   static RaftNode start(
-      StoreSettings settings, DataDirectory directory, Replica replica, ReplicaFilter filter)
+      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
     // Or else a port that is taken would end the process, with no word to the caller.
     ExitUtils.disableSystemExit();
-    RaftNode node = new RaftNode(settings, directory, replica, filter);
+    RaftNode node = new RaftNode(settings, directory, replica, isCutOff);
     try {
       node.server.start();
+      RaftServer.Division division = node.server.getDivision(GROUP);
+      if (settings.members().size() > 1 && division.getRaftLog().getNextIndex() > 0) {
+        node.newcomer.bar();
+      }
     } catch (IOException | RuntimeException e) {
       node.close();
       Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
@@ -102,6 +112,18 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
                   });
     } catch (IOException | RuntimeException e) {
       onDoubt.run();
+    }
+  }
+
+  private void allowCandidacy(boolean isAllowed) {
+    long call = calls.incrementAndGet();
+    try {
+      server.leaderElectionManagement(
+          isAllowed
+              ? LeaderElectionManagementRequest.newResume(client, server.getId(), GROUP, call)
+              : LeaderElectionManagementRequest.newPause(client, server.getId(), GROUP, call));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

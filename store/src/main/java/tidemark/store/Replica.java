@@ -99,7 +99,7 @@ public final class Replica implements Database {
       Outcomes outcomes = KeptLog.outcomes(start);
       long aboveTs = Meta.restoredAboveTs(start.stored());
       scheduler.execute(this::withdraw);
-      environment.sequencer().execute(() -> sequencer.onLoad(log, outcomes, aboveTs));
+      sequencer.execute(() -> sequencer.onLoad(log, outcomes, aboveTs));
     } finally {
       start.release();
     }
@@ -109,9 +109,8 @@ public final class Replica implements Database {
   /** Stops answering until the next {@link #load}. */
   public void unload() {
     applier = null;
-    leader = null;
     scheduler.execute(this::withdraw);
-    environment.sequencer().execute(sequencer::onUnload);
+    sequencer.execute(sequencer::onUnload);
   }
 
   /**
@@ -126,7 +125,7 @@ public final class Replica implements Database {
     }
     LogEntry entry = LogEntry.decode(bytes);
     if (!current.apply(index, entry)) {
-      environment.sequencer().execute(() -> sequencer.onVoid(entry));
+      sequencer.execute(() -> sequencer.onVoid(entry));
       return;
     }
     View applied = current.view();
@@ -135,22 +134,20 @@ public final class Replica implements Database {
       View published = applied.retain();
       scheduler.execute(() -> publish(batch.frame(), published, batch.isLandmark(), isCaughtUp));
     }
-    environment
-        .sequencer()
-        .execute(
-            () -> {
-              try {
-                sequencer.onApplied(entry, applied);
-              } finally {
-                applied.release();
-              }
-            });
+    sequencer.execute(
+        () -> {
+          try {
+            sequencer.onApplied(entry, applied);
+          } finally {
+            applied.release();
+          }
+        });
   }
 
   /** Any thread may call it. */
   public void onLeader(@Nullable String newLeader) {
     leader = newLeader;
-    environment.sequencer().execute(() -> sequencer.onLeader(name.equals(leader)));
+    sequencer.execute(() -> sequencer.onLeader(name.equals(leader)));
   }
 
   /**
@@ -158,18 +155,16 @@ public final class Replica implements Database {
    */
   public void refuseWrites(@Nullable String reason) {
     SqlException error = reason == null ? null : new SqlException(SqlState.OVERLOADED, reason);
-    environment.sequencer().execute(() -> sequencer.refuseWrites(error));
+    sequencer.execute(() -> sequencer.refuseWrites(error));
   }
 
   private void tick() {
     if (isTickQueued.compareAndSet(false, true)) {
-      environment
-          .sequencer()
-          .execute(
-              () -> {
-                isTickQueued.set(false);
-                sequencer.onTick();
-              });
+      sequencer.execute(
+          () -> {
+            isTickQueued.set(false);
+            sequencer.onTick();
+          });
     }
   }
 
@@ -230,7 +225,7 @@ public final class Replica implements Database {
       reply.fail(recovering());
     } else if (proofQueue.admit(0, reply)) {
       Reply<Long> back = proofQueue.leaving(0, scheduler, reply);
-      environment.sequencer().execute(() -> sequencer.prove(back));
+      sequencer.execute(() -> sequencer.prove(back));
     }
   }
 
@@ -239,7 +234,7 @@ public final class Replica implements Database {
     long bytes = Request.bytes(write);
     if (writeQueue.admit(bytes, reply)) {
       Reply<WriteOutcome> back = writeQueue.leaving(bytes, scheduler, reply);
-      environment.sequencer().execute(() -> sequencer.write(write, issuedTs, back));
+      sequencer.execute(() -> sequencer.write(write, issuedTs, back));
     }
   }
 

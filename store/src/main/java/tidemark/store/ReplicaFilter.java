@@ -1,6 +1,6 @@
 package tidemark.store;
 
-import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * turns away replicas that have been cut off on purpose.
  */
 final class ReplicaFilter implements ServerInterceptor {
-  private volatile Set<String> unreachable = Set.of();
+  private final Predicate<String> isCutOff;
+  private final Newcomer newcomer;
 
-  void setUnreachable(Set<String> names) {
-    unreachable = Set.copyOf(names);
+  ReplicaFilter(Predicate<String> isCutOff, Newcomer newcomer) {
+    this.isCutOff = isCutOff;
+    this.newcomer = newcomer;
   }
 
   @Override
@@ -36,7 +38,10 @@ final class ReplicaFilter implements ServerInterceptor {
           return;
         }
         RaftRpcRequestProto header = header(message);
-        isRefused = header == null || unreachable.contains(header.getRequestorId().toStringUtf8());
+        isRefused =
+            header == null
+                || isCutOff.test(header.getRequestorId().toStringUtf8())
+                || !newcomer.admits(message);
         if (isRefused) {
           call.close(header == null ? Status.UNIMPLEMENTED : Status.UNAVAILABLE, new Metadata());
         } else {

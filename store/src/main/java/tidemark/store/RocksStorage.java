@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -27,12 +27,10 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.LRUCache;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import tidemark.core.Scheduler;
@@ -58,7 +56,7 @@ final class RocksStorage implements Storage, AutoCloseable {
 
   RocksStorage(Path directory, long cacheBytes) throws IOException {
     RocksDB.loadLibrary();
-    LRUCache cache = own(new LRUCache(cacheBytes));
+    Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
     for (Space space : Space.values()) {
       byte[] name =
@@ -79,6 +77,8 @@ final class RocksStorage implements Storage, AutoCloseable {
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
     unlogged = own(new WriteOptions()).setDisableWAL(true);
+    // The keys of a batch are sorted, so each is found near the one before.
+    unlogged.setMemtableInsertHintPerBatch(true);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db = own(RocksDB.open(options, directory.toString(), descriptors, handles));
@@ -92,7 +92,7 @@ final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  private ColumnFamilyOptions options(Space space, LRUCache cache) {
+  private ColumnFamilyOptions options(Space space, Cache cache) {
     BlockBasedTableConfig table = new BlockBasedTableConfig().setBlockCache(cache);
     ColumnFamilyOptions options =
         own(new ColumnFamilyOptions())
@@ -102,6 +102,8 @@ final class RocksStorage implements Storage, AutoCloseable {
     switch (space) {
       case ROWS -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
+        // Each scan seeks in every file of level 0, so they are kept few.
+        options.setLevel0FileNumCompactionTrigger(2);
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.05);
       }
       // These are written in key order, so their files move down a level without being rewritten.
@@ -197,7 +199,13 @@ final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  private void leave() {
+  void checkOpen() {
+    if (isClosing) {
+      throw closed();
+    }
+  }
+
+  void leave() {
     users.decrementAndGet();
   }
 
@@ -205,11 +213,11 @@ final class RocksStorage implements Storage, AutoCloseable {
     return StoreErrors.unavailable("this database replica is restarting");
   }
 
-  private interface NativeCall {
+  interface NativeCall {
     void run() throws RocksDBException;
   }
 
-  private static void check(NativeCall call) {
+  static void check(NativeCall call) {
     try {
       call.run();
     } catch (RocksDBException e) {
@@ -270,7 +278,13 @@ final class RocksStorage implements Storage, AutoCloseable {
     @Override
     public Cursor scan(Space space, byte[] low, byte[] high, boolean descending) {
       enter();
-      return new RocksCursor(family(space), options, low, high, descending);
+      return new RocksCursor(
+          options,
+          bounded -> db.newIterator(family(space), bounded),
+          low,
+          high,
+          descending,
+          RocksStorage.this);
     }
 
     @Override
@@ -286,88 +300,6 @@ final class RocksStorage implements Storage, AutoCloseable {
         options.close();
         db.releaseSnapshot(snapshot);
       }
-    }
-  }
-
-  private final class RocksCursor implements Cursor {
-    private final byte[] start;
-    private final boolean descending;
-
-    /** The end at which the walk stops, so that it does not go on through deleted keys. */
-    private final Slice bound;
-
-    private final ReadOptions options;
-    private final RocksIterator iterator;
-    private boolean started;
-    private byte @Nullable [] value;
-
-    RocksCursor(
-        ColumnFamilyHandle family, ReadOptions at, byte[] low, byte[] high, boolean descending) {
-      this.start = descending ? high : low;
-      this.descending = descending;
-      this.bound = new Slice(descending ? low : high);
-      this.options = new ReadOptions(at);
-      this.iterator =
-          db.newIterator(
-              family,
-              descending
-                  ? options.setIterateLowerBound(bound)
-                  : options.setIterateUpperBound(bound));
-    }
-
-    @Override
-    public boolean next() {
-      if (isClosing) {
-        throw closed();
-      }
-      value = null;
-      if (!started) {
-        started = true;
-        seek();
-      } else if (!iterator.isValid()) {
-        return false;
-      } else if (descending) {
-        iterator.prev();
-      } else {
-        iterator.next();
-      }
-      if (iterator.isValid()) {
-        return true;
-      }
-      check(iterator::status);
-      return false;
-    }
-
-    private void seek() {
-      if (descending) {
-        iterator.seekForPrev(start);
-        if (iterator.isValid() && Arrays.equals(iterator.key(), start)) {
-          iterator.prev();
-        }
-      } else {
-        iterator.seek(start);
-      }
-    }
-
-    @Override
-    public byte[] key() {
-      return iterator.key();
-    }
-
-    @Override
-    public byte[] value() {
-      if (value == null) {
-        value = iterator.value();
-      }
-      return value;
-    }
-
-    @Override
-    public void close() {
-      iterator.close();
-      options.close();
-      bound.close();
-      leave();
     }
   }
 }

@@ -2,6 +2,7 @@ package tidemark.store;
 
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Sequencer {
   private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
   private static final long MAX_OUTCOME_BYTES = 256 << 20;
 
+  private final Executor thread;
   private final Environment environment;
   private final StoreLimits limits;
   private final LongAdder retries;
@@ -44,12 +46,28 @@ final class Sequencer {
   private long openedNanos;
   private @Nullable SqlException refusal;
 
-  Sequencer(Environment environment, StoreLimits limits, Metrics metrics) {
-    this.environment = environment;
+  Sequencer(Environment given, StoreLimits limits, Metrics metrics) {
+    this.thread = given.sequencer();
+    this.environment = given.withSequencer(this::execute);
     this.limits = limits;
     this.retries =
         metrics.counter(
             "tidemark_db_retries_total", "Large transactions run again after losing a conflict.");
+  }
+
+  /**
+   * Runs a task on the sequencer's thread. If it throws, nothing that the tenure holds is trusted.
+   */
+  void execute(Runnable task) {
+    thread.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            endTenure();
+            throw e;
+          }
+        });
   }
 
   void onLoad(ReplicatedLog newLog, Outcomes recorded, long aboveTs) {
@@ -168,8 +186,7 @@ final class Sequencer {
   }
 
   private void append(long id, byte[] entry) {
-    Objects.requireNonNull(log)
-        .append(entry, () -> environment.sequencer().execute(() -> onDoubt(id)));
+    Objects.requireNonNull(log).append(entry, () -> execute(() -> onDoubt(id)));
   }
 
   private void onDoubt(long id) {

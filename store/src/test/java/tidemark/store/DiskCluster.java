@@ -1,0 +1,183 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tidemark.api.Database;
+import tidemark.api.Fill;
+import tidemark.api.Write;
+import tidemark.api.WriteOutcome;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+
+/** Real replicas in this process, on loopback. They share one scheduler thread. */
+final class DiskCluster implements AutoCloseable, Scheduler {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  final AtomicLong usableBytes = new AtomicLong(200 << 20);
+  final Map<String, DiskDatabase> running = new TreeMap<>();
+  final List<StoreSettings.Member> members = new ArrayList<>();
+  StoreLimits limits = StoreLimits.DEFAULT;
+  StoreSettings.Tls tls;
+  long cacheBytes = 16 << 20;
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+  private final Path root;
+
+  DiskCluster(Path root, int size) throws IOException {
+    this.root = root;
+    for (int i = 1; i <= size; i++) {
+      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + free.getLocalPort()));
+      }
+    }
+  }
+
+  Path directory(String name) {
+    return root.resolve(name);
+  }
+
+  void start(String name) throws IOException {
+    StoreSettings settings = new StoreSettings(directory(name), name, members, tls, cacheBytes);
+    running.put(name, DiskDatabase.open(settings, this, Metrics.NONE, limits, usableBytes::get));
+  }
+
+  void startAll() throws IOException {
+    for (StoreSettings.Member member : members) {
+      start(member.name());
+    }
+  }
+
+  void stop(String name) {
+    running.remove(name).close();
+  }
+
+  void stopAll() {
+    running.values().stream()
+        .map(replica -> CompletableFuture.runAsync(replica::close, Thread.ofPlatform()::start))
+        .toList()
+        .forEach(CompletableFuture::join);
+    running.clear();
+  }
+
+  /** Asks one replica once. */
+  <T> T ask(String name, BiConsumer<Database, Reply<T>> request) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    Database database = running.get(name).database();
+    execute(
+        () -> request.accept(database, Reply.of(future::complete, future::completeExceptionally)));
+    try {
+      return future.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof SqlException error ? error : e;
+    }
+  }
+
+  /** Repeats an attempt for as long as it gives null or finds a replica unavailable. */
+  static <T> T eventually(Supplier<T> attempt) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        T result = attempt.get();
+        if (result != null) {
+          return result;
+        }
+      } catch (SqlException e) {
+        if (!e.state().equals(Database.UNAVAILABLE)) {
+          throw e;
+        }
+      }
+      assertTrue(System.nanoTime() < deadline, "it never happened");
+      LockSupport.parkNanos(10 * MILLIS);
+    }
+  }
+
+  /** The name of a replica that has just proved that it leads. */
+  String leader() {
+    Iterator<String> names = Stream.generate(running::keySet).flatMap(Set::stream).iterator();
+    return eventually(
+        () -> {
+          String name = names.next();
+          this.<Long>ask(name, Database::prove);
+          return name;
+        });
+  }
+
+  String follower() {
+    String leader = leader();
+    return running.keySet().stream().filter(name -> !name.equals(leader)).findFirst().orElseThrow();
+  }
+
+  WriteOutcome write(Write write) {
+    long issuedTs = eventually(() -> this.<Long>ask(leader(), Database::prove));
+    return eventually(
+        () -> ask(leader(), (database, reply) -> database.write(write, issuedTs, reply)));
+  }
+
+  long run(String sql, Object... arguments) {
+    WriteOutcome outcome = write(Sql.whole(Sql.step(sql, arguments)));
+    assertNull(outcome.error());
+    return outcome.label();
+  }
+
+  /** Reads at one replica, once it has reached the timestamp. */
+  String select(String name, long atLeastTs, String sql) {
+    Fill fill =
+        eventually(
+            () ->
+                ask(
+                    name,
+                    (database, reply) -> {
+                      if (database.closedTs() < atLeastTs) {
+                        reply.succeed(null);
+                      } else {
+                        database.read(Sql.call(sql), 0, reply);
+                      }
+                    }));
+    return Sql.text(fill.rows());
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+    thread.shutdownNow();
+  }
+}

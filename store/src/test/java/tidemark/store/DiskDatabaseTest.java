@@ -1,0 +1,101 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.api.Database;
+import tidemark.core.SqlException;
+
+/** One real replica. */
+class DiskDatabaseTest {
+  @TempDir Path root;
+  private DiskCluster cluster;
+
+  @BeforeEach
+  void create() throws IOException {
+    cluster = new DiskCluster(root, 1);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void scansRunBothWaysAndSurviveARestart() throws IOException {
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    cluster.run("CREATE INDEX by_n ON t (n)");
+    long label = cluster.run("INSERT INTO t VALUES (1, 30), (2, 20), (3, 10), (4, 0)");
+    cluster.stopAll();
+    cluster.startAll();
+    assertEquals(
+        "3;2",
+        cluster.select("db-1", label, "SELECT id FROM t WHERE id > 1 AND id < 4 ORDER BY id DESC"));
+    assertEquals(
+        "3;2;1", cluster.select("db-1", label, "SELECT id FROM t WHERE n >= 10 ORDER BY n"));
+    assertEquals("0", cluster.select("db-1", cluster.run("TRUNCATE t"), "SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedByName() throws IOException {
+    Files.writeString(
+        Files.createDirectories(cluster.directory("db-1")).resolve("FORMAT"),
+        "tidemark database 99");
+    assertTrue(
+        assertThrows(IOException.class, cluster::startAll)
+            .getMessage()
+            .contains("tidemark database 99"));
+  }
+
+  @Test
+  void aTakenPortIsAnErrorThatNamesIt() throws IOException {
+    String address = cluster.members.getFirst().address();
+    int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertTrue(assertThrows(IOException.class, cluster::startAll).getMessage().contains(address));
+    }
+  }
+
+  @Test
+  void aNearlyFullDiskRefusesWritesButKeepsProving() throws IOException {
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id serial PRIMARY KEY)");
+    cluster.usableBytes.set(1 << 20);
+    int[] confirmed = {0};
+    SqlException refusal =
+        assertThrows(
+            SqlException.class,
+            () ->
+                DiskCluster.eventually(
+                    () -> {
+                      cluster.run("INSERT INTO t VALUES (DEFAULT)");
+                      confirmed[0]++;
+                      return null;
+                    }));
+    assertEquals(
+        "53000: the database's disk is full", refusal.state() + ": " + refusal.getMessage());
+    long provedTs = cluster.ask("db-1", Database::prove);
+    assertEquals(
+        String.valueOf(confirmed[0]), cluster.select("db-1", provedTs, "SELECT count(*) FROM t"));
+    cluster.usableBytes.set(1 << 30);
+    DiskCluster.eventually(
+        () -> {
+          try {
+            return cluster.run("INSERT INTO t VALUES (DEFAULT)");
+          } catch (SqlException stillFull) {
+            return null;
+          }
+        });
+  }
+}
