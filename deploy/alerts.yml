@@ -42,13 +42,13 @@ groups:
           description: The status page shows the busiest queries and what invalidates them.
 
       - alert: TidemarkHomeOverloaded
-        expr: sum(rate(tidemark_home_shed_total[1m])) > 1
+        expr: sum by (site) (rate(tidemark_home_shed_total[1m])) > 1
         for: 1m
         labels:
           severity: critical
         annotations:
-          summary: Home is turning forwarded reads away.
-          description: A site has used up its budget (--site-reads), as a storm of refills would.
+          summary: Home is turning away reads from {{ $labels.site }}.
+          description: The site has used up its budget (--site-reads), as a storm of refills would.
 
       - alert: TidemarkReadsRefused
         expr: sum by (site) (rate(tidemark_reads_refused_total[1m])) > 1

@@ -41,13 +41,13 @@ tests:
       - { series: 'tidemark_reads_total{site="ap", source="home"}', values: 0+10000x42 }
       - { series: 'tidemark_reads_total{site="eu", source="node"}', values: 0+10000x42 }
       - { series: 'tidemark_reads_total{site="eu", source="home"}', values: 0+10x42 }
-      - { series: 'tidemark_home_shed_total{site="home"}', values: 0+500x42 }
+      - { series: 'tidemark_home_shed_total{site="ap"}', values: 0+500x42 }
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 7m
         exp_samples:
           - { labels: '{alertname="TidemarkReadsGoingHome", site="ap"}', value: 1 }
-          - { labels: '{alertname="TidemarkHomeOverloaded"}', value: 1 }
+          - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
 
   - name: a site is cut off and a node is down
     interval: 10s

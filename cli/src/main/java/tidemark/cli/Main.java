@@ -66,6 +66,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Netty would otherwise take a stack trace for one buffer in 128.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     if (args.length > 0 && args[0].equals("jvm-options")) {
       printJvmOptions(Arrays.copyOfRange(args, 1, args.length));
     } else {

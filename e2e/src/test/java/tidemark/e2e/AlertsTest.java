@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Programs;
+import tidemark.harness.Session;
 
 class AlertsTest {
   private static final Path RULES = Path.of("../deploy/alerts.yml");
@@ -27,6 +28,11 @@ class AlertsTest {
   @Test
   void theRulesAndTheManualNameOnlyMetricsThatNodesPublish() throws Exception {
     DevCluster cluster = SharedCluster.get();
+    try (Session eu = cluster.session("eu-1")) {
+      // Home has series for a site only once the site has asked for something.
+      eu.write("SET tidemark.max_staleness = 0");
+      eu.read("SELECT count(*) FROM hotels");
+    }
     String published =
         cluster.get("db-1", "/metrics").body() + cluster.get("eu-1", "/metrics").body();
     String named = Files.readString(RULES) + Files.readString(Path.of("../docs/operations.md"));

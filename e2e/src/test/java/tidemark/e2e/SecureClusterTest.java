@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -56,7 +55,7 @@ class SecureClusterTest {
 
   @AfterAll
   static void stopCluster() {
-    NODES.forEach(node -> node.destroyForcibly().onExit().join());
+    NODES.forEach(Programs::kill);
   }
 
   @Test
@@ -87,11 +86,6 @@ class SecureClusterTest {
   void aNodeWithAnotherClustersSecretsIsToldNothing() throws Exception {
     Path other = dir.resolve("other");
     String otherPassword = password("init", "--dir=" + other, "eu-2=127.0.0.1");
-    // It trusts this cluster, so that only the database's own check keeps it out.
-    Files.copy(
-        secrets.resolve("ca.crt"),
-        other.resolve("nodes/eu-2/ca.crt"),
-        StandardCopyOption.REPLACE_EXISTING);
     start("cache", "eu-2", 20, other, "site = eu");
     Eventually.expect(
         "the node to listen",

@@ -46,8 +46,16 @@ public final class Programs {
   /** Starts a program, which ends with this JVM at the latest. */
   public static Process start(ProcessBuilder program, Path output) throws IOException {
     Process process = program.redirectErrorStream(true).redirectOutput(output.toFile()).start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> kill(process)));
     return process;
+  }
+
+  /** Ends a program and those that it started. */
+  public static void kill(Process process) {
+    if (process.isAlive()) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   /** Runs a program to its end. */
@@ -57,7 +65,7 @@ public final class Programs {
       Process process = start(program, output);
       process.getOutputStream().close();
       if (!process.waitFor(TIMEOUT)) {
-        process.destroyForcibly();
+        kill(process);
         throw new AssertionError(
             program.command().getFirst() + " did not end:\n" + Files.readString(output));
       }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import tidemark.api.Peer;
 import tidemark.core.Scheduler;
+import tidemark.sql.Redaction;
 
 /** Turns a node's running totals into a report on the time since the last one. */
 final class Reporter {
@@ -32,7 +33,12 @@ final class Reporter {
     LongBinaryOperator rate = (now, before) -> Math.round(Math.max(0, now - before) / seconds);
     Traffic traffic = traffic();
     Map<String, QueryLoad> queries = new HashMap<>();
-    node.queryTotals().forEach(query -> queries.merge(query.sql(), query, QueryLoad::plus));
+    for (QueryLoad query : node.queryTotals()) {
+      QueryLoad shown =
+          new QueryLoad(
+              shown(query.sql()), query.reads(), query.invalidations(), query.invalidatedBy());
+      queries.merge(shown.sql(), shown, QueryLoad::plus);
+    }
 
     List<QueryLoad> loads = new ArrayList<>();
     for (QueryLoad now : queries.values()) {
@@ -40,7 +46,7 @@ final class Reporter {
       if (now.reads() > before.reads()) {
         loads.add(
             new QueryLoad(
-                shorten(now.sql()),
+                now.sql(),
                 rate.applyAsLong(now.reads(), before.reads()),
                 rate.applyAsLong(now.invalidations(), before.invalidations()),
                 now.invalidatedBy()));
@@ -74,7 +80,8 @@ final class Reporter {
     return (long) meters.value("tidemark_reads_total", "source", source);
   }
 
-  private static String shorten(String sql) {
-    return sql.length() > MAX_SQL_CHARS ? sql.substring(0, MAX_SQL_CHARS) + "…" : sql;
+  private static String shown(String sql) {
+    String text = Redaction.withoutValues(sql);
+    return text.length() > MAX_SQL_CHARS ? text.substring(0, MAX_SQL_CHARS) + "…" : text;
   }
 }
