@@ -130,8 +130,7 @@ public final class Rows {
       return readSigned(row, position + 1, tag - INTEGER + 1);
     }
     if (tag < NULL) {
-      long unscaled = readSigned(row, position + 2, tag - SMALL_NUMERIC + 1);
-      return BigDecimal.valueOf(unscaled, row[position + 1]);
+      return BigDecimal.valueOf(unscaledAt(row, position), scaleAt(row, position));
     }
     return switch (tag) {
       case NULL -> null;
@@ -141,6 +140,20 @@ public final class Rows {
       case UUID_VALUE -> new ByteReader(row, position + 1, 16).uuid();
       default -> sizedValue(tag, body(row, position));
     };
+  }
+
+  /** Whether the value is a numeric that {@link #unscaledAt} and {@link #scaleAt} can read. */
+  public static boolean isSmallNumeric(byte[] row, int position) {
+    int tag = row[position] & 0xFF;
+    return tag >= SMALL_NUMERIC && tag < NULL;
+  }
+
+  public static long unscaledAt(byte[] row, int position) {
+    return readSigned(row, position + 2, (row[position] & 0xFF) - SMALL_NUMERIC + 1);
+  }
+
+  public static int scaleAt(byte[] row, int position) {
+    return row[position + 1];
   }
 
   private static Object sizedValue(int tag, ByteReader body) {

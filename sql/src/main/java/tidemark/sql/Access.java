@@ -35,6 +35,7 @@ final class Access {
   private final Index index;
   private final List<Integer> keyColumns;
   private final Restriction[] fixed;
+  private final Expr[] fixedValues;
   private final @Nullable Restriction lower;
   private final @Nullable Restriction upper;
   private final @Nullable Restriction prefix;
@@ -54,6 +55,7 @@ final class Access {
       leading.add(equal);
     }
     fixed = leading.toArray(Restriction[]::new);
+    fixedValues = leading.stream().map(Restriction::value).toArray(Expr[]::new);
     hasLists = leading.stream().anyMatch(each -> each.kind() == Kind.IN);
     int next = fixed.length < keyColumns.size() ? keyColumns.get(fixed.length) : -1;
     lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
@@ -138,11 +140,7 @@ final class Access {
 
   /** The range of an access that {@link #hasOneRange}, or null if it can hold no key. */
   @Nullable KeyRange onlyRange(Run run) {
-    @Nullable Object[] values = new Object[fixed.length];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = fixed[i].value().eval(run);
-    }
-    return range(values, run);
+    return range(Expr.evalAll(fixedValues, run), run);
   }
 
   private boolean forEachRange(

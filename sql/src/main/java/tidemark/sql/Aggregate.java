@@ -44,6 +44,14 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     }
   }
 
+  /** The slot that it adds up, if it is a plain sum or average of a numeric column; else -1. */
+  int summedNumericSlot() {
+    boolean adds = (kind == Kind.SUM || kind == Kind.AVG) && !distinct;
+    return adds && argument instanceof Expr.Slot(int slot, SqlType type) && type == SqlType.NUMERIC
+        ? slot
+        : -1;
+  }
+
   static Accumulator[] start(List<Aggregate> aggregates) {
     Accumulator[] accumulators = new Accumulator[aggregates.size()];
     for (int i = 0; i < accumulators.length; i++) {
@@ -58,8 +66,10 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     private final @Nullable Set<Object> seen;
     private long count;
 
-    /** The part of a sum of integers that has not been moved to {@link #value} by an overflow. */
-    private long integerSum;
+    /** The part of a sum that an overflow or another scale has not moved to {@link #value}. */
+    private long digits;
+
+    private int scale;
 
     private @Nullable Object value;
 
@@ -69,6 +79,10 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     }
 
     void add(Run run, Run.Memory memory) {
+      if (aggregate.argument instanceof StoredNumeric stored && stored.addIfSmall(run, this)) {
+        count++;
+        return;
+      }
       Object next = aggregate.argument.eval(run);
       if (next == null) {
         return;
@@ -92,21 +106,27 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     void finish(Run run) {
       run.slots[aggregate.result.index()] = result();
       count = 0;
-      integerSum = 0;
+      digits = 0;
+      scale = 0;
       value = null;
       if (seen != null) {
         seen.clear();
       }
     }
 
+    void addDigits(long more, int theirScale) {
+      long sum = digits + more;
+      if (theirScale != scale || ((digits ^ sum) & (more ^ sum)) < 0) {
+        value = count == 0 ? null : numericSum();
+        sum = more;
+      }
+      digits = sum;
+      scale = theirScale;
+    }
+
     private void addToSum(Object next) {
       if (next instanceof Long integer) {
-        long sum = integerSum + integer;
-        if (((integerSum ^ sum) & (integer ^ sum)) < 0) {
-          value = numericSum();
-          sum = integer;
-        }
-        integerSum = sum;
+        addDigits(integer, 0);
       } else {
         value = value == null ? next : Arithmetic.add(aggregate.result.type(), value, next);
       }
@@ -126,16 +146,14 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
         return Arithmetic.average(numericSum(), count);
       }
       if (aggregate.result.type() == SqlType.BIGINT) {
-        return integerSum;
+        return digits;
       }
       return numericSum();
     }
 
     private BigDecimal numericSum() {
-      if (!(value instanceof BigDecimal moved)) {
-        return BigDecimal.valueOf(integerSum);
-      }
-      return integerSum == 0 ? moved : moved.add(BigDecimal.valueOf(integerSum));
+      BigDecimal rest = BigDecimal.valueOf(digits, scale);
+      return value instanceof BigDecimal moved ? moved.add(rest) : rest;
     }
   }
 }

@@ -84,7 +84,11 @@ sealed interface Command {
 
   record CreateTable(String table, boolean ifNotExists, List<Element> elements) implements Ddl {}
 
-  record AlterTable(String table, boolean ifExists, List<Element> additions) implements Ddl {}
+  record AlterTable(
+      String table, boolean ifExists, List<DropConstraint> drops, List<Element> additions)
+      implements Ddl {}
+
+  record DropConstraint(String name, boolean ifExists) {}
 
   record CreateIndex(
       @Nullable String name,

@@ -9,8 +9,8 @@ import tidemark.core.SqlType;
 import tidemark.sql.Column.Generation;
 import tidemark.sql.Command.Assignment;
 import tidemark.sql.Command.Element;
-import tidemark.sql.grammar.SqlGrammar.AdditionContext;
 import tidemark.sql.grammar.SqlGrammar.AlterTableContext;
+import tidemark.sql.grammar.SqlGrammar.AlterationContext;
 import tidemark.sql.grammar.SqlGrammar.AssignmentsContext;
 import tidemark.sql.grammar.SqlGrammar.ColumnConstraintContext;
 import tidemark.sql.grammar.SqlGrammar.ColumnDefinitionContext;
@@ -163,15 +163,19 @@ final class CommandBuilder {
   }
 
   private Command alterTable(AlterTableContext tree) {
+    List<Command.DropConstraint> drops = new ArrayList<>();
     List<Element> additions = new ArrayList<>();
-    for (AdditionContext addition : tree.addition()) {
-      additions.add(
-          addition.tableConstraint() != null
-              ? constraint(addition.tableConstraint())
-              : column(addition.columnDefinition(), addition.ifNotExists() != null));
+    for (AlterationContext each : tree.alteration()) {
+      if (each.DROP() != null) {
+        drops.add(new Command.DropConstraint(Trees.name(each.name()), each.ifExists() != null));
+      } else if (each.tableConstraint() != null) {
+        additions.add(constraint(each.tableConstraint()));
+      } else {
+        additions.add(column(each.columnDefinition(), each.ifNotExists() != null));
+      }
     }
     return new Command.AlterTable(
-        Trees.tableName(tree.qualifiedName()), tree.ifExists() != null, additions);
+        Trees.tableName(tree.qualifiedName()), tree.ifExists() != null, drops, additions);
   }
 
   /** An index is read in either direction, so a column's declared direction changes nothing. */

@@ -24,8 +24,9 @@ record DefinitionPlan(Command.Ddl command, List<SqlType> parameterTypes) impleme
       }
       case Command.AlterTable alter -> {
         if (!alter.ifExists() || before.table(alter.table()) != null) {
-          new TableEditor(catalog, before.requireTable(alter.table()), rows)
-              .addAll(alter.additions());
+          TableEditor table = new TableEditor(catalog, before.requireTable(alter.table()), rows);
+          alter.drops().forEach(table::dropConstraint);
+          table.addAll(alter.additions());
         }
       }
       case Command.CreateIndex create ->

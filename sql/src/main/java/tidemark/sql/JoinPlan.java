@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.JoinOrder.Step;
 
 /** Builds the sources of a chosen join order, and says what each of their scans depends on. */
@@ -25,8 +26,9 @@ final class JoinPlan {
    * Plans a join.
    *
    * @param outputs the slots that the rest of the statement reads
+   * @param summed further slots, which need no decoding where {@link #underCursor} finds them
    */
-  JoinPlan(Compilation compilation, JoinOrder order, BitSet outputs) {
+  JoinPlan(Compilation compilation, JoinOrder order, BitSet outputs, BitSet summed) {
     this.compilation = compilation;
     this.order = order;
     steps = order.choose();
@@ -41,12 +43,27 @@ final class JoinPlan {
       needed.or(tested);
       needed.or(Expr.slotsOf(step.afterNulls()));
     }
+    summed.stream().filter(slot -> underCursor(slot) == null).forEach(needed::set);
+    used.or(summed);
     used.or(needed);
     steps.forEach(step -> sources.add(build(step)));
   }
 
   Relation driver() {
     return steps.getFirst().input().relation();
+  }
+
+  /** The table of a slot, if its scan's cursor is on the current row of every joined row. */
+  @Nullable Relation underCursor(int slot) {
+    for (Step step : steps) {
+      if (step.input().relation().hasSlot(slot)
+          && step.access() != null
+          && !step.hashed()
+          && step.input().leftOn() == null) {
+        return step.input().relation();
+      }
+    }
+    return null;
   }
 
   /** Whether the rows come in the order that was wanted. */

@@ -1,6 +1,7 @@
 package tidemark.sql;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -43,7 +44,7 @@ final class ModifyPlan implements Mutation {
     // The whole old row goes into the log, so the statement depends on every column.
     JoinOrder order =
         new JoinOrder(List.of(new JoinOrder.Input(relation, null)), where, List.of(), false);
-    selected = new JoinPlan(compilation, order, relation.slots()).joined();
+    selected = new JoinPlan(compilation, order, relation.slots(), new BitSet()).joined();
     assignsUniqueColumn =
         target.table.indexes().stream().anyMatch(index -> index.unique() && assigns(index));
     boolean standsAlone =

@@ -67,11 +67,9 @@ final class Rejections {
           Map.entry("ROLLBACK TO", "SAVEPOINT"),
           Map.entry("SET (", "assignment to a list of columns"),
           Map.entry("SET ROLE", "SET ROLE"),
-          Map.entry("SHARE OF", "FOR SHARE OF"),
           Map.entry("SIMILAR", "SIMILAR TO"),
           Map.entry("SKIP", "SKIP LOCKED"),
           Map.entry("UNIQUE NULLS", "NULLS DISTINCT"),
-          Map.entry("UPDATE OF", "FOR UPDATE OF"),
           Map.entry("WITHIN GROUP", "WITHIN GROUP"),
           Map.entry("( LIKE", "CREATE TABLE LIKE"),
           Map.entry("( VALUES", "VALUES as a table"),
@@ -123,8 +121,8 @@ final class Rejections {
     if (at == 1 && Set.of("CREATE", "ALTER", "DROP").contains(first)) {
       return namedIf(OBJECTS, here, first + " " + here);
     }
-    if (first.equals("ALTER") && ALTERATIONS.contains(here)) {
-      return "ALTER TABLE " + here;
+    if (first.equals("ALTER") && (ALTERATIONS.contains(here) || word(at - 1).equals("DROP"))) {
+      return "ALTER TABLE " + (ALTERATIONS.contains(here) ? here : "DROP COLUMN");
     }
     int type = tokens.get(at).getType();
     if (type == SqlGrammar.OPEN_BRACKET) {

@@ -10,6 +10,7 @@ import tidemark.sql.Command.Join;
 import tidemark.sql.grammar.SqlGrammar.FromItemContext;
 import tidemark.sql.grammar.SqlGrammar.JoinContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
+import tidemark.sql.grammar.SqlGrammar.LockContext;
 import tidemark.sql.grammar.SqlGrammar.QualifiedNameContext;
 import tidemark.sql.grammar.SqlGrammar.RelationContext;
 import tidemark.sql.grammar.SqlGrammar.SelectContext;
@@ -47,6 +48,7 @@ final class SelectBuilder {
     Errors.checkListLength(Math.max(tree.groupBy.size(), tree.sortItem().size()));
     List<From> from = new ArrayList<>();
     tree.fromItem().forEach(item -> addFromItem(item, from));
+    tree.lock().forEach(lock -> checkLocked(lock, from));
     hasFrom |= !from.isEmpty();
     locks |= !tree.lock().isEmpty();
     Command.Select select =
@@ -82,6 +84,16 @@ final class SelectBuilder {
 
   @Nullable Node where(@Nullable WhereContext tree) {
     return tree == null ? null : nodes.expression(tree.expression());
+  }
+
+  /** All that a transaction reads is checked at its commit, so {@code OF} can only be misspelt. */
+  private static void checkLocked(LockContext lock, List<From> from) {
+    for (String name : lock.name().stream().map(Trees::name).toList()) {
+      if (from.stream().noneMatch(relation -> relation.alias().equals(name))) {
+        throw Errors.of(
+            "42P01", "relation \"%s\" in FOR UPDATE clause not found in FROM clause", name);
+      }
+    }
   }
 
   private Command.Sort sort(SortItemContext tree) {

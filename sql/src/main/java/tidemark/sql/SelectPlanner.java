@@ -74,10 +74,22 @@ final class SelectPlanner {
   private JoinPlan join(FromClause from, List<Expr> where, List<Expr> results, boolean grouped) {
     BitSet read = Expr.slotsOf(results);
     read.or(Expr.slotsOf(groupKeys));
-    aggregates.forEach(aggregate -> aggregate.argument().addSlots(read));
+    BitSet summed = new BitSet();
+    aggregates.forEach(
+        each -> each.argument().addSlots(each.summedNumericSlot() < 0 ? read : summed));
     boolean streams = !grouped || scope.relations().stream().anyMatch(this::groupsByRowOf);
     JoinOrder problem = new JoinOrder(from.inputs, where, order, select.limit() != null && streams);
-    return new JoinPlan(compilation, problem, read);
+    JoinPlan join = new JoinPlan(compilation, problem, read, summed);
+    aggregates.replaceAll(each -> readingStoredRows(each, join));
+    return join;
+  }
+
+  private static Aggregate readingStoredRows(Aggregate aggregate, JoinPlan join) {
+    int slot = aggregate.summedNumericSlot();
+    Relation table = join.underCursor(slot);
+    return table == null
+        ? aggregate
+        : new Aggregate(aggregate.kind(), false, StoredNumeric.of(table, slot), aggregate.result());
   }
 
   private Source group(Source rows, @Nullable JoinPlan join, List<Expr> results) {

@@ -69,6 +69,20 @@ final class TableEditor {
     }
   }
 
+  void dropConstraint(Command.DropConstraint drop) {
+    String name = drop.name();
+    if (original.primaryKey().name().equals(name)) {
+      throw Errors.unsupported("dropping a primary key");
+    }
+    boolean dropped =
+        checks.removeIf(check -> check.name().equals(name))
+            || indexes.removeIf(index -> index.constraint() && index.name().equals(name));
+    if (!dropped && !drop.ifExists()) {
+      throw Errors.of(
+          "42704", "constraint \"%s\" of relation \"%s\" does not exist", name, original.name());
+    }
+  }
+
   private void addColumn(Column column) {
     if (current().position(column.name()) >= 0) {
       throw Errors.of(

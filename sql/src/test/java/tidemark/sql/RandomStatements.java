@@ -88,7 +88,7 @@ final class RandomStatements {
     String groupBy = "";
     String list = pick("", "", "DISTINCT ") + keys;
     if (random.nextInt(3) == 0) {
-      list = "%s, count(%s), sum(%s.x)".formatted(keys, column(other), other);
+      list = "%s, count(%s), sum(%s.%s)".formatted(keys, column(other), other, number());
       groupBy = " GROUP BY " + keys + pick("", " HAVING count(*) > 1");
     }
     String direction = pick("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST");

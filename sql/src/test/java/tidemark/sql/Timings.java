@@ -21,8 +21,8 @@ import tidemark.core.KeyRange;
  */
 final class Timings {
   private static final int CALLS = 64;
-  private static final int ROUNDS = 15;
-  private static final long ROUND_NANOS = 100_000_000;
+  private static final int ROUNDS = 201;
+  private static final long ROUND_NANOS = 5_000_000;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final Hotels hotels = new Hotels();
@@ -116,8 +116,8 @@ final class Timings {
     long start = THREADS.getCurrentThreadCpuTime();
     long count = 0;
     while (THREADS.getCurrentThreadCpuTime() - start < ROUND_NANOS) {
-      for (int i = 0; i < 8 * CALLS; i++, count++) {
-        checksum += work.applyAsInt(i % CALLS);
+      for (int i = 0; i < CALLS; i++, count++) {
+        checksum += work.applyAsInt(i);
       }
     }
     double nanos = (double) (THREADS.getCurrentThreadCpuTime() - start);
