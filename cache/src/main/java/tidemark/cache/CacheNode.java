@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
@@ -18,7 +19,6 @@ import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
-import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -27,8 +27,6 @@ import tidemark.core.SqlState;
 import tidemark.home.Floor;
 import tidemark.home.HomeClient;
 import tidemark.home.HomeRead;
-import tidemark.home.LogView;
-import tidemark.home.ResultStore;
 import tidemark.log.Frame;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
@@ -41,7 +39,7 @@ import tidemark.sql.Query;
 public final class CacheNode implements Backend {
   private final Scheduler scheduler;
   private final Feed feed;
-  private final CacheSettings settings;
+  private final CacheParts parts;
   private final Placement placement;
   private final Neighbours neighbours;
   private final HomeClient home;
@@ -62,14 +60,14 @@ public final class CacheNode implements Backend {
       CacheSettings settings) {
     this.scheduler = scheduler;
     this.feed = feed;
-    this.settings = settings;
+
     this.placement = new Placement(scheduler, network.self());
     this.neighbours = new Neighbours(scheduler, network, placement, random);
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
     this.activity = new Activity(metrics);
-    Forwarder forwarder = new Forwarder(scheduler, feed, home, neighbours, placement);
-    this.resolver = new Resolver(scheduler, forwarder, logWait, activity);
+    this.parts = new CacheParts(scheduler, feed, home, neighbours, placement, logWait, settings);
+    this.resolver = new Resolver(parts, activity, metrics);
     for (Source source : Source.values()) {
       String label = source.name().toLowerCase(Locale.ROOT);
       reads.put(source, metrics.counter("tidemark_reads_total", "Reads answered", "source", label));
@@ -79,13 +77,20 @@ public final class CacheNode implements Backend {
             "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
     shed =
         metrics.counter("tidemark_reads_shed_total", "Refused reads that were shed under overload");
-    metrics.gauge(
-        "tidemark_results", "Results kept", () -> holdings == null ? 0 : holdings.results().size());
-    metrics.gauge(
-        "tidemark_result_bytes",
-        "Memory that kept results take",
-        () -> holdings == null ? 0 : (double) holdings.results().bytes());
+    gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
+    gauge(
+        metrics, "tidemark_result_bytes", "Memory that results take", held -> held.results.bytes());
+    gauge(metrics, "tidemark_held_bytes", "Memory that held rows take", held -> held.rows.bytes());
+    gauge(
+        metrics,
+        "tidemark_held_holes",
+        "Held rows that wait for a lagging partition",
+        Holdings::holes);
     feed.start(new LogFollower());
+  }
+
+  private void gauge(Metrics metrics, String name, String help, ToLongFunction<Holdings> value) {
+    metrics.gauge(name, help, () -> holdings == null ? 0 : (double) value.applyAsLong(holdings));
   }
 
   @Override
@@ -97,18 +102,18 @@ public final class CacheNode implements Backend {
   private void admit(ClientSink sink) {
     Read read = sink.read;
     Holdings held = holdings;
-    if (held != null && held.history().hasLost(read.token())) {
+    if (held != null && held.history.hasLost(read.token())) {
       sink.fail(Floor.lostToken(read.token()));
       return;
     }
-    if (read.isPinnedBelow(Math.max(read.token(), held == null ? 0 : held.recoveredTs()))) {
+    if (read.isPinnedBelow(Math.max(read.token(), held == null ? 0 : held.recoveredTs))) {
       sink.fail(Read.pinnedTooEarly());
       return;
     }
     // A pinned snapshot was fresh when the transaction's first read chose it.
     Floor floor =
         read.pinnedTs() != 0 && held != null
-            ? new Floor(held.history().id(), read.pinnedTs(), read.pinnedTs(), true)
+            ? new Floor(held.history.id(), read.pinnedTs(), read.pinnedTs(), true)
             : floor(read.token(), read.maxStalenessNanos(), sink.arrivalNanos);
     long deadlineNanos = sink.arrivalNanos + HomeClient.PATIENCE_NANOS;
     Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
@@ -122,8 +127,8 @@ public final class CacheNode implements Backend {
       return new Floor(Floor.NO_HISTORY, token, token, false);
     }
     long freshTs = feed.freshnessFloor(arrivalNanos, maxStalenessNanos);
-    long ts = Math.max(Math.max(token, freshTs), held.recoveredTs());
-    return new Floor(held.history().id(), token, ts, freshTs != Feed.UNPROVED);
+    long ts = Math.max(Math.max(token, freshTs), held.recoveredTs);
+    return new Floor(held.history.id(), token, ts, freshTs != Feed.UNPROVED);
   }
 
   @Override
@@ -133,7 +138,7 @@ public final class CacheNode implements Backend {
 
   @Override
   public @Nullable Catalog catalogAt(long token) {
-    return holdings != null && token <= holdings.log().provenTs() ? holdings.log().catalog() : null;
+    return holdings != null && token <= holdings.log.provenTs() ? holdings.log.catalog() : null;
   }
 
   @Override
@@ -165,14 +170,11 @@ public final class CacheNode implements Backend {
   @Override
   public List<String> explain(Call call) {
     Holdings held = holdings;
-    Query query = held == null ? null : held.log().query(call);
+    Query query = held == null ? null : held.log.query(call);
     if (held == null || query == null) {
       return List.of("Runs at home.");
     }
-    KeyRange first = query.firstRange(call);
-    return first == null
-        ? List.of("Reads no table.")
-        : List.of(Explanation.of(first, held.log().catalog()));
+    return Explanation.of(query, call, held, placement);
   }
 
   @Override
@@ -183,7 +185,7 @@ public final class CacheNode implements Backend {
 
   /** The busiest query shapes that entered here, busiest first. */
   public List<QueryActivity> activity() {
-    return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log().catalog());
+    return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log.catalog());
   }
 
   /** Labels an answer for a client, after a last check against what the node has promised. */
@@ -201,7 +203,7 @@ public final class CacheNode implements Backend {
     @Override
     public void deliver(HomeRead.Answer answer, Source source) {
       ReadResult result = answer.toResult(read.pinnedTs(), source);
-      if (holdings != null && result.label() < holdings.recoveredTs()) {
+      if (holdings != null && result.label() < holdings.recoveredTs) {
         // The node rejoined while this read was away.
         admit(this);
         return;
@@ -225,31 +227,32 @@ public final class CacheNode implements Backend {
   private final class LogFollower implements Feed.Listener {
     @Override
     public void onJoin(History history, long ts, Catalog catalog) {
-      LogView log = new LogView(ts, catalog, settings.logBytes());
-      ResultStore results = new ResultStore(settings.memoryBytes() - settings.logBytes());
-      holdings = new Holdings(history, ts, log, results);
+      if (holdings != null) {
+        holdings.retire();
+      }
+      holdings = new Holdings(parts, history, ts, catalog);
       resolver.onJoin(holdings);
       logWait.onLog(ts);
     }
 
     @Override
     public void onFrame(Frame frame) {
-      Holdings held = Objects.requireNonNull(holdings);
-      if (held.log().apply(frame, _ -> {})) {
-        held.results().clear();
-      }
+      Objects.requireNonNull(holdings).apply(frame);
       logWait.onLog(frame.closedTs());
     }
 
     @Override
     public void onRepair(Frame repair) {
-      // The summaries have already closed whatever these rows could affect.
+      Objects.requireNonNull(holdings).repair(repair);
     }
 
     @Override
     public void onMembers(List<Peer> members) {
       placement.setMembers(members);
       neighbours.onMembers(members);
+      if (holdings != null) {
+        holdings.onMembers();
+      }
     }
   }
 }

@@ -17,4 +17,33 @@ public record CacheSettings(
   long logBytes() {
     return Math.min(memoryBytes / 16, 64L << 20);
   }
+
+  /** What held rows are planned to take, and are evicted down to. */
+  long settledRowBytes() {
+    return percent(72);
+  }
+
+  /** Above this nothing more is fetched ahead. */
+  long crowdedRowBytes() {
+    return percent(76);
+  }
+
+  /** Above this no rows are taken in. */
+  long maxRowBytes() {
+    return percent(80);
+  }
+
+  /** Above this, which only inserts can reach, planned rows are evicted too. */
+  long overgrownRowBytes() {
+    return percent(84);
+  }
+
+  /** Results have whatever rows and the log leave. */
+  long resultBytes(long rowBytes) {
+    return Math.max(0, memoryBytes - logBytes() - rowBytes);
+  }
+
+  private long percent(int part) {
+    return memoryBytes / 100 * part;
+  }
 }

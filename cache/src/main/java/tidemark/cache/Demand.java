@@ -39,6 +39,9 @@ final class Demand {
   boolean wantsProof;
   boolean hasWaitedForLog;
 
+  /** How often rows have been gathered from neighbours for it. */
+  int gathers;
+
   /** The farthest place that it has had to wait for so far. */
   Source source = Source.NODE;
 

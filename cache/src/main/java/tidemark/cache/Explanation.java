@@ -1,26 +1,98 @@
 package tidemark.cache;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Peer;
+import tidemark.cache.rows.HeldSnapshot;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.home.ResultKey;
+import tidemark.log.Frame;
+import tidemark.log.ProvenResult;
+import tidemark.sql.Call;
 import tidemark.sql.Catalog;
 import tidemark.sql.Index;
+import tidemark.sql.Query;
+import tidemark.sql.Scanned;
 import tidemark.sql.Table;
 
-/** Puts ranges into words, for {@code EXPLAIN}. */
+/** Says how a node would answer a query, for {@code EXPLAIN}. */
 final class Explanation {
+  private static final int MAX_RANGES_PER_SCAN = 3;
+
   private Explanation() {}
 
-  static String of(KeyRange range, Catalog catalog) {
-    Table table = Objects.requireNonNull(catalog.tableOfIndex(range.indexId()));
-    Index index = Objects.requireNonNull(catalog.index(range.indexId()));
-    boolean onePartition = index.equals(table.primaryKey()) && Keys.groupLength(range) > 0;
-    return "Range: %s by %s from %s to %s; %s"
+  static List<String> of(Query query, Call call, Holdings held, Placement placement) {
+    Catalog catalog = held.log.catalog();
+    List<Scanned> scanned = new ArrayList<>();
+    HeldSnapshot run = held.dryRun(query, call, scanned);
+    Map<Integer, List<KeyRange>> byScan = new TreeMap<>();
+    scanned.forEach(
+        one -> byScan.computeIfAbsent(one.scan(), _ -> new ArrayList<>()).add(one.range()));
+    List<String> lines = new ArrayList<>();
+    byScan.values().forEach(ranges -> describe(ranges, catalog, lines));
+    KeyRange first = query.firstRange(call);
+    Peer owner = first == null ? null : placement.owner(held.plan.placementHash(first));
+    lines.add("Owner: " + (owner == null ? "this node" : owner.name()));
+    lines.add("Result: " + keeping(query, call, held));
+    lines.add("Refill: " + refill(run));
+    return lines;
+  }
+
+  private static void describe(List<KeyRange> ranges, Catalog catalog, List<String> lines) {
+    int indexId = ranges.getFirst().indexId();
+    Table table = Objects.requireNonNull(catalog.tableOfIndex(indexId));
+    Index index = Objects.requireNonNull(catalog.index(indexId));
+    lines.add("Scan of %s by %s".formatted(table.name(), index.name()));
+    ranges.stream()
+        .limit(MAX_RANGES_PER_SCAN)
+        .forEach(range -> lines.add("  Range: " + bounds(range)));
+    if (ranges.size() > MAX_RANGES_PER_SCAN) {
+      lines.add("  and %d more ranges".formatted(ranges.size() - MAX_RANGES_PER_SCAN));
+    }
+    boolean fixed =
+        index.equals(table.primaryKey()) && ranges.stream().allMatch(r -> Keys.groupLength(r) > 0);
+    Object partitions =
+        fixed
+            ? ranges.stream().map(range -> Keys.partition(range.low())).distinct().sorted().toList()
+            : "all " + Frame.PARTITIONS;
+    lines.add("  Partitions: " + partitions);
+  }
+
+  private static String bounds(KeyRange range) {
+    List<@Nullable Object> low = Keys.decode(range.low());
+    List<@Nullable Object> high = Keys.decode(range.high());
+    if (low.equals(high)) {
+      return low.isEmpty() ? "all keys" : low.toString();
+    }
+    return (low.isEmpty() ? "start" : low) + " to " + (high.isEmpty() ? "end" : high);
+  }
+
+  private static String keeping(Query query, Call call, Holdings held) {
+    if (query.isVolatile()) {
+      return "never kept, since it depends on the time or on chance";
+    }
+    ProvenResult kept = held.results.get(new ResultKey(query, call));
+    if (kept == null) {
+      return "not kept on this node";
+    }
+    kept.extend(held.log.changes(), 0);
+    return "kept, right from %d through %d%s"
         .formatted(
-            table.name(),
-            index.name(),
-            Keys.decode(range.low()),
-            Keys.decode(range.high()),
-            onePartition ? "partition " + Keys.partition(range.low()) : "all 64 partitions");
+            kept.fromTs(), kept.throughTs(), kept.isClosed() ? ", since closed by a write" : "");
+  }
+
+  private static String refill(HeldSnapshot run) {
+    if (run.isComplete()) {
+      return "locally, from held rows";
+    }
+    return run.gaps().isEmpty()
+        ? "at home: it reads too many rows, or one that a lagging partition has changed"
+        : "by the owner or at home: %d of its ranges are not held here, and may lead to more"
+            .formatted(run.gaps().size());
   }
 }

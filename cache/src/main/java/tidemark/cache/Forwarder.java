@@ -1,7 +1,6 @@
 package tidemark.cache;
 
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tidemark.api.HomeRoute;
 import tidemark.api.Peer;
 import tidemark.api.Source;
@@ -24,19 +23,12 @@ final class Forwarder {
   private final HomeRoute route;
   private final HomeClient home;
   private final Neighbours neighbours;
-  private final Placement placement;
 
-  Forwarder(
-      Scheduler scheduler,
-      HomeRoute route,
-      HomeClient home,
-      Neighbours neighbours,
-      Placement placement) {
-    this.scheduler = scheduler;
-    this.route = route;
-    this.home = home;
-    this.neighbours = neighbours;
-    this.placement = placement;
+  Forwarder(CacheParts parts) {
+    this.scheduler = parts.scheduler();
+    this.route = parts.route();
+    this.home = parts.home();
+    this.neighbours = parts.neighbours();
   }
 
   /** Takes the reads that neighbours pass to this node. */
@@ -65,11 +57,6 @@ final class Forwarder {
           demand.waitedFor(Source.SITE);
           resolver.accept(demand);
         });
-  }
-
-  /** The node that owns a placement hash, or null if it is this one. */
-  @Nullable Peer owner(long hash) {
-    return placement.rank(hash) == 0 ? null : placement.bestNeighbour(hash);
   }
 
   /** Fails with {@link Neighbours#NO_ANSWER} if the owner has gone or is too slow. */

@@ -1,21 +1,139 @@
 package tidemark.cache;
 
+import java.util.List;
 import java.util.UUID;
 import tidemark.api.History;
+import tidemark.cache.rows.HeldRows;
+import tidemark.cache.rows.HeldSnapshot;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
 import tidemark.home.LogView;
 import tidemark.home.ResultStore;
+import tidemark.log.Frame;
+import tidemark.log.KeyChange;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.sql.Call;
+import tidemark.sql.Catalog;
+import tidemark.sql.Query;
+import tidemark.sql.Scanned;
 
 /**
- * All that a node has learned since it last joined the log. A rejoin replaces it whole.
- *
- * @param recoveredTs where the node joined; it labels nothing lower
+ * All that a node has learned since it last joined the log, and the upkeep of it. A rejoin replaces
+ * it whole.
  */
-record Holdings(History history, long recoveredTs, LogView log, ResultStore results) {
+final class Holdings {
+  private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
+  private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
+  private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+  private static final int EVICTION_PAGES = 4_000;
+
+  final History history;
+
+  /** Where the node joined. It labels nothing lower. */
+  final long recoveredTs;
+
+  final LogView log;
+  final ResultStore results;
+  final HeldRows rows;
+  final HoldingPlan plan;
+  final DemandFetch demandFetch;
+
+  private final CacheParts parts;
+  private final FetchAhead fetchAhead;
+  private final HoleRefresh holeRefresh;
+  private long plannedNanos;
+  private long holesRefreshedNanos;
+  private boolean retired;
+
+  Holdings(CacheParts parts, History history, long ts, Catalog catalog) {
+    CacheSettings settings = parts.settings();
+    this.parts = parts;
+    this.history = history;
+    this.recoveredTs = ts;
+    this.log = new LogView(ts, catalog, settings.logBytes());
+    this.results = new ResultStore(settings.resultBytes(0));
+    this.rows = new HeldRows(log.changes());
+    this.plan = new HoldingPlan(parts, log, rows);
+    RowFetcher fetcher = new RowFetcher(parts, history, log, rows, this::dropEverything);
+    this.demandFetch = new DemandFetch(parts, plan, fetcher);
+    this.fetchAhead = new FetchAhead(parts, rows, plan, fetcher);
+    this.holeRefresh = new HoleRefresh(parts, rows, plan, fetcher);
+    if (settings.holdRows()) {
+      parts.scheduler().schedule(0, this::upkeep);
+    }
+  }
+
   boolean isIn(UUID otherHistory) {
     return history.id().equals(otherHistory);
   }
 
+  int holes() {
+    return holeRefresh.count();
+  }
+
+  void apply(Frame frame) {
+    long lastBulkTs = log.changes().lastBulkTs();
+    if (log.apply(frame, rows::apply)) {
+      results.clear();
+    }
+    if (log.changes().lastBulkTs() != lastBulkTs) {
+      fetchAhead.wake();
+    }
+  }
+
+  void repair(Frame repair) {
+    for (LogRecord record : repair.records()) {
+      if (record instanceof RowChange change) {
+        KeyChange.forEach(change, rows::repair);
+      }
+    }
+  }
+
+  /** Runs a query over the held rows only to see what it reads and what is missing. */
+  HeldSnapshot dryRun(Query query, Call call, List<Scanned> scanned) {
+    HeldSnapshot snapshot = rows.snapshot(log.provenTs(), /* stopsAtFirstGap= */ false);
+    try {
+      query.execute(call, snapshot, scanned);
+    } catch (SqlException ignored) {
+      // The snapshot has noted how far the query got.
+    }
+    return snapshot;
+  }
+
+  void onMembers() {
+    fetchAhead.wake();
+  }
+
   void dropEverything() {
     results.clear();
+    rows.clear();
+  }
+
+  void retire() {
+    retired = true;
+    dropEverything();
+  }
+
+  private void upkeep() {
+    if (retired) {
+      return;
+    }
+    long nowNanos = parts.scheduler().nowNanos();
+    CacheSettings settings = parts.settings();
+    if (nowNanos - plannedNanos >= PLAN_PERIOD_NANOS) {
+      plannedNanos = nowNanos;
+      plan.update();
+    }
+    if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
+      holesRefreshedNanos = nowNanos;
+      holeRefresh.step();
+    }
+    fetchAhead.step();
+    rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
+    rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
+    results.setBudget(settings.resultBytes(rows.bytes()));
+    boolean busy = fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
+    parts.scheduler().schedule(busy ? BUSY_STEP_NANOS : IDLE_STEP_NANOS, this::upkeep);
   }
 }

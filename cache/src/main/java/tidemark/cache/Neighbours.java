@@ -29,7 +29,8 @@ import tidemark.core.SqlState;
 final class Neighbours implements Network.Receiver {
   /** What a neighbour can be asked. */
   enum Ask {
-    READ
+    READ,
+    ROWS
   }
 
   /** Answers one kind of request, at once or later. */

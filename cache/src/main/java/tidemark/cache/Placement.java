@@ -47,6 +47,11 @@ final class Placement {
     return usable.size();
   }
 
+  /** The node that owns a hash, or null if it is this one. */
+  @Nullable Peer owner(long hash) {
+    return rank(hash) == 0 ? null : bestNeighbour(hash);
+  }
+
   /** The neighbour that ranks highest for a hash, or null if this node is alone. */
   @Nullable Peer bestNeighbour(long hash) {
     Peer best = null;

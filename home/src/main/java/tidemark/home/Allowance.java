@@ -3,19 +3,19 @@ package tidemark.home;
 import tidemark.core.Scheduler;
 
 /** A token bucket that holds one second's worth. It may be overdrawn by the last thing taken. */
-final class Allowance {
+public final class Allowance {
   private double left;
   private long refilledNanos;
 
   /** Whether anything is left, at this rate. */
-  boolean isOpen(double perSecond, long nowNanos) {
+  public boolean isOpen(double perSecond, long nowNanos) {
     double earned = perSecond * (nowNanos - refilledNanos) / Scheduler.SECONDS;
     left = refilledNanos == 0 ? perSecond : Math.min(perSecond, left + earned);
     refilledNanos = nowNanos;
     return left > 0;
   }
 
-  void take(double amount) {
+  public void take(double amount) {
     left -= amount;
   }
 }

@@ -3,6 +3,7 @@ package tidemark.home;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
+import tidemark.api.Source;
 import tidemark.core.SqlException;
 import tidemark.log.BulkChange;
 import tidemark.log.Frame;
@@ -21,6 +22,11 @@ import tidemark.sql.RowRewrite;
 
 /** What a reader of the log knows from it: the catalog, its plans, and the recent changes. */
 public final class LogView {
+  /** Changes that are worth looking at to save a result, by what replacing it would cost. */
+  private static final int STEPS_TO_SAVE_A_TRIP_HOME = 10_000;
+
+  private static final int STEPS_TO_SAVE_A_HOP = 500;
+
   private final RecentChanges changes;
   private Plans plans;
 
@@ -85,10 +91,11 @@ public final class LogView {
   }
 
   /** A fill as a result to keep, or null if it was made under another catalog. */
-  public @Nullable ProvenResult adopt(Query query, Call call, Fill fill) {
+  public @Nullable ProvenResult adopt(Query query, Call call, Fill fill, Source source) {
+    int steps = source == Source.HOME ? STEPS_TO_SAVE_A_TRIP_HOME : STEPS_TO_SAVE_A_HOP;
     return fill.catalogVersion() == catalog().version()
         ? new ProvenResult(
-            query, call, fill.rows(), fill.scanned(), fill.fromTs(), fill.throughTs())
+            query, call, fill.rows(), fill.scanned(), fill.fromTs(), fill.throughTs(), steps)
         : null;
   }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Database;
 import tidemark.api.Fill;
+import tidemark.api.Source;
 import tidemark.core.Reply;
 import tidemark.log.Frame;
 import tidemark.log.ProvenResult;
@@ -19,7 +20,6 @@ import tidemark.sql.Query;
  * waits for the run that is under way, and is checked against that run's answer.
  */
 final class SharedFills {
-  private static final int MAX_CHECK_STEPS = 500;
 
   private record Waiter(Call call, long floorTs, Reply<Fill> reply) {}
 
@@ -61,7 +61,7 @@ final class SharedFills {
     ResultKey key = new ResultKey(query, call);
     ProvenResult kept = results.get(key);
     if (kept != null) {
-      kept.extend(log.changes(), Long.MAX_VALUE, MAX_CHECK_STEPS);
+      kept.extend(log.changes(), Long.MAX_VALUE);
       if (!kept.isClosed() && kept.throughTs() >= floorTs) {
         reply.succeed(log.toFill(kept));
         return;
@@ -92,7 +92,7 @@ final class SharedFills {
   }
 
   private void keep(ResultKey key, Query query, Call call, Fill fill) {
-    ProvenResult result = log == null ? null : log.adopt(query, call, fill);
+    ProvenResult result = log == null ? null : log.adopt(query, call, fill, Source.SITE);
     if (result != null) {
       results.put(key, result);
     }

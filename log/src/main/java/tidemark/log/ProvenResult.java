@@ -27,11 +27,21 @@ public final class ProvenResult {
   /** For each range, its group and then its offset in {@link #ranges}. */
   private final int[] directory;
 
+  /** How many changes are worth looking at, in one check, before the result is given up. */
+  private final int maxSteps;
+
   private long throughTs;
   private boolean closed;
 
   public ProvenResult(
-      Query query, Call call, ResultRows rows, List<Scanned> scanned, long fromTs, long throughTs) {
+      Query query,
+      Call call,
+      ResultRows rows,
+      List<Scanned> scanned,
+      long fromTs,
+      long throughTs,
+      int maxSteps) {
+    this.maxSteps = maxSteps;
     this.query = query;
     this.call = call;
     this.rows = rows;
@@ -51,10 +61,9 @@ public final class ProvenResult {
    * Checks the log beyond the interval, and extends or closes it.
    *
    * @param neededTs an end below this is of no use to the caller, so it need not be found exactly
-   * @param maxSteps how many changes are worth looking at before giving the result up
    * @return whether this call closed it
    */
-  public boolean extend(RecentChanges changes, long neededTs, int maxSteps) {
+  public boolean extend(RecentChanges changes, long neededTs) {
     if (closed || throughTs >= changes.closedTs()) {
       return false;
     }

@@ -1,0 +1,148 @@
+package tidemark.cache;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Peer;
+import tidemark.api.Slice;
+import tidemark.cache.HoldingPlan.IndexPlan;
+import tidemark.cache.rows.HeldRows;
+import tidemark.cache.rows.HeldSnapshot.Gap;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.home.Allowance;
+
+/**
+ * Fetches the ranges that a read found missing: from neighbours at once, or from home for later.
+ */
+final class DemandFetch {
+  /** Ranges that a whole site fetches from home each second for reads that missed. */
+  private static final int SITE_RANGES_PER_SECOND = 3_000;
+
+  /**
+   * A node replaces at most this part of its rows each second, so that a scan cannot flush them.
+   */
+  private static final int TURNOVER = 20;
+
+  private static final int MAX_RANGE_BYTES = 32 << 10;
+  private static final int MAX_RANGES = 128;
+
+  /** Misses after which a range is worth holding: one read once is better kept as a result. */
+  private static final int WORTH_HOLDING = 2;
+
+  private final CacheParts parts;
+
+  private final HoldingPlan plan;
+  private final RowFetcher fetcher;
+  private final Popularity misses = new Popularity();
+  private final Allowance rangeAllowance = new Allowance();
+  private final Allowance byteAllowance = new Allowance();
+  private final Set<KeyRange> underWay = new HashSet<>();
+
+  DemandFetch(CacheParts parts, HoldingPlan plan, RowFetcher fetcher) {
+    this.parts = parts;
+
+    this.plan = plan;
+    this.fetcher = fetcher;
+  }
+
+  /**
+   * Asks the neighbours that should hold the gaps. Returns false, having done nothing, if one of
+   * the gaps has no such neighbour.
+   *
+   * @param done told whether they had them all
+   */
+  boolean gather(List<Gap> gaps, Consumer<Boolean> done) {
+    Map<Peer, List<KeyRange>> byHolder = new LinkedHashMap<>();
+    for (Gap gap : gaps) {
+      IndexPlan index = plan.of(gap.range().indexId());
+      if (index == null || index.blocks == null) {
+        return false;
+      }
+      KeyRange range = index.blocks.clip(gap.range(), gap.descending());
+      long hash = index.blocks.hash(index.blocks.blockOf(range.low()));
+      Peer holder = parts.placement().bestNeighbour(hash);
+      boolean onlyCopyIsMine = index.share.copies() < 2 && parts.placement().rank(hash) == 0;
+      if (holder == null || onlyCopyIsMine || !index.share.hasRoomFor(hash)) {
+        return false;
+      }
+      byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(range);
+    }
+    int[] repliesLeft = {byHolder.size()};
+    int[] rangesLeft = {gaps.size()};
+    byHolder.forEach(
+        (holder, ranges) ->
+            fetcher.fromNeighbour(
+                holder,
+                ranges,
+                HeldRows.UNPLANNED,
+                installed -> {
+                  rangesLeft[0] -= installed.size();
+                  if (--repliesLeft[0] == 0) {
+                    done.accept(rangesLeft[0] == 0);
+                  }
+                }));
+    return !byHolder.isEmpty();
+  }
+
+  /** Fetches from home those gaps that keep being missed and that nothing else will bring. */
+  void fetchForLater(List<Gap> gaps) {
+    long nowNanos = parts.scheduler().nowNanos();
+    double bytesPerSecond = (double) parts.settings().maxRowBytes() / TURNOVER;
+    if (!rangeAllowance.isOpen((double) SITE_RANGES_PER_SECOND / parts.placement().size(), nowNanos)
+        || !byteAllowance.isOpen(bytesPerSecond, nowNanos)
+        || parts.home().isLinkDown()) {
+      return;
+    }
+    List<KeyRange> ranges = new ArrayList<>();
+    for (Gap gap : gaps) {
+      KeyRange range = ranges.size() < MAX_RANGES ? worthFetching(gap) : null;
+      if (range != null && underWay.add(range)) {
+        ranges.add(range);
+      }
+    }
+    if (ranges.isEmpty()) {
+      return;
+    }
+    rangeAllowance.take(ranges.size());
+
+    fetcher.fromHome(
+        ranges,
+        MAX_RANGE_BYTES,
+        HeldRows.UNPLANNED,
+        installed -> {
+          ranges.forEach(underWay::remove);
+          for (Slice slice : installed) {
+            KeyRange range = slice.range();
+            byteAllowance.take(slice.entries().length);
+            IndexPlan index = plan.of(range.indexId());
+            if (index != null && Keys.groupLength(range) > 0 && !ranges.contains(range)) {
+              index.hasLargeGroups = true;
+            }
+          }
+        });
+  }
+
+  /** The gap, widened to all rows with its first column where those are few; or null. */
+  private @Nullable KeyRange worthFetching(Gap gap) {
+    IndexPlan index = plan.of(gap.range().indexId());
+    if (index == null || index.blocks == null || index.excluded) {
+      return null;
+    }
+    KeyRange range = index.blocks.clip(gap.range(), gap.descending());
+    if (index.share.hasRoomFor(index.blocks.hash(index.blocks.blockOf(range.low())))) {
+      return null;
+    }
+    int group = Keys.groupLength(range);
+    if (group > 0 && !index.hasLargeGroups) {
+      range = KeyRange.prefix(range.indexId(), Arrays.copyOf(range.low(), group));
+    }
+    return misses.sight((int) Keys.mix(range.hashCode())) >= WORTH_HOLDING ? range : null;
+  }
+}

@@ -1,0 +1,213 @@
+package tidemark.cache;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.api.Peer;
+import tidemark.api.Slice;
+import tidemark.cache.HoldingPlan.IndexPlan;
+import tidemark.cache.rows.HeldRows;
+import tidemark.core.KeyRange;
+import tidemark.core.Scheduler;
+
+/**
+ * Goes round the planned blocks and fetches what is missing, in small steps that leave the thread
+ * to the readers. A block is asked of a neighbour first. Only its owner goes on to ask home, so it
+ * crosses between sites once, and a node that restarts warms from its site.
+ */
+final class FetchAhead {
+  private static final int BUSY_WORK = 400;
+  private static final int IDLE_WORK = 200;
+  private static final int MAX_NEIGHBOUR_REQUESTS = 3;
+
+  /** Blocks taken from neighbours in one step. */
+  private static final int MAX_COPIES_PER_STEP = 2;
+
+  /** Requests that a whole site keeps in flight to home. */
+  private static final int SITE_WINDOW = 64;
+
+  private static final int RANGES_PER_REQUEST = 4;
+  private static final int MAX_RANGE_BYTES = 192 << 10;
+  private static final int MAX_QUEUED = 32;
+  private static final long BACK_OFF_NANOS = 200 * Scheduler.MILLIS;
+
+  private final CacheParts parts;
+  private final HeldRows rows;
+  private final HoldingPlan plan;
+  private final RowFetcher fetcher;
+  private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
+
+  /** Where the gaps that are queued or in flight end, so that none is asked for twice. */
+  private final Set<KeyRange> underWay = new HashSet<>();
+
+  private List<IndexPlan> route = List.of();
+  private int position;
+  private int block;
+  private int round = 1;
+  private int busyThroughRound;
+  private int planVersion;
+  private int neighbourRequests;
+  private int homeRequests;
+  private int copiesLeft;
+  private int workLeft;
+  private long pausedUntilNanos;
+
+  FetchAhead(CacheParts parts, HeldRows rows, HoldingPlan plan, RowFetcher fetcher) {
+    this.parts = parts;
+    this.rows = rows;
+    this.plan = plan;
+    this.fetcher = fetcher;
+  }
+
+  /** Pages that were planned in this round or a later one are still wanted. */
+  int keptRound() {
+    return round - 1;
+  }
+
+  /** Whether there may be something to fetch, so that steps should come quickly. */
+  boolean isBusy() {
+    return round <= busyThroughRound;
+  }
+
+  /** Something has changed that may have left gaps: go once all the way round, quickly. */
+  void wake() {
+    busyThroughRound = round + 1;
+  }
+
+  void step() {
+    if (planVersion != plan.version()) {
+      planVersion = plan.version();
+      wake();
+    }
+    copiesLeft = MAX_COPIES_PER_STEP;
+    workLeft = isBusy() ? BUSY_WORK : IDLE_WORK;
+    advance();
+    sendHome(/* evenIfFew= */ true);
+  }
+
+  private void advance() {
+    rows.takeWork();
+    while (workLeft > 0
+        && copiesLeft > 0
+        && neighbourRequests < MAX_NEIGHBOUR_REQUESTS
+        && forHome.size() < MAX_QUEUED) {
+      if (position >= route.size()) {
+        route = plan.planned();
+        position = 0;
+        round++;
+        workLeft = 0;
+        return;
+      }
+      IndexPlan index = route.get(position);
+      Blocks blocks = Objects.requireNonNull(index.blocks);
+      if (block >= blocks.count()) {
+        position++;
+        block = 0;
+      } else {
+        visit(index, blocks, block++);
+      }
+      workLeft -= 1 + rows.takeWork();
+    }
+  }
+
+  private void visit(IndexPlan index, Blocks blocks, int number) {
+    long hash = blocks.hash(number);
+    int rank = parts.placement().rank(hash);
+    if (rank >= index.share.copies() || !index.share.hasRoomFor(hash)) {
+      return;
+    }
+    List<KeyRange> gaps = index.held.gaps(blocks.range(number), round);
+    if (gaps.isEmpty() || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+      return;
+    }
+    // One range over all the gaps: a block is small, and each range is a read of the database.
+    KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
+    if (underWay.add(end(gap))) {
+      askNeighbour(gap, hash, rank == 0);
+    }
+  }
+
+  private void askNeighbour(KeyRange gap, long hash, boolean owned) {
+    Peer neighbour = parts.placement().bestNeighbour(hash);
+    if (neighbour == null) {
+      forHome.addLast(gap);
+      return;
+    }
+    neighbourRequests++;
+    fetcher.fromNeighbour(
+        neighbour,
+        List.of(gap),
+        round,
+        installed -> {
+          neighbourRequests--;
+          KeyRange rest = installed.isEmpty() ? gap : remainder(gap, installed.getFirst().range());
+          if (!installed.isEmpty()) {
+            copiesLeft--;
+            wake();
+          }
+          if (rest != null && !installed.isEmpty()) {
+            askNeighbour(rest, hash, owned);
+          } else if (rest != null && owned) {
+            forHome.addLast(rest);
+          } else {
+            underWay.remove(end(gap));
+          }
+          if (installed.isEmpty() && neighbourRequests == 0) {
+            parts.scheduler().execute(this::advance);
+          }
+        });
+  }
+
+  private void sendHome(boolean evenIfFew) {
+    int window = Math.max(2, Math.min(24, SITE_WINDOW / parts.placement().size()));
+    while (homeRequests < window
+        && forHome.size() >= (evenIfFew ? 1 : RANGES_PER_REQUEST)
+        && parts.scheduler().nowNanos() >= pausedUntilNanos
+        && !parts.home().isLinkDown()) {
+      List<KeyRange> ranges = new ArrayList<>();
+      while (ranges.size() < RANGES_PER_REQUEST && !forHome.isEmpty()) {
+        ranges.add(forHome.removeFirst());
+      }
+      homeRequests++;
+      fetcher.fromHome(ranges, MAX_RANGE_BYTES, round, installed -> onHome(ranges, installed));
+    }
+  }
+
+  private void onHome(List<KeyRange> asked, List<Slice> installed) {
+    homeRequests--;
+    wake();
+    if (installed.isEmpty()) {
+      pausedUntilNanos = parts.scheduler().nowNanos() + BACK_OFF_NANOS;
+    }
+    for (KeyRange gap : asked) {
+      KeyRange rest =
+          installed.stream()
+              .map(Slice::range)
+              .filter(got -> got.indexId() == gap.indexId() && Arrays.equals(got.low(), gap.low()))
+              .findFirst()
+              .map(got -> remainder(gap, got))
+              .orElse(null);
+      if (rest == null || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+        underWay.remove(end(gap));
+      } else {
+        forHome.addFirst(rest);
+      }
+    }
+    sendHome(/* evenIfFew= */ false);
+  }
+
+  private static @Nullable KeyRange remainder(KeyRange gap, KeyRange got) {
+    return Arrays.compareUnsigned(got.high(), gap.high()) < 0
+        ? new KeyRange(gap.indexId(), got.high(), gap.high())
+        : null;
+  }
+
+  private static KeyRange end(KeyRange gap) {
+    return new KeyRange(gap.indexId(), gap.high(), gap.high());
+  }
+}

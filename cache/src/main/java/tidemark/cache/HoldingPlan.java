@@ -1,0 +1,166 @@
+package tidemark.cache;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.rows.HeldIndex;
+import tidemark.cache.rows.HeldRows;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.home.HomeClient;
+import tidemark.home.LogView;
+import tidemark.sql.Catalog;
+import tidemark.sql.Table;
+
+/** Watches which indexes are read, learns their layouts, and decides what to fetch ahead. */
+final class HoldingPlan {
+  /** What a page takes in memory, for each byte of its rows. */
+  private static final double PAGE_OVERHEAD = 1.15;
+
+  /** Reads that a large index needs before it is fetched ahead, so that a one-off costs nothing. */
+  private static final int MIN_USES = 8;
+
+  private static final long SMALL_INDEX_BYTES = 1 << 20;
+  private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
+  private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
+  private static final long LAYOUT_AGE_PER_BLOCK_NANOS = 10 * Scheduler.MILLIS;
+
+  /** What is known and decided about one index. */
+  static final class IndexPlan {
+    final HeldIndex held;
+    @Nullable Blocks blocks;
+    Share share = Share.NONE;
+    boolean excluded;
+
+    /** Whether the rows of one first column have proved too many to fetch together. */
+    boolean hasLargeGroups;
+
+    private boolean pinned;
+    private long uses;
+    private double heat;
+    private long layoutDueNanos;
+
+    IndexPlan(HeldIndex held) {
+      this.held = held;
+    }
+
+    private long size() {
+      return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.bytes()) + 1024;
+    }
+
+    /** What is being held counts double, so that two indexes of like worth do not take turns. */
+    private double worth() {
+      return pinned ? Double.MAX_VALUE : heat * (1 + share.fraction()) / size();
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final HomeClient home;
+  private final Placement placement;
+  private final CacheSettings settings;
+  private final LogView log;
+  private final HeldRows rows;
+  private final Map<Integer, IndexPlan> plans = new LinkedHashMap<>();
+  private List<IndexPlan> planned = List.of();
+  private long updatedNanos;
+  private int version;
+
+  HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
+    this.scheduler = parts.scheduler();
+    this.home = parts.home();
+    this.placement = parts.placement();
+    this.settings = parts.settings();
+    this.log = log;
+    this.rows = rows;
+    this.updatedNanos = scheduler.nowNanos();
+  }
+
+  @Nullable IndexPlan of(int indexId) {
+    return plans.get(indexId);
+  }
+
+  /** The indexes with a share, the most worthwhile first. */
+  List<IndexPlan> planned() {
+    return planned;
+  }
+
+  /** Changes whenever a share or a layout does. */
+  int version() {
+    return version;
+  }
+
+  /**
+   * What decides the owner of a range: its first block, or until that is known its first column.
+   */
+  long placementHash(KeyRange range) {
+    IndexPlan plan = plans.get(range.indexId());
+    byte[] low = range.low();
+    return plan != null && plan.blocks != null && plan.share.fraction() > 0
+        ? plan.blocks.hash(plan.blocks.blockOf(low))
+        : Keys.hash(low, 0, Keys.firstColumnLength(low, 0, low.length));
+  }
+
+  void update() {
+    long nowNanos = scheduler.nowNanos();
+    double decay = Math.pow(0.5, (nowNanos - updatedNanos) / HEAT_HALF_LIFE_NANOS);
+    updatedNanos = nowNanos;
+    Catalog catalog = log.catalog();
+    for (String name : new TreeSet<>(settings.pinnedTables())) {
+      Table table = catalog.table(name);
+      if (table != null) {
+        table.indexes().forEach(index -> rows.index(index.id()));
+      }
+    }
+    rows.retainIndexes(id -> catalog.tableOfIndex(id) != null);
+    plans.keySet().removeIf(id -> catalog.tableOfIndex(id) == null);
+    for (HeldIndex held : rows.indexes()) {
+      IndexPlan plan = plans.computeIfAbsent(held.id(), _ -> new IndexPlan(held));
+      String table = Objects.requireNonNull(catalog.tableOfIndex(held.id())).name();
+      plan.pinned = settings.pinnedTables().contains(table);
+      plan.excluded = settings.excludedTables().contains(table);
+      long uses = held.takeUses();
+      plan.uses += uses;
+      plan.heat = plan.heat * decay + (double) uses;
+      if ((plan.pinned || plan.uses > 0) && !plan.excluded && nowNanos >= plan.layoutDueNanos) {
+        askLayout(plan);
+      }
+    }
+    divideMemory();
+  }
+
+  private void askLayout(IndexPlan plan) {
+    plan.layoutDueNanos = scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS;
+    home.layout(
+        plan.held.id(),
+        Reply.of(
+            layout -> {
+              Blocks blocks = new Blocks(layout);
+              version += plan.blocks == null || plan.blocks.count() != blocks.count() ? 1 : 0;
+              plan.blocks = blocks;
+              plan.layoutDueNanos += LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
+            },
+            _ -> plan.layoutDueNanos = scheduler.nowNanos() + Scheduler.SECONDS));
+  }
+
+  private void divideMemory() {
+    List<IndexPlan> wanted =
+        plans.values().stream()
+            .filter(plan -> plan.blocks != null && !plan.excluded)
+            .filter(plan -> plan.pinned || plan.uses >= MIN_USES || plan.size() < SMALL_INDEX_BYTES)
+            .sorted(Comparator.comparingDouble(IndexPlan::worth).reversed())
+            .toList();
+    List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
+    List<Share> shares = Share.divide(sizes, settings.settledRowBytes(), placement.size());
+    for (int i = 0; i < wanted.size(); i++) {
+      version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
+      wanted.get(i).share = shares.get(i);
+    }
+    planned = wanted.stream().filter(plan -> plan.share.fraction() > 0).toList();
+  }
+}

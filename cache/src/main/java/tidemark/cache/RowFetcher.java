@@ -1,0 +1,100 @@
+package tidemark.cache;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tidemark.api.History;
+import tidemark.api.Peer;
+import tidemark.api.Slice;
+import tidemark.cache.rows.HeldRows;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.home.Fetched;
+import tidemark.home.LogView;
+
+/** Gets ranges from a neighbour or from home, and takes them in once the log has caught up. */
+final class RowFetcher {
+  private static final long NEIGHBOUR_TIMEOUT_NANOS = 200 * Scheduler.MILLIS;
+
+  /** Bounds the time that one request takes from the readers of either node. */
+  private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
+
+  private final CacheParts parts;
+  private final History history;
+  private final LogView log;
+  private final HeldRows rows;
+  private final Runnable onOtherHistory;
+
+  RowFetcher(
+      CacheParts parts, History history, LogView log, HeldRows rows, Runnable onOtherHistory) {
+    this.parts = parts;
+    this.history = history;
+    this.log = log;
+    this.rows = rows;
+    this.onOtherHistory = onOtherHistory;
+    parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
+  }
+
+  /**
+   * Asks a neighbour, which sends only what it holds.
+   *
+   * @param done gets the slices that were taken in, none after a failure
+   */
+  void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
+    parts
+        .neighbours()
+        .ask(
+            peer,
+            Neighbours.Ask.ROWS,
+            out -> out.bool(round == HeldRows.UNPLANNED).list(ranges, KeyRange::writeTo),
+            NEIGHBOUR_TIMEOUT_NANOS,
+            Fetched::readFrom,
+            installing(round, done));
+  }
+
+  /** Likewise from home, where each range counts as a read of the database. */
+  void fromHome(List<KeyRange> ranges, int maxBytesEach, int round, Consumer<List<Slice>> done) {
+    parts.home().fetch(ranges, maxBytesEach, installing(round, done));
+  }
+
+  private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
+    boolean forRead = in.bool();
+    List<KeyRange> ranges = in.list(KeyRange::readFrom);
+    ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
+    List<Slice> slices =
+        rows.copy(ranges, MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()), forRead);
+    reply.succeed(new Fetched(history.id(), slices)::writeTo);
+  }
+
+  private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {
+    return Reply.of(
+        fetched -> {
+          if (!fetched.history().equals(history.id())) {
+            onOtherHistory.run();
+            done.accept(List.of());
+            return;
+          }
+          long ts = fetched.slices().stream().mapToLong(Slice::snapshotTs).max().orElse(0);
+          Runnable install = () -> done.accept(install(fetched.slices(), round));
+          if (ts <= log.provenTs() || !parts.logWait().park(ts, install)) {
+            install.run();
+          }
+        },
+        _ -> done.accept(List.of()));
+  }
+
+  private List<Slice> install(List<Slice> slices, int round) {
+    List<Slice> installed = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (rows.bytes() < parts.settings().maxRowBytes()
+          && log.catalog().tableOfIndex(slice.range().indexId()) != null
+          && rows.install(slice, round)) {
+        installed.add(slice);
+      }
+    }
+    return installed;
+  }
+}

@@ -1,0 +1,162 @@
+package tidemark.cache.rows;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.log.KeyChange;
+import tidemark.sql.RowRewrite;
+
+/**
+ * Every row whose key lies from {@code low} up to {@code high}, in one array. It is small enough to
+ * search from its start, so it needs no table of offsets, and changes are made in place, so that a
+ * write leaves the collector nothing to move.
+ */
+final class Page {
+  static final int TARGET_BYTES = 1536;
+
+  /** Lets a search read eight bytes at any key, and a row grow a little. */
+  private static final int SLACK_BYTES = 24;
+
+  /** This object, its low key, the headers of its arrays, and its place in the directory. */
+  private static final int OVERHEAD_BYTES = 152;
+
+  final byte[] low;
+  byte[] high;
+  byte[] data;
+  int size;
+
+  /** No row here has changed after this, bulk changes that are yet to be applied aside. */
+  long changedTs;
+
+  /** The bulk changes up to this have been applied. */
+  long bulkTs;
+
+  /** The last round of fetching ahead that wanted this page. */
+  int plannedRound;
+
+  /** Turns of the eviction clock that reads have earned it. */
+  byte turns;
+
+  boolean mayHaveHoles;
+  @Nullable Page previous;
+  @Nullable Page next;
+
+  /** How many leading bytes all its keys share. */
+  private final int shared;
+
+  Page(byte[] low, byte[] high, byte[] source, int from, int to, long snapshotTs) {
+    this.low = low;
+    this.high = high;
+    this.shared = Math.max(0, Arrays.mismatch(low, high));
+    this.changedTs = snapshotTs;
+    this.bulkTs = snapshotTs;
+    this.size = to - from;
+    this.data = padded(source, from, size);
+  }
+
+  int weight() {
+    return OVERHEAD_BYTES + low.length + data.length;
+  }
+
+  boolean endsAfter(byte[] key) {
+    return Arrays.compareUnsigned(key, high) < 0;
+  }
+
+  /** Leaves {@code entries} just before the first one at or above a key within the page's range. */
+  void seek(byte[] key, Entries entries) {
+    long wanted = SortedRun.prefix(key, shared);
+    entries.reset(data, 0, size);
+    while (entries.next()) {
+      long prefix = (long) SortedRun.LONGS.get(data, entries.keyOffset + shared);
+      int length = entries.keyLength - shared;
+      if (length < Long.BYTES) {
+        prefix &= ~(-1L >>> (8 * length));
+      }
+      prefix ^= Long.MIN_VALUE;
+      if (prefix > wanted || (prefix == wanted && entries.compareKeyTo(key) >= 0)) {
+        break;
+      }
+    }
+    entries.reset(data, entries.start, size);
+  }
+
+  /** Sets a key's row, which may be {@link KeyChange#ABSENT} or {@link KeyChange#UNKNOWN}. */
+  void put(byte[] key, byte[] row) {
+    Entries entries = new Entries();
+    seek(key, entries);
+    boolean exists = entries.next() && entries.compareKeyTo(key) == 0;
+    if (exists && row.length > 0 && row.length == entries.rowLength) {
+      System.arraycopy(row, 0, data, entries.rowOffset, row.length);
+      return;
+    }
+    ByteWriter entry = new ByteWriter(key.length + row.length + 20);
+    if (!KeyChange.isAbsent(row)) {
+      entry.bytes(key).bytes(row);
+    }
+    mayHaveHoles |= KeyChange.isUnknown(row);
+    int start = entries.start;
+    int oldEnd = exists ? entries.position() : start;
+    int newSize = size + entry.size() - (oldEnd - start);
+    if (newSize + Long.BYTES > data.length) {
+      data = Arrays.copyOf(data, newSize + newSize / 8 + SLACK_BYTES);
+    }
+    System.arraycopy(data, oldEnd, data, start + entry.size(), size - oldEnd);
+    System.arraycopy(entry.array(), 0, data, start, entry.size());
+    size = newSize;
+  }
+
+  /** Repeats a bulk statement on these rows. Holes stay holes. */
+  void rewrite(RowRewrite statement, long commitTs) {
+    ByteWriter out = null;
+    for (Entries entry = Entries.of(data, 0, size); entry.next(); ) {
+      if (!entry.isHole() && statement.selects(data, entry.rowOffset, entry.rowLength)) {
+        if (out == null) {
+          out = new ByteWriter(data.length).raw(data, 0, entry.start);
+        }
+        byte[] row = statement.rewrite(data, entry.rowOffset, entry.rowLength);
+        if (row != null) {
+          out.varLong(entry.keyLength).raw(data, entry.keyOffset, entry.keyLength).bytes(row);
+        }
+      } else if (out != null) {
+        out.raw(data, entry.start, entry.position() - entry.start);
+      }
+    }
+    if (out != null) {
+      size = out.size();
+      if (size + Long.BYTES > data.length) {
+        data = padded(out.array(), 0, size);
+      } else {
+        System.arraycopy(out.array(), 0, data, 0, size);
+      }
+      changedTs = Math.max(changedTs, commitTs);
+    }
+  }
+
+  /** Gives up the upper half of its rows, if it has grown too large and has more than one. */
+  @Nullable Page maybeSplit() {
+    if (size <= 2 * TARGET_BYTES) {
+      return null;
+    }
+    Entries entry = Entries.of(data, 0, size);
+    while (entry.next()) {
+      if (entry.start > 0 && entry.position() > size / 2) {
+        Page upper = new Page(entry.key(), high, data, entry.start, size, changedTs);
+        upper.bulkTs = bulkTs;
+        upper.plannedRound = plannedRound;
+        upper.turns = turns;
+        upper.mayHaveHoles = mayHaveHoles;
+        high = upper.low;
+        size = entry.start;
+        data = padded(data, 0, size);
+        return upper;
+      }
+    }
+    return null;
+  }
+
+  private static byte[] padded(byte[] source, int from, int length) {
+    byte[] copy = new byte[length + SLACK_BYTES];
+    System.arraycopy(source, from, copy, 0, length);
+    return copy;
+  }
+}
