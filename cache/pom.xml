@@ -20,5 +20,17 @@
       <artifactId>tidemark-home</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-store</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
