@@ -1,25 +1,24 @@
 package tidemark.cache;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.cache.Scene.price;
+import static tidemark.cache.Scene.text;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.api.WriteOutcome;
+import tidemark.cache.Scene.Pending;
 import tidemark.core.SqlException;
 import tidemark.home.HomeLimits;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
-import static tidemark.cache.Scene.price;
-import static tidemark.cache.Scene.text;
-
-import org.junit.jupiter.api.function.Executable;
-import tidemark.cache.Scene.Pending;
 
 /** What a node does with results alone, which is all it has when memory is short. */
 class KeptResultsTest {
@@ -90,7 +89,8 @@ class KeptResultsTest {
   void aWriteWhoseAnswerIsLostIsRunOnce() {
     Runnable heal = scene.world.links().cut((from, _) -> from.site().equals("home"));
     Pending<WriteOutcome> write =
-        scene.send(scene.cache(0), "UPDATE nights SET price = price + 1 WHERE hotel = 7 AND night = 3");
+        scene.send(
+            scene.cache(0), "UPDATE nights SET price = price + 1 WHERE hotel = 7 AND night = 3");
     scene.pass(2_000);
     heal.run();
     assertEquals("[[108]]", text(scene.read(1, price(7, 3), scene.await(write).label())));
@@ -125,7 +125,9 @@ class KeptResultsTest {
     tight.pass(400);
     long answered = reads.stream().filter(read -> read.value != null).count();
     assertTrue(answered >= 20 && answered <= 22, "answered " + answered);
-    reads.stream().filter(read -> read.value == null).forEach(read -> assertEquals("53000", read.error.state()));
+    reads.stream()
+        .filter(read -> read.value == null)
+        .forEach(read -> assertEquals("53000", read.error.state()));
   }
 
   private static void assertState(String state, Executable action) {

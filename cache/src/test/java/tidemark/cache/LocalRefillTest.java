@@ -1,5 +1,11 @@
 package tidemark.cache;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static tidemark.cache.Scene.cheapest;
+import static tidemark.cache.Scene.price;
+import static tidemark.cache.Scene.text;
+
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -8,12 +14,6 @@ import tidemark.api.Source;
 import tidemark.core.Keys;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-
-import static tidemark.cache.Scene.cheapest;
-import static tidemark.cache.Scene.price;
-import static tidemark.cache.Scene.text;
 
 /** What held rows add: reads that never wait for home. */
 class LocalRefillTest {
@@ -50,7 +50,9 @@ class LocalRefillTest {
     assertLocal("[[53, 154]]", scene.read(0, cheapest(3, 40), token));
     token = scene.write("INSERT INTO nights VALUES (500, 0, 9, 1)");
     assertLocal("[[9]]", scene.read(1, price(500, 0), token));
-    assertLocal("[[500], [99]]", scene.read(2, "SELECT hotel FROM nights ORDER BY hotel DESC, night DESC LIMIT 2", token));
+    assertLocal(
+        "[[500], [99]]",
+        scene.read(2, "SELECT hotel FROM nights ORDER BY hotel DESC, night DESC LIMIT 2", token));
     assertEquals(before, scene.databaseReads());
   }
 
@@ -69,7 +71,8 @@ class LocalRefillTest {
   @Test
   void aLaggingPartitionCostsOnlyTheRowsThatItChanged() {
     Scene scene = warm(3, ROOMY);
-    scene.feedServer.setFault(Scene.SITE, new FeedFault(0, 1L << Keys.partition(Keys.of(53L)), false));
+    scene.feedServer.setFault(
+        Scene.SITE, new FeedFault(0, 1L << Keys.partition(Keys.of(53L)), false));
     long before = scene.databaseReads();
     long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 53 AND night = 41");
     assertLocal("[[3, 206]]", scene.read(0, cheapest(3, 20), token));
@@ -108,7 +111,8 @@ class LocalRefillTest {
     scene.start(4);
     scene.pass(3_000);
     for (int city = 0; city < 10; city++) {
-      assertLocal("[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(4, cheapest(city, 30), 0));
+      assertLocal(
+          "[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(4, cheapest(city, 30), 0));
     }
     assertEquals(before, scene.databaseReads());
   }

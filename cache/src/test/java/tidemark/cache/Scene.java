@@ -1,5 +1,8 @@
 package tidemark.cache;
 
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,9 +29,6 @@ import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import tidemark.store.MemoryDatabase;
 import tidemark.testkit.RecordedMetrics;
 import tidemark.testkit.SimNode;
@@ -72,9 +72,13 @@ final class Scene {
     replicas = List.of(db.self());
     Database database =
         MemoryDatabase.start(
-            db, () -> 1_800_000_000_000_000L + world.nowNanos() / 1_000, world.newRandom(), dbMetrics);
+            db,
+            () -> 1_800_000_000_000_000L + world.nowNanos() / 1_000,
+            world.newRandom(),
+            dbMetrics);
     feedServer = new FeedServer(db, db, database, dbMetrics);
-    direct = new HomeServer(db, db, database, dbMetrics, limits).backend(replicas, world.newRandom());
+    direct =
+        new HomeServer(db, db, database, dbMetrics, limits).backend(replicas, world.newRandom());
     for (int i = 0; i < nodes; i++) {
       start(i);
     }
@@ -82,18 +86,21 @@ final class Scene {
   }
 
   static Scene withRows(int nodes, long memoryBytes) {
-    return new Scene(nodes, new CacheSettings(memoryBytes, Set.of(), Set.of(), true), HomeLimits.DEFAULT);
+    return new Scene(
+        nodes, new CacheSettings(memoryBytes, Set.of(), Set.of(), true), HomeLimits.DEFAULT);
   }
 
   static Scene resultsOnly(int nodes) {
-    return new Scene(nodes, new CacheSettings(1 << 24, Set.of(), Set.of(), false), HomeLimits.DEFAULT);
+    return new Scene(
+        nodes, new CacheSettings(1 << 24, Set.of(), Set.of(), false), HomeLimits.DEFAULT);
   }
 
   void start(int node) {
     SimNode process = world.start(SITE + "-" + node, SITE);
     SiteFeed feed = new SiteFeed(process, process, replicas, world.newRandom(), Metrics.NONE);
     processes.put(node, process);
-    caches.put(node, new CacheNode(process, process, feed, world.newRandom(), Metrics.NONE, settings));
+    caches.put(
+        node, new CacheNode(process, process, feed, world.newRandom(), Metrics.NONE, settings));
   }
 
   SimNode process(int node) {
@@ -119,7 +126,8 @@ final class Scene {
   Pending<WriteOutcome> send(Backend backend, String sql) {
     Pending<WriteOutcome> outcome = new Pending<>();
     List<Write.Step> steps = List.of(new Write.Step(call(sql), List.of()));
-    backend.write(new Write(new UUID(0, ++writes), 0, 0, List.of(), steps, Write.Ending.COMMIT), outcome);
+    backend.write(
+        new Write(new UUID(0, ++writes), 0, 0, List.of(), steps, Write.Ending.COMMIT), outcome);
     return outcome;
   }
 
@@ -141,7 +149,9 @@ final class Scene {
   }
 
   <T> T await(Pending<T> pending) {
-    assertTrue(world.runUntil(() -> pending.value != null || pending.error != null, 5 * Scheduler.SECONDS));
+    assertTrue(
+        world.runUntil(
+            () -> pending.value != null || pending.error != null, 5 * Scheduler.SECONDS));
     if (pending.error != null) {
       throw pending.error;
     }
@@ -162,7 +172,8 @@ final class Scene {
   void loadHotels() {
     write("CREATE TABLE hotels (id int PRIMARY KEY, city int)");
     write("CREATE INDEX by_city ON hotels (city)");
-    write("CREATE TABLE nights (hotel int, night int, price int, rooms int, PRIMARY KEY (hotel, night))");
+    write(
+        "CREATE TABLE nights (hotel int, night int, price int, rooms int, PRIMARY KEY (hotel, night))");
     for (int hotel = 0; hotel < 100; hotel++) {
       write("INSERT INTO hotels VALUES (%d, %d)".formatted(hotel, hotel % 10));
       List<String> rows = new ArrayList<>();
