@@ -9,12 +9,12 @@ import tidemark.core.Keys;
 /** An index's blocks, from its {@link Layout}. A block's hash depends only on where it starts. */
 final class Blocks {
   private final int indexId;
-  private final long bytes;
+  private final Layout layout;
   private final SortedRun<Long> starts = new SortedRun<>();
 
   Blocks(Layout layout) {
     this.indexId = layout.indexId();
-    this.bytes = layout.bytes();
+    this.layout = layout;
     add(new byte[0]);
     layout.splits().forEach(this::add);
   }
@@ -23,8 +23,8 @@ final class Blocks {
     starts.insert(starts.size(), start, Keys.mix(Keys.hash(start, 0, start.length) + indexId));
   }
 
-  long bytes() {
-    return bytes;
+  Layout layout() {
+    return layout;
   }
 
   int count() {

@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tidemark.api.Layout;
 import tidemark.cache.rows.HeldIndex;
 import tidemark.cache.rows.HeldRows;
 import tidemark.core.KeyRange;
@@ -51,7 +53,7 @@ final class HoldingPlan {
     }
 
     private long size() {
-      return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.bytes()) + 1024;
+      return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.layout().bytes()) + 1024;
     }
 
     /** What is being held counts double, so that two indexes of like worth do not take turns. */
@@ -140,12 +142,53 @@ final class HoldingPlan {
         plan.held.id(),
         Reply.of(
             layout -> {
-              Blocks blocks = new Blocks(layout);
-              version += plan.blocks == null || plan.blocks.count() != blocks.count() ? 1 : 0;
-              plan.blocks = blocks;
-              plan.layoutDueNanos += LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
+              adopt(plan, layout);
             },
             _ -> plan.layoutDueNanos = scheduler.nowNanos() + Scheduler.SECONDS));
+  }
+
+  private void adopt(IndexPlan plan, Layout layout) {
+    Blocks blocks = new Blocks(layout);
+    version += plan.blocks == null || plan.blocks.count() != blocks.count() ? 1 : 0;
+    plan.blocks = blocks;
+    plan.layoutDueNanos =
+        scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
+  }
+
+  /** The indexes whose layout is known. */
+  List<Integer> laidOut() {
+    return plans.values().stream()
+        .filter(plan -> plan.blocks != null)
+        .map(plan -> plan.held.id())
+        .toList();
+  }
+
+  /** What a neighbour should know, given the layouts that it already has. */
+  List<PlanGossip.Rumour> rumours(List<Integer> laidOutThere) {
+    List<PlanGossip.Rumour> rumours = new ArrayList<>();
+    for (IndexPlan plan : plans.values()) {
+      if (plan.blocks != null) {
+        Layout layout = laidOutThere.contains(plan.held.id()) ? null : plan.blocks.layout();
+        rumours.add(new PlanGossip.Rumour(plan.held.id(), plan.uses, plan.heat, layout));
+      }
+    }
+    return rumours;
+  }
+
+  /** Moves towards a neighbour's view, so that a site's nodes come to plan alike. */
+  void hear(List<PlanGossip.Rumour> rumours) {
+    for (PlanGossip.Rumour rumour : rumours) {
+      if (log.catalog().tableOfIndex(rumour.indexId()) != null) {
+        IndexPlan plan =
+            plans.computeIfAbsent(rumour.indexId(), id -> new IndexPlan(rows.index(id)));
+        plan.heat = plan.blocks == null ? rumour.heat() : (plan.heat + rumour.heat()) / 2;
+        plan.uses = Math.max(plan.uses, rumour.uses());
+        if (plan.blocks == null && rumour.layout() != null) {
+          adopt(plan, rumour.layout());
+        }
+      }
+    }
+    update();
   }
 
   private void divideMemory() {

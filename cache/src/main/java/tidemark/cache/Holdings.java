@@ -42,6 +42,7 @@ final class Holdings {
   private final CacheParts parts;
   private final FetchAhead fetchAhead;
   private final HoleRefresh holeRefresh;
+  private final PlanGossip gossip;
   private long plannedNanos;
   private long holesRefreshedNanos;
   private boolean retired;
@@ -59,6 +60,7 @@ final class Holdings {
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
     this.fetchAhead = new FetchAhead(parts, rows, plan, fetcher);
     this.holeRefresh = new HoleRefresh(parts, rows, plan, fetcher);
+    this.gossip = new PlanGossip(parts, history, plan);
     if (settings.holdRows()) {
       parts.scheduler().schedule(0, this::upkeep);
     }
@@ -129,6 +131,7 @@ final class Holdings {
       holesRefreshedNanos = nowNanos;
       holeRefresh.step();
     }
+    gossip.maybeAsk();
     fetchAhead.step();
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);

@@ -30,7 +30,8 @@ final class Neighbours implements Network.Receiver {
   /** What a neighbour can be asked. */
   enum Ask {
     READ,
-    ROWS
+    ROWS,
+    PLAN
   }
 
   /** Answers one kind of request, at once or later. */
@@ -40,6 +41,8 @@ final class Neighbours implements Network.Receiver {
 
   /** The failure of a request that the neighbour never answered. */
   static final String NO_ANSWER = "08006";
+
+  private static final String NOT_READY = "08004";
 
   private static final int ANSWER = 0xFE;
   private static final int ERROR = 0xFF;
@@ -72,6 +75,12 @@ final class Neighbours implements Network.Receiver {
     scheduler.repeat(SWEEP_NANOS, () -> abandon(one -> one.deadlineNanos <= scheduler.nowNanos()));
   }
 
+  /** How a node that has not yet joined the log declines. Its asker sees {@link #NO_ANSWER}. */
+  private static SqlException notReady() {
+    return new SqlException(NOT_READY, "this node has only just started");
+  }
+
+  /** Until a request has a handler it is declined, and another node may be asked. */
   void handle(Ask ask, Handler handler) {
     handlers.put(code(ask), handler);
   }
@@ -106,6 +115,10 @@ final class Neighbours implements Network.Receiver {
               error -> send(from, ERROR, id, error::writeTo)));
       return;
     }
+    if (kind != ANSWER && kind != ERROR) {
+      send(from, ERROR, id, notReady()::writeTo);
+      return;
+    }
     Pending<?> request = pending.get(id);
     if (request == null) {
       return;
@@ -114,10 +127,14 @@ final class Neighbours implements Network.Receiver {
       Runnable completion = request.completion(in);
       pending.remove(id);
       completion.run();
-    } else if (kind == ERROR) {
+    } else {
       SqlException error = SqlException.readFrom(in);
-      pending.remove(id);
-      request.reply.fail(error);
+      if (error.state().equals(NOT_READY)) {
+        onUnreachable(from);
+      } else {
+        pending.remove(id);
+        request.reply.fail(error);
+      }
     }
   }
 

@@ -15,7 +15,7 @@ import tidemark.core.Scheduler;
  */
 final class Placement {
   /** How long a neighbour that failed to answer is passed over. */
-  private static final long SUSPICION_NANOS = Scheduler.SECONDS;
+  private static final long SUSPICION_NANOS = 500 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
   private final Peer self;

@@ -44,11 +44,11 @@ final class Resolver {
     this.refills = new Refills(parts, forwarder, this::resolve);
     this.holdsRows = parts.settings().holdRows();
     this.recomputes = metrics.counter("tidemark_recomputes_total", "Queries run over held rows");
-    forwarder.receive(this::resolve);
   }
 
   void onJoin(Holdings fresh) {
     holdings = fresh;
+    forwarder.receive(this::resolve);
   }
 
   void resolve(Demand demand) {
