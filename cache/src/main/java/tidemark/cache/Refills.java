@@ -200,7 +200,7 @@ final class Refills {
     private static boolean appliesTo(Demand waiter, Demand sender, SqlException error) {
       return switch (error.state()) {
         case SqlState.OVERLOADED, SqlState.READ_REFUSED -> true;
-        case SqlState.INVALID_PARAMETER_VALUE -> waiter.floor.ts() == sender.floor.ts();
+        case SqlState.INVALID_PARAMETER_VALUE -> waiter.floor.equals(sender.floor);
         default -> waiter.floor.ts() <= sender.floor.ts();
       };
     }

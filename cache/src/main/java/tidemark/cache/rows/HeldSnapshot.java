@@ -26,6 +26,7 @@ public final class HeldSnapshot implements RowSource {
    */
   private static final int MAX_ROWS = 50_000;
 
+  private static final int MAX_CHECKPOINTS = 24;
   private static final int MAX_GAPS = 1_000;
   private static final int MAX_REWOUND_BYTES = 256 << 10;
   private static final byte MAX_TURNS = 3;
@@ -48,6 +49,7 @@ public final class HeldSnapshot implements RowSource {
   private boolean hopeless;
   private long changedTs;
   private int rowsRead;
+  private int checkpoints;
 
   HeldSnapshot(HeldRows rows, RecentChanges log, long ts, long user, boolean stopsAtFirstGap) {
     this.rows = rows;
@@ -92,6 +94,14 @@ public final class HeldSnapshot implements RowSource {
       return rewind(index, range, descending);
     }
     return descending ? new Descending(index, range) : new Ascending(index, range);
+  }
+
+  /** Joins and sorts in memory count against the same allowance as rows read. */
+  @Override
+  public void checkpoint() {
+    if (++checkpoints > MAX_CHECKPOINTS) {
+      throw giveUp();
+    }
   }
 
   /** Reads the past by undoing the changes since, which the recent log still has. */
