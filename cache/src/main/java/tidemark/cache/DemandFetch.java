@@ -33,6 +33,9 @@ final class DemandFetch {
   private static final int MAX_RANGE_BYTES = 32 << 10;
   private static final int MAX_RANGES = 128;
 
+  /** So few that asking for them costs next to nothing, even in vain. */
+  private static final int FEW_GAPS = 4;
+
   /** Misses after which a range is worth holding: one read once is better kept as a result. */
   private static final int WORTH_HOLDING = 2;
 
@@ -59,6 +62,11 @@ final class DemandFetch {
    * @param done told whether they had them all
    */
   boolean gather(List<Gap> gaps, Consumer<Boolean> done) {
+    IndexPlan first = gaps.isEmpty() ? null : plan.of(gaps.getFirst().range().indexId());
+    boolean many = gaps.size() > FEW_GAPS;
+    if (first == null || (many && !first.gathered.isWorthTrying())) {
+      return false;
+    }
     Map<Peer, List<KeyRange>> byHolder = new LinkedHashMap<>();
     for (Gap gap : gaps) {
       IndexPlan index = plan.of(gap.range().indexId());
@@ -85,10 +93,13 @@ final class DemandFetch {
                 installed -> {
                   rangesLeft[0] -= installed.size();
                   if (--repliesLeft[0] == 0) {
+                    if (many) {
+                      first.gathered.record(rangesLeft[0] == 0);
+                    }
                     done.accept(rangesLeft[0] == 0);
                   }
                 }));
-    return !byHolder.isEmpty();
+    return true;
   }
 
   /** Fetches from home those gaps that keep being missed and that nothing else will bring. */

@@ -23,9 +23,9 @@ import tidemark.core.Scheduler;
 final class FetchAhead {
   private static final int BUSY_WORK = 400;
   private static final int IDLE_WORK = 200;
-  private static final int MAX_NEIGHBOUR_REQUESTS = 3;
+  private static final int MAX_NEIGHBOUR_REQUESTS = 8;
 
-  /** Blocks taken from neighbours in one step. */
+  /** Blocks asked of neighbours in one step. */
   private static final int MAX_COPIES_PER_STEP = 2;
 
   /** Requests that a whole site keeps in flight to home. */
@@ -33,7 +33,7 @@ final class FetchAhead {
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
-  private static final int MAX_QUEUED = 32;
+  private static final int MAX_QUEUED = 64;
   private static final long BACK_OFF_NANOS = 200 * Scheduler.MILLIS;
 
   private final CacheParts parts;
@@ -87,7 +87,7 @@ final class FetchAhead {
     copiesLeft = MAX_COPIES_PER_STEP;
     workLeft = isBusy() ? BUSY_WORK : IDLE_WORK;
     advance();
-    sendHome(/* evenIfFew= */ true);
+    sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
   }
 
   private void advance() {
@@ -127,38 +127,42 @@ final class FetchAhead {
     }
     // One range over all the gaps: a block is small, and each range is a read of the database.
     KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
-    if (underWay.add(end(gap))) {
-      askNeighbour(gap, hash, rank == 0);
+    if (underWay.contains(end(gap))) {
+      return;
+    }
+    // In a cold site nobody has anything, and waiting to hear so would hold up every block.
+    Odds odds = rank == 0 ? index.backedUp : index.atOwners;
+    Peer neighbour = parts.placement().bestNeighbour(hash);
+    if (neighbour != null && odds.isWorthTrying()) {
+      underWay.add(end(gap));
+      askNeighbour(neighbour, gap, rank == 0, odds);
+    } else if (rank == 0) {
+      underWay.add(end(gap));
+      forHome.addLast(gap);
     }
   }
 
-  private void askNeighbour(KeyRange gap, long hash, boolean owned) {
-    Peer neighbour = parts.placement().bestNeighbour(hash);
-    if (neighbour == null) {
-      forHome.addLast(gap);
-      return;
-    }
+  private void askNeighbour(Peer neighbour, KeyRange gap, boolean owned, Odds odds) {
     neighbourRequests++;
+    copiesLeft--;
     fetcher.fromNeighbour(
         neighbour,
         List.of(gap),
         round,
         installed -> {
           neighbourRequests--;
+          odds.record(!installed.isEmpty());
           KeyRange rest = installed.isEmpty() ? gap : remainder(gap, installed.getFirst().range());
           if (!installed.isEmpty()) {
-            copiesLeft--;
+
             wake();
           }
           if (rest != null && !installed.isEmpty()) {
-            askNeighbour(rest, hash, owned);
+            askNeighbour(neighbour, rest, owned, odds);
           } else if (rest != null && owned) {
             forHome.addLast(rest);
           } else {
             underWay.remove(end(gap));
-          }
-          if (installed.isEmpty() && neighbourRequests == 0) {
-            parts.scheduler().execute(this::advance);
           }
         });
   }

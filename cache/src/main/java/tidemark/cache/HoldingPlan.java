@@ -43,6 +43,18 @@ final class HoldingPlan {
     /** Whether the rows of one first column have proved too many to fetch together. */
     boolean hasLargeGroups;
 
+    /**
+     * Whether neighbours turn out to have the blocks that this node owns, and those that they own.
+     */
+    final Odds backedUp = new Odds();
+
+    final Odds atOwners = new Odds();
+
+    /**
+     * Whether neighbours turn out to have all the ranges that a query lacks, when those are many.
+     */
+    final Odds gathered = new Odds();
+
     private boolean pinned;
     private long uses;
     private double heat;

@@ -17,7 +17,7 @@ import tidemark.home.LogView;
 
 /** Gets ranges from a neighbour or from home, and takes them in once the log has caught up. */
 final class RowFetcher {
-  private static final long NEIGHBOUR_TIMEOUT_NANOS = 200 * Scheduler.MILLIS;
+  private static final long NEIGHBOUR_TIMEOUT_NANOS = 400 * Scheduler.MILLIS;
 
   /** Bounds the time that one request takes from the readers of either node. */
   private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
