@@ -43,17 +43,21 @@ public final class HomeServer {
 
   private static final class SiteBudget {
     final Allowance reads = new Allowance();
+    final Allowance fetchRanges = new Allowance();
     final Allowance fetchBytes = new Allowance();
     final LongAdder admitted;
+    final LongAdder fetched;
     final LongAdder shed;
 
     SiteBudget(Metrics metrics, String site) {
       admitted =
+          metrics.counter("tidemark_home_requests_total", "Forwarded reads taken on", "site", site);
+      fetched =
           metrics.counter(
-              "tidemark_home_requests_total", "Reads and fetched ranges taken on", "site", site);
+              "tidemark_home_fetches_total", "Ranges fetched for a site to hold", "site", site);
       shed =
           metrics.counter(
-              "tidemark_home_shed_total", "Requests refused as over budget", "site", site);
+              "tidemark_home_shed_total", "Forwarded reads refused as over budget", "site", site);
     }
   }
 
@@ -118,7 +122,7 @@ public final class HomeServer {
 
   private void read(Exchange exchange, History history, HomeRead read) {
     // The budget is for caches; a replica's own clients are bounded by the store's queue.
-    if (read.shared() && !admit(exchange, 1)) {
+    if (read.shared() && !admit(exchange)) {
       return;
     }
     Reply<HomeRead.Answer> reply = exchange.start().replyWith(HomeRead.Answer::writeTo);
@@ -171,14 +175,17 @@ public final class HomeServer {
     if (ranges.isEmpty() || ranges.size() > MAX_FETCH_RANGES) {
       throw ByteReader.malformed();
     }
-    Allowance bytes = budget(exchange.peer).fetchBytes;
-    if (!bytes.isOpen((double) limits.fetchBytesPerSitePerSecond(), scheduler.nowNanos())) {
+    // Fetches have an allowance apart: they are what ends a flood of reads, and must not cause one.
+    SiteBudget budget = budget(exchange.peer);
+    Allowance bytes = budget.fetchBytes;
+    long nowNanos = scheduler.nowNanos();
+    if (!bytes.isOpen((double) limits.fetchBytesPerSitePerSecond(), nowNanos)
+        || !budget.fetchRanges.isOpen(limits.fetchRangesPerSitePerSecond(), nowNanos)) {
       exchange.fail(new SqlException(SqlState.OVERLOADED, "the site is fetching rows too fast"));
       return;
     }
-    if (!admit(exchange, ranges.size())) {
-      return;
-    }
+    budget.fetchRanges.take(ranges.size());
+    budget.fetched.add(ranges.size());
     database.fetch(
         ranges,
         Math.clamp(maxBytes, 1, MAX_FETCH_BYTES / ranges.size()),
@@ -192,15 +199,15 @@ public final class HomeServer {
                 }));
   }
 
-  private boolean admit(Exchange exchange, int reads) {
+  private boolean admit(Exchange exchange) {
     SiteBudget budget = budget(exchange.peer);
     if (!budget.reads.isOpen(limits.readsPerSitePerSecond(), scheduler.nowNanos())) {
       budget.shed.increment();
       exchange.send(exchange.header(HomeProtocol.SHED).varLong(limits.readsPerSitePerSecond()));
       return false;
     }
-    budget.reads.take(reads);
-    budget.admitted.add(reads);
+    budget.reads.take(1);
+    budget.admitted.increment();
     return true;
   }
 
