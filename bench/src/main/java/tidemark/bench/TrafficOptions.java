@@ -1,9 +1,12 @@
 package tidemark.bench;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tidemark.bench.cluster.Cluster;
@@ -16,6 +19,8 @@ import tidemark.bench.workload.Workload;
 
 /** The options that shape the load. */
 final class TrafficOptions {
+  private static final int MAX_CONNECTIONS = 4000;
+
   @Option(
       names = "--read-rate",
       paramLabel = "N",
@@ -37,14 +42,14 @@ final class TrafficOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads for each far site. Default: one for each 30,000 reads/s.")
+      description = "Threads for each far site. Default: one for each 15,000 reads/s.")
   int threads;
 
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "The most from one thread to one node. Default: ${DEFAULT-VALUE}.")
-  int connections = 2500;
+      description = "The most to one node. Default: 4,000, or what the limit on open files allows.")
+  @Nullable Integer connections;
 
   @Option(
       names = "--pipeline",
@@ -85,7 +90,9 @@ final class TrafficOptions {
     double reads = readRate == null ? Workload.READS_PER_SITE * data.scale() : readRate;
     double writes = writeRate == null ? Workload.WRITES * data.scale() : writeRate;
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
-    require(connections >= 1 && pipeline >= 1, "--connections and --pipeline must be at least 1");
+    require(
+        (connections == null || connections >= 1) && pipeline >= 1,
+        "--connections and --pipeline must be at least 1");
     require(shard >= 0 && shard < generators, "--shard must be a place in --peers");
     require(
         cluster.sites().containsAll(shares.keySet()),
@@ -106,10 +113,22 @@ final class TrafficOptions {
         parts,
         pooled ? Tokens.POOLED : Tokens.USER,
         threads,
-        new PoolSettings(login, workload.statements(), connections, pipeline),
+        new PoolSettings(
+            login, workload.statements(), connectionsPerNode(cluster, parts.keySet()), pipeline),
         !noCheck,
         peers.stream().map(Cluster::parseAddress).toList(),
         shard);
+  }
+
+  private int connectionsPerNode(Cluster cluster, Set<String> sites) {
+    if (connections != null) {
+      return connections;
+    }
+    long files =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    int nodes = sites.stream().mapToInt(site -> cluster.entrances(site).size()).sum();
+    return Math.clamp(files * 9 / 10 / nodes, 1, MAX_CONNECTIONS);
   }
 
   static void require(boolean condition, String message) {

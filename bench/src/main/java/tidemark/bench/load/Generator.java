@@ -38,7 +38,7 @@ import tidemark.bench.workload.Workload;
  * generators.
  */
 public final class Generator implements AutoCloseable {
-  private static final double OPERATIONS_PER_THREAD = 30_000;
+  private static final double OPERATIONS_PER_THREAD = 15_000;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
   private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(30);
@@ -97,7 +97,8 @@ public final class Generator implements AutoCloseable {
     double part = share / threads;
     for (int i = 0; i < threads; i++) {
       drivers.put(
-          new Driver(site, part, cluster, settings.pools(), shared, random.split()),
+          new Driver(
+              site, part, cluster, settings.pools().sharedBy(threads), shared, random.split()),
           new Driver.Rates(reads * part, userWrites * part, homeWrites * part));
     }
   }

@@ -1,6 +1,7 @@
 package tidemark.bench.pg;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -53,6 +54,7 @@ final class NodePool implements PgConnection.Listener {
         new Bootstrap()
             .group(loop)
             .channel(EpollSocketChannel.class)
+            .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5000)
             .remoteAddress(address);
   }

@@ -86,7 +86,7 @@ public final class Report {
       line(
           "%-30s %9.1f %9.2f %9.2f %9.2f %8.3f %8.3f",
           name,
-          (double) operations.count() / timed.length(),
+          (double) (operations.count() - operations.errors()) / timed.length(),
           operations.millis(50),
           operations.millis(99),
           operations.millis(99.9),
@@ -151,7 +151,7 @@ public final class Report {
       line(
           "%-8s %8d %7.2f %7.2f %7.2f %8.3f %6.1f %6.1f %7.3f %10.2f %8.0f",
           site,
-          reads.count() / timed.length(),
+          (reads.count() - reads.errors()) / timed.length(),
           reads.millis(50),
           reads.millis(99),
           reads.millis(99.9),
