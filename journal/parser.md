@@ -59,4 +59,4 @@ subqueries, since each table costs the executor six frames. Tables are now also 
 nesting.
 
 The first statement of a process took 0.5 s on that loaded machine, in class loading and ANTLR's
-set-up, so nodes should parse something before they take clients.
+set-up, which `Statements.warmUp` lets a node do before it takes clients.

@@ -50,6 +50,17 @@ public final class Statements {
     return new Parsed(Parser.parse(shape).statement(), List.of(), scanner.takeToken());
   }
 
+  /** Loads the parser and planner, so that a node's first client does not wait for that. */
+  public static void warmUp() {
+    MemoryTables tables = new MemoryTables();
+    tables.execute("CREATE TABLE t (id int PRIMARY KEY, n numeric(8, 2), d date)");
+    tables.execute("INSERT INTO t VALUES (1, 2.5, '2000-01-01')");
+    simple("BEGIN; SET a = 'b'; UPDATE t SET n = n - 1 WHERE id = 1; COMMIT");
+    tables.execute(
+        "SELECT a.id, sum(b.n) FROM t a JOIN t b ON b.id = a.id WHERE a.d >= '2000-01-01'"
+            + " GROUP BY a.id HAVING count(*) > 0 ORDER BY 2 LIMIT 1");
+  }
+
   private static Parsed lifted(StatementScanner scanner) {
     long token = scanner.takeToken();
     try {

@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -151,6 +152,11 @@ class StatementsTest {
     assertEquals("SELECT 1, $1", ((Statement.Plannable) parsed.statement()).shape().sql());
     assertEquals(3, parsed.token());
     assertThrows(SqlException.class, () -> Statements.prepared("SELECT 1; SELECT 2", List.of()));
+  }
+
+  @Test
+  void theWarmUpStaysWithinTheSubset() {
+    assertDoesNotThrow(Statements::warmUp);
   }
 
   private static Parsed only(String sql) {
