@@ -190,6 +190,7 @@ final class Cluster {
         new Environment(
             node,
             new SerialThread(node, random),
+            task -> node.schedule(random.nextLong(MILLIS), task),
             workers,
             task -> node.schedule(random.nextLong(MILLIS), task),
             workers,

@@ -71,7 +71,7 @@ public final class Backups {
     stored.release();
     try (Storage.Edits edits = storage.edit()) {
       edits.deleteRange(Space.FRAMES, new byte[1], StorageKeys.LAST);
-      edits.deleteRange(Space.OUTCOMES, new byte[1], StorageKeys.LAST);
+
       Meta.putRestoredAboveTs(edits, aboveTs);
       Meta.put(
           edits,

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.LogRecord;
-import tidemark.sql.Catalog;
+import tidemark.sql.Plans;
 
 /**
  * A link in the chain of a tenure's commits. A worker holds the link at which its snapshot stands
@@ -14,7 +14,7 @@ import tidemark.sql.Catalog;
 final class Commit {
   private final List<LogRecord> records;
   private final List<Run> runs;
-  private final @Nullable Catalog catalog;
+  private final @Nullable Plans newPlans;
   private final long rowsSoFar;
   private final long bytesSoFar;
   private volatile @Nullable Commit next;
@@ -25,10 +25,10 @@ final class Commit {
   }
 
   private Commit(
-      List<LogRecord> records, List<Run> runs, @Nullable Catalog catalog, long rows, long bytes) {
+      List<LogRecord> records, List<Run> runs, @Nullable Plans newPlans, long rows, long bytes) {
     this.records = records;
     this.runs = runs;
-    this.catalog = catalog;
+    this.newPlans = newPlans;
     this.rowsSoFar = rows;
     this.bytesSoFar = bytes;
   }
@@ -47,7 +47,8 @@ final class Commit {
       rows += run.rows();
     }
     long bytes = bytesSoFar + changes.memoryBytes() + 300L * listed.size();
-    return new Commit(listed, unlisted, changes.newCatalog(), rows, bytes);
+    return new Commit(
+        listed, unlisted, changes.newCatalog() == null ? null : transaction.plans(), rows, bytes);
   }
 
   void link(Commit following) {
@@ -67,9 +68,9 @@ final class Commit {
     return runs;
   }
 
-  /** The catalog that it made, if it made one. */
-  @Nullable Catalog catalog() {
-    return catalog;
+  /** Those of the catalog that it made, if it made one. */
+  @Nullable Plans newPlans() {
+    return newPlans;
   }
 
   long rowsSince(Commit earlier) {

@@ -69,6 +69,7 @@ public final class DiskDatabase implements AutoCloseable {
         new Environment(
             scheduler,
             pool("sequencer", 1),
+            pool("speculator", Math.clamp(cores / 2, 1, 4)),
             // Pools of their own, none with every core, so that no kind of work shuts out another.
             // Each has a few threads even so, for one slow statement not to hold up the next.
             pool("writer", Math.max(4, cores / 2)),

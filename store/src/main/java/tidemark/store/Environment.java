@@ -9,6 +9,7 @@ import tidemark.core.Scheduler;
  * The threads, clocks and randomness of a replica.
  *
  * @param sequencer runs one task at a time, in order
+ * @param speculators run small statements for the sequencer when it is busy
  * @param writers run statements too large for the sequencer
  * @param readers run queries
  * @param copiers serve fetches, layouts and the kept log
@@ -20,6 +21,7 @@ import tidemark.core.Scheduler;
 public record Environment(
     Scheduler scheduler,
     Executor sequencer,
+    Executor speculators,
     Executor writers,
     Executor readers,
     Executor copiers,
@@ -31,11 +33,29 @@ public record Environment(
   /** Runs everything on the scheduler. */
   public static Environment on(Scheduler thread, LongSupplier wallMicros, RandomGenerator random) {
     return new Environment(
-        thread, thread, thread, thread, thread, thread, wallMicros, thread::nowNanos, random);
+        thread,
+        thread,
+        thread,
+        thread,
+        thread,
+        thread,
+        thread,
+        wallMicros,
+        thread::nowNanos,
+        random);
   }
 
   Environment withSequencer(Executor other) {
     return new Environment(
-        scheduler, other, writers, readers, copiers, folder, wallMicros, nanos, random);
+        scheduler,
+        other,
+        speculators,
+        writers,
+        readers,
+        copiers,
+        folder,
+        wallMicros,
+        nanos,
+        random);
   }
 }

@@ -123,7 +123,7 @@ final class Execution implements Workspace {
     List<Scanned> scanned = new ArrayList<>();
     Query query;
     try {
-      query = Queries.plan(transaction.plans(), read.call());
+      query = Queries.asQuery(transaction.plan(read.call().shape()));
       query.execute(read.call(), rows, scanned);
     } catch (SqlException e) {
       throw e.state().equals(Database.UNAVAILABLE) ? e : StoreErrors.staleRead();
@@ -137,7 +137,7 @@ final class Execution implements Workspace {
 
   private StepResult run(Write.Step step) {
     Call call = step.call();
-    Plan plan = transaction.plans().plan(call.shape());
+    Plan plan = transaction.plan(call.shape());
     List<Scanned> scanned = new ArrayList<>();
     if (!step.moreArguments().isEmpty()) {
       if (plan instanceof Mutation mutation && plan.columns().isEmpty()) {

@@ -10,7 +10,7 @@ import tidemark.api.WriteOutcome;
 import tidemark.api.WriteOutcome.StepResult;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.sql.Catalog;
+import tidemark.sql.Plans;
 
 /**
  * A transaction too large for the sequencer. It passes back and forth between the sequencer and a
@@ -210,9 +210,9 @@ final class Job extends OpenTransaction implements Execution.Observer {
     Commit at = position;
     while (at != null && at != target) {
       at = at.next();
-      Catalog catalog = at.catalog();
+      Plans newPlans = at.newPlans();
       if (isOver
-          || (catalog != null && !transaction.survives(catalog))
+          || (newPlans != null && !transaction.survives(newPlans))
           || (rebase == null ? reads.conflictsWith(at) : !rebase.pass(at, reads))) {
         return false;
       }

@@ -134,7 +134,7 @@ final class Pipeline {
     recent.close(lastTs);
     return sinceTs == lastTs
         || (sinceTs < lastTs
-            && recent.unchangedThrough(reading.scanned(), reading.filters(), sinceTs) >= lastTs);
+            && recent.unchangedThrough(reading.scanned(), reading, sinceTs) >= lastTs);
   }
 
   /**

@@ -15,7 +15,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.sql.Call;
-import tidemark.sql.Plans;
+import tidemark.sql.Plan;
 import tidemark.sql.Query;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
@@ -27,8 +27,8 @@ final class Queries {
 
   private Queries() {}
 
-  static Query plan(Plans plans, Call call) {
-    if (plans.plan(call.shape()) instanceof Query query) {
+  static Query asQuery(Plan plan) {
+    if (plan instanceof Query query) {
       return query;
     }
     throw new SqlException("25006", "cannot run a statement that writes as a read");
@@ -89,7 +89,7 @@ final class Queries {
         };
     try (LayeredRows rows = new LayeredRows(layers, watch)) {
       List<Scanned> scanned = new ArrayList<>();
-      ResultRows result = plan(view.plans(), call).execute(call, rows, scanned);
+      ResultRows result = asQuery(view.plans().plan(call.shape())).execute(call, rows, scanned);
       return new Fill(result, scanned, view.plans().catalog().version(), fromTs, throughTs);
     }
   }

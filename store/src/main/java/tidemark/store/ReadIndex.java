@@ -44,7 +44,7 @@ final class ReadIndex {
   private int prefixCount;
 
   void add(Reading reading) {
-    ScanFilters filters = reading.plan() == null ? null : reading.filters();
+
     for (Scanned scanned : reading.scanned()) {
       KeyRange range = scanned.range();
       Hull hull = hulls.computeIfAbsent(range.indexId(), _ -> new Hull());
@@ -55,7 +55,7 @@ final class ReadIndex {
         hull.high = range.high();
       }
       long hash = hash(range.indexId(), range.low(), sharedColumnsLength(range));
-      if (filters == null || !file(hash, new Range(scanned, filters))) {
+      if (!reading.isFiltered() || !file(hash, new Range(scanned, reading))) {
         addPrefix(hash);
       }
     }

@@ -1,6 +1,7 @@
 package tidemark.store;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Call;
 import tidemark.sql.Mutation;
@@ -9,35 +10,50 @@ import tidemark.sql.Query;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 
-/**
- * The ranges that one statement read.
- *
- * @param plan null if any change in the ranges matters
- */
-record Reading(@Nullable Plan plan, Call call, List<Scanned> scanned) {
-  private static final ScanFilters EVERYTHING = allColumns(null);
+/** The ranges that one statement read, and which changes in them matter to it. */
+final class Reading implements ScanFilters {
+  private final @Nullable Plan plan;
+  private final Call call;
+  private final List<Scanned> scanned;
 
-  ScanFilters filters() {
-    return switch (plan) {
-      case Query query when !query.locksRows() -> query.filters(call);
-      case Query query -> allColumns(query.filters(call));
-      // A row is written whole, so a change to any of its columns would be lost.
-      case Mutation mutation -> allColumns(mutation.filters(call));
-      case null, default -> EVERYTHING;
-    };
+  /** Worked out only when a change falls in a range, which is seldom. */
+  private volatile @Nullable ScanFilters filters;
+
+  /** With no plan, every change in the ranges matters. */
+  Reading(@Nullable Plan plan, Call call, List<Scanned> scanned) {
+    this.plan = plan;
+    this.call = call;
+    this.scanned = scanned;
   }
 
-  private static ScanFilters allColumns(@Nullable ScanFilters rows) {
-    return new ScanFilters() {
-      @Override
-      public long columns(int scan) {
-        return -1;
-      }
+  List<Scanned> scanned() {
+    return scanned;
+  }
 
-      @Override
-      public boolean mayKeep(int scan, byte[] row, int offset, int length) {
-        return rows == null || rows.mayKeep(scan, row, offset, length);
-      }
-    };
+  boolean isFiltered() {
+    return plan != null;
+  }
+
+  /** A row is written whole, so for a write a change to any of its columns would be lost. */
+  @Override
+  public long columns(int scan) {
+    return plan instanceof Query query && !query.locksRows() ? filters().columns(scan) : -1;
+  }
+
+  @Override
+  public boolean mayKeep(int scan, byte[] row, int offset, int length) {
+    return plan == null || filters().mayKeep(scan, row, offset, length);
+  }
+
+  private ScanFilters filters() {
+    ScanFilters known = filters;
+    if (known == null) {
+      known =
+          plan instanceof Query query
+              ? query.filters(call)
+              : ((Mutation) Objects.requireNonNull(plan)).filters(call);
+      filters = known;
+    }
+    return known;
   }
 }

@@ -26,6 +26,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
@@ -102,6 +103,7 @@ final class RocksStorage implements Storage, AutoCloseable {
     switch (space) {
       case ROWS -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
+        table.setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
         // Each scan seeks in every file of level 0, so they are kept few.
         options.setLevel0FileNumCompactionTrigger(2);
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.05);

@@ -2,6 +2,7 @@ package tidemark.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.sql.Plans;
 
 /** A transaction whose parts have all run in the sequencer. */
 final class SmallTransaction extends OpenTransaction implements Execution.Observer {
@@ -16,8 +17,12 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
   boolean isDoomed;
   private int rowsLeft;
 
+  SmallTransaction(Plans plans, StoreLimits limits) {
+    this(new Transaction(plans, limits), limits.inlineRows());
+  }
+
   /** The rows are those that it may touch, in all its parts together, before it needs a worker. */
-  SmallTransaction(Transaction transaction, int rows) {
+  private SmallTransaction(Transaction transaction, int rows) {
     this.transaction = transaction;
     this.rowsLeft = rows;
   }

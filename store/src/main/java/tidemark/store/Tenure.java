@@ -20,7 +20,6 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.sql.Catalog;
 
 /**
  * Runs writes while this replica leads. All of it is forgotten when the tenure ends.
@@ -32,7 +31,7 @@ import tidemark.sql.Catalog;
 final class Tenure {
   private static final int MAX_OPEN = 20_000;
   private static final int MAX_JOBS = 1_024;
-  private static final int MAX_INLINE_BYTES = 64 << 10;
+
   private static final long IDLE_LIMIT_NANOS = 60 * Scheduler.SECONDS;
   private static final long SWEEP_NANOS = Scheduler.SECONDS;
 
@@ -41,6 +40,7 @@ final class Tenure {
   private final StoreLimits limits;
   private final LongAdder retries;
   private final Reservation reservation;
+  private final Speculator speculator = new Speculator(this);
   private final Map<Request.Id, Request> running = new LinkedHashMap<>();
   private final Map<UUID, OpenTransaction> open = new LinkedHashMap<>();
   private final Set<Reply<Long>> proofs = new LinkedHashSet<>();
@@ -113,26 +113,34 @@ final class Tenure {
     } else if (known instanceof Job job) {
       job.isBusy = true;
       job.run(request);
+    } else if (known instanceof SmallTransaction small) {
+      runSmall(request, small);
     } else {
-      runSmall(request, (SmallTransaction) known);
+      speculator.submit(request);
     }
   }
 
-  private void runSmall(Request request, @Nullable SmallTransaction before) {
+  /** Runs a part here and now. */
+  void runSmall(Request request, @Nullable SmallTransaction before) {
     if (before != null && !before.check(pipeline)) {
       abort(request, List.of(), StoreErrors.staleRead());
       return;
     }
     SmallTransaction small =
-        before == null
-            ? new SmallTransaction(new Transaction(pipeline.plans(), limits), limits.inlineRows())
-            : before.copy();
+        before == null ? new SmallTransaction(pipeline.plans(), limits) : before.copy();
+    small.transaction.adopt(pipeline.plans());
+    settle(
+        Attempt.run(request, small, pipeline.view(), pipeline.layers(), pipeline.sequences()),
+        before);
+  }
+
+  /** Acts on an attempt whose reads hold at the head. Before it, the transaction was as given. */
+  void settle(Attempt attempt, @Nullable SmallTransaction before) {
+    Request request = attempt.request();
+    SmallTransaction small = attempt.small();
     Transaction transaction = small.transaction;
-    transaction.adopt(pipeline.plans());
-    Execution execution =
-        new Execution(
-            request, transaction, pipeline.view(), pipeline.layers(), pipeline.sequences(), small);
-    if (Request.bytes(request.write) > MAX_INLINE_BYTES || !execution.run()) {
+    Execution execution = attempt.execution();
+    if (!attempt.isComplete()) {
       startJob(request, before);
       return;
     }
@@ -192,15 +200,14 @@ final class Tenure {
   }
 
   long commit(Transaction transaction, List<Long> runIds) {
-    Catalog catalog = transaction.changes().newCatalog();
-    if (catalog == null) {
+    if (transaction.changes().newCatalog() == null) {
       return pipeline.commit(transaction, runIds);
     }
     // The log holds a schema change to touch everything. Spare those whose tables it leaves alone.
     List<SmallTransaction> spared = new ArrayList<>();
     for (OpenTransaction other : open.values()) {
       if (other instanceof SmallTransaction small) {
-        small.isDoomed |= !small.transaction.survives(catalog);
+        small.isDoomed |= !small.transaction.survives(transaction.plans());
         if (small.check(pipeline)) {
           spared.add(small);
         }
@@ -290,6 +297,10 @@ final class Tenure {
     pipeline.close();
     proofs.forEach(reply -> reply.fail(why));
     running.values().forEach(request -> request.replies.forEach(reply -> reply.fail(why)));
+  }
+
+  boolean isOver() {
+    return isOver;
   }
 
   Pipeline pipeline() {

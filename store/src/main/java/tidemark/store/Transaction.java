@@ -1,19 +1,29 @@
 package tidemark.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import tidemark.core.SqlException;
 import tidemark.sql.Catalog;
+import tidemark.sql.Definition;
+import tidemark.sql.Plan;
 import tidemark.sql.Plans;
+import tidemark.sql.Shape;
 import tidemark.sql.Table;
 
 /** What a transaction has written so far, and the schema as it sees it. */
 final class Transaction {
+  private static final int MAX_SHAPES = 64;
+
   private final Changes changes;
 
   /** The primary indexes of the tables that it has read or written. */
   private final Set<Integer> tables = new TreeSet<>();
 
+  private final List<Shape> shapes = new ArrayList<>(2);
+  private boolean dependsOnWholeSchema;
   private Plans plans;
 
   Transaction(Plans plans, StoreLimits limits) {
@@ -28,6 +38,8 @@ final class Transaction {
   Transaction copy() {
     Transaction copy = new Transaction(plans, changes.copy());
     copy.tables.addAll(tables);
+    copy.shapes.addAll(shapes);
+    copy.dependsOnWholeSchema = dependsOnWholeSchema;
     return copy;
   }
 
@@ -55,11 +67,33 @@ final class Transaction {
     plans = new Plans(after);
   }
 
-  /** Whether it can go on after another transaction has made this catalog. */
-  boolean survives(Catalog other) {
-    return changes.newCatalog() == null
-        && tables.stream()
-            .allMatch(id -> Objects.equals(catalog().tableOfIndex(id), other.tableOfIndex(id)));
+  /** Plans a statement, and notes that the transaction depends on its meaning. */
+  Plan plan(Shape shape) {
+    Plan plan = plans.plan(shape);
+    if (plan instanceof Definition || shapes.size() == MAX_SHAPES) {
+      dependsOnWholeSchema = true;
+    } else if (!shapes.contains(shape)) {
+      shapes.add(shape);
+    }
+    return plan;
+  }
+
+  /**
+   * Whether it can go on after another transaction has changed the schema to this. A statement may
+   * name a table and yet read nothing of it, so each is planned anew.
+   */
+  boolean survives(Plans other) {
+    try {
+      return !dependsOnWholeSchema
+          && tables.stream()
+              .allMatch(
+                  id ->
+                      Objects.equals(catalog().tableOfIndex(id), other.catalog().tableOfIndex(id)))
+          && shapes.stream()
+              .allMatch(shape -> plans.plan(shape).columns().equals(other.plan(shape).columns()));
+    } catch (SqlException noLongerValid) {
+      return false;
+    }
   }
 
   /** Moves on to the database's plans. It must have survived every schema change up to them. */

@@ -165,6 +165,7 @@ class ReplicationTest {
 
   @Test
   void aRestoreStartsANewHistoryAndLosesTheTokensInBetween() throws IOException {
+
     long kept = cluster.run("INSERT INTO t VALUES (1, 'kept')");
     Path backup = root.resolve("backup");
     assertTrue(cluster.running.get(cluster.leader()).backup(backup) >= kept);

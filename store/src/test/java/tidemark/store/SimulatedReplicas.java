@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -53,6 +54,7 @@ final class SimulatedReplicas {
           new Environment(
               life,
               life,
+              task -> life.schedule(random.nextLong(300 * MICROS), task),
               slow,
               life,
               life,
@@ -132,6 +134,19 @@ final class SimulatedReplicas {
   void elect(Member member) {
     leader = member;
     members.forEach(each -> each.replica.onLeader(member.name));
+  }
+
+  /** Starts every replica on a new log, from a backup of this storage. */
+  void restoreFrom(MemoryStorage storage) {
+    MemoryStorage backup = storage.copy();
+    Backups.beginNewHistory(backup, 0);
+    log.clear();
+    log.addAll(Collections.nCopies((int) Backups.RESTORED.getIndex() + 1, new byte[0]));
+    for (Member member : members) {
+      member.flushed = backup;
+      member.crash();
+    }
+    settle();
   }
 
   void settle() {

@@ -88,6 +88,19 @@ class TransactionsTest {
   }
 
   @Test
+  void aRepeatGetsTheFirstOutcomeAfterARestore() {
+    Write increment = whole(step("UPDATE t SET n = n + 1 WHERE id = 1"));
+    long issuedTs = db.database().closedTs();
+    long label =
+        db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label();
+    db.restoreFrom(db.leader.storage);
+    assertEquals(
+        label,
+        db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label());
+    assertEquals("1", db.select("SELECT n FROM t WHERE id = 1"));
+  }
+
+  @Test
   void aClockThatJumpsAYearAndBackNeitherRepeatsAWriteNorStopsExpiry() {
     Write increment = whole(step("UPDATE t SET n = n + 1 WHERE id = 1"));
     long issuedTs = db.database().closedTs();
@@ -189,6 +202,20 @@ class TransactionsTest {
   void aChangeToItsTableEndsAnOpenTransaction() {
     db.write(part(id, 0, STAY_OPEN, step("INSERT INTO t VALUES (3, 0, 'c')")));
     db.run("CREATE INDEX by_n ON t (n)");
+    assertEquals("40001", state(db.write(part(id, 1, COMMIT))));
+  }
+
+  @Test
+  void droppingATableEndsATransactionThatNamedItButReadNothing() {
+    db.run("CREATE TABLE other (id int PRIMARY KEY)");
+    db.write(
+        part(
+            id,
+            0,
+            STAY_OPEN,
+            step("SELECT * FROM other WHERE id BETWEEN 2 AND 1"),
+            step("DELETE FROM t")));
+    db.run("DROP TABLE other");
     assertEquals("40001", state(db.write(part(id, 1, COMMIT))));
   }
 
