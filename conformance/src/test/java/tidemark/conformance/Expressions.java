@@ -13,6 +13,7 @@ import static tidemark.core.SqlType.TIMESTAMPTZ;
 import static tidemark.core.SqlType.UNKNOWN;
 import static tidemark.core.SqlType.VARCHAR;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import tidemark.conformance.TableModel.Field;
@@ -21,15 +22,18 @@ import tidemark.core.SqlType;
 /**
  * Makes well-typed random expressions over some columns.
  *
+ * @param tables what subqueries may read
  * @param risky whether they may fail on some values, as by overflow or division by zero
  * @param parameters whether constants may be sent as parameters
  */
-record Expressions(Dice dice, List<Field> scope, boolean risky, boolean parameters) {
+record Expressions(
+    Dice dice, List<Field> scope, List<TableModel> tables, boolean risky, boolean parameters) {
   private static final List<SqlType> NUMBERS = List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, DOUBLE);
   private static final List<SqlType> TIMES = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
 
-  Expressions withoutParameters() {
-    return new Expressions(dice, scope, risky, false);
+  /** For an expression that is written twice and must be seen to be the same. */
+  Expressions repeatable() {
+    return new Expressions(dice, scope, List.of(), risky, false);
   }
 
   /** A type, most often that of a column. */
@@ -43,8 +47,17 @@ record Expressions(Dice dice, List<Field> scope, boolean risky, boolean paramete
       return leaf(type);
     }
     int inner = depth - 1;
-    return switch (dice.between(0, 9)) {
-      case 0 -> "coalesce(" + of(narrower(type), inner) + ", " + of(type, inner) + ")";
+    return switch (dice.between(0, 10)) {
+      case 0 ->
+          dice.pick("coalesce(", "coalesce(", "greatest(", "least(")
+              + of(narrower(type), inner)
+              + ", "
+              + of(type, inner)
+              + ")";
+      case 10 ->
+          tables.isEmpty()
+              ? "nullif(" + of(type, inner) + ", " + leaf(type) + ")"
+              : scalarSubquery(type);
       case 1 ->
           "case when %s then %s%s end"
               .formatted(
@@ -70,6 +83,12 @@ record Expressions(Dice dice, List<Field> scope, boolean risky, boolean paramete
       };
     }
     SqlType type = anyType();
+    if (!tables.isEmpty() && dice.percent(12)) {
+      Subquery rows = subquery();
+      String select = "(select " + rows.values().of(comparable(type), 0) + rows.from() + ")";
+      String operator = dice.pick(" in ", " not in ", " = any ", " > all ", " <= any ");
+      return dice.percent(35) ? "exists " + select : "(" + leaf(type) + operator + select + ")";
+    }
     return "(" + test(of(type, dice.percent(70) ? 0 : depth), type, depth) + ")";
   }
 
@@ -120,6 +139,28 @@ record Expressions(Dice dice, List<Field> scope, boolean risky, boolean paramete
     };
   }
 
+  private record Subquery(Expressions values, String from, List<Field> key) {}
+
+  private Subquery subquery() {
+    TableModel table = dice.pick(tables);
+    List<Field> visible = new ArrayList<>(TableModel.qualify("s", table.fields()));
+    if (dice.percent(60)) {
+      visible.addAll(scope);
+    }
+    Expressions values = new Expressions(dice, visible, List.of(), risky, parameters);
+    List<Field> key = TableModel.qualify("s", table.primaryKey());
+    return new Subquery(values, " from " + table.name() + " s" + Queries.where(values, key), key);
+  }
+
+  private String scalarSubquery(SqlType type) {
+    Subquery rows = subquery();
+    if (type == BIGINT && dice.percent(50)) {
+      return "(select count(*)" + rows.from() + ")";
+    }
+    return "(select %s%s order by %s limit 1)"
+        .formatted(rows.values().of(type, 0), rows.from(), TableModel.names(rows.key()));
+  }
+
   private String leaf(SqlType type) {
     List<Field> fields = scope.stream().filter(field -> field.type() == type).toList();
     return fields.isEmpty() || dice.percent(10) ? constant(type) : dice.pick(fields).name();
@@ -137,11 +178,31 @@ record Expressions(Dice dice, List<Field> scope, boolean risky, boolean paramete
     if (type == DATE) {
       return "(" + of(DATE, depth) + dice.pick(" + ", " - ") + dice.between(0, 40) + ")";
     }
+    if (type.isTemporal()) {
+      String interval =
+          dice.pick(
+              "1 day",
+              "24 hours",
+              "1 month",
+              "-90 minutes",
+              "1 year 2 days",
+              "15 seconds",
+              "2 weeks");
+      return "(" + of(type, depth) + dice.pick(" + ", " - ") + "interval '" + interval + "')";
+    }
     return type == BOOLEAN ? condition(depth) : leaf(type);
   }
 
   private String arithmetic(SqlType type, int depth) {
     String left = of(type, depth);
+    if (dice.percent(20) && (type == NUMERIC || type == DOUBLE)) {
+      String call = dice.pick("abs(%s)", "round(%s)", "floor(%s)", "ceil(%s)");
+      return (type == NUMERIC && dice.percent(30) ? "round(%s, " + dice.between(-1, 3) + ")" : call)
+          .formatted(left);
+    }
+    if (dice.percent(15) && type == INTEGER) {
+      return "length(" + of(TEXT, depth) + ")";
+    }
     if (!risky && type != NUMERIC) {
       return type == DOUBLE
           ? "(" + dice.pick("- " + left, left + " + 0.5") + ")"

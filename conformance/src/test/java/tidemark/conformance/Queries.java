@@ -17,16 +17,16 @@ final class Queries {
   private final List<Field> rowIdentity = new ArrayList<>();
   private final Expressions expressions;
 
-  private Queries(Dice dice) {
+  private Queries(List<TableModel> tables, Dice dice) {
     this.dice = dice;
-    expressions = new Expressions(dice, scope, dice.percent(15), dice.percent(50));
+    expressions = new Expressions(dice, scope, tables, dice.percent(15), dice.percent(50));
     if (expressions.risky()) {
       leeway.addAll(List.of(Leeway.WHICH_ERROR, Leeway.WHETHER_ERROR));
     }
   }
 
   static Step withoutTables(Dice dice) {
-    Expressions expressions = new Expressions(dice, List.of(), true, dice.percent(50));
+    Expressions expressions = new Expressions(dice, List.of(), List.of(), true, dice.percent(50));
     String sql = "select " + expressions.of(expressions.anyType(), dice.between(1, 3));
     // PostgreSQL folds constants even in branches that are never taken.
     boolean branches = sql.matches("(?s).*(case|coalesce| and | or | in |null|«\\w+»).*");
@@ -36,7 +36,7 @@ final class Queries {
   }
 
   static Step over(List<TableModel> tables, Dice dice) {
-    return new Queries(dice).select(tables);
+    return new Queries(tables, dice).select(tables);
   }
 
   /** A {@code WHERE} clause that often binds the first columns of a key. */
@@ -80,7 +80,18 @@ final class Queries {
   private String enter(TableModel table, String alias) {
     scope.addAll(TableModel.qualify(alias, table.fields()));
     rowIdentity.addAll(TableModel.qualify(alias, table.primaryKey()));
-    return table.name() + dice.pick(" ", " as ") + alias;
+    if (dice.percent(90)) {
+      return table.name() + dice.pick(" ", " as ") + alias;
+    }
+    Expressions inner =
+        new Expressions(dice, table.fields(), List.of(), false, expressions.parameters());
+    String limit = dice.maybe(40, " order by " + TableModel.names(table.primaryKey()) + " limit 4");
+    return "(select * from "
+        + table.name()
+        + where(inner, table.primaryKey())
+        + limit
+        + ") "
+        + alias;
   }
 
   private String join(TableModel table, String alias) {
@@ -161,8 +172,7 @@ final class Queries {
     SqlType type = expressions.anyType();
     // The cast keeps a bare integer from being taken for a position.
     return representative(
-        "cast(" + expressions.withoutParameters().of(type, 1) + " as " + type.sqlName() + ")",
-        type);
+        "cast(" + expressions.repeatable().of(type, 1) + " as " + type.sqlName() + ")", type);
   }
 
   private String aggregate() {

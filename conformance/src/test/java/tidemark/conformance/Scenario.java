@@ -41,7 +41,7 @@ final class Scenario {
       if (run(created.step())) {
         tables.add(created.after());
         dice.repeat(0, 2, () -> change(definitions.createIndex(tables.getLast(), newIndexName())));
-        dice.repeat(8, 24, () -> run(new Writes(tables.getLast(), dice).insert()));
+        dice.repeat(8, 24, () -> run(new Writes(tables.getLast(), tables, dice).insert()));
       }
     }
     for (int i = 0; i < ROUNDS && !diverged; i++) {
@@ -65,7 +65,7 @@ final class Scenario {
       if (transactions && dice.percent(20)) {
         transaction();
       } else {
-        run(new Writes(table, dice).any());
+        run(new Writes(table, tables, dice).any());
       }
       // Earlier answers may be cached, and the write may have changed them.
       dice.some(queries, 2, 4).forEach(this::run);
@@ -86,7 +86,7 @@ final class Scenario {
     for (int i = dice.between(1, 4); i > 0 && alive; i--) {
       Step step =
           queries.isEmpty() || dice.percent(60)
-              ? new Writes(dice.pick(tables), dice).any()
+              ? new Writes(dice.pick(tables), tables, dice).any()
               : dice.pick(queries);
       // A failure on one side only would abort that side's transaction.
       alive = run(step) && !step.leeway().contains(Step.Leeway.WHETHER_ERROR);

@@ -29,7 +29,7 @@ import tidemark.testkit.Postgres;
 
 /** Input, output, casts and arithmetic, value by value, against PostgreSQL. */
 class ValuesTest {
-  private static final int ROUNDS = 1500 * Integer.getInteger("seeds", 1);
+  private static final int ROUNDS = Integer.getInteger("rounds", 1500);
 
   @AutoClose private static Postgres server;
 
@@ -78,6 +78,7 @@ class ValuesTest {
             + "|2027-01-05 10:00+16|2027-01-05 10:00 America/New_York|2027-01-05 10:00 UTC"
             + "|2027-01-05 10:00 No/Where|2027-01-05 12:30 am|2027-01-05 1:30PM|0044-03-15 10:00 BC"
             + "|0044-03-15 BC +01|epoch|-infinity|12345-01-01|294277-01-02|5874898-01-01|4714-11-23 BC"
+            + "|1 Mar 2019|Mar 1, 2019|01-Mar-19|march 1 2019 10:00 +02|1/MAR/1969|30 Feb 2019|1 Marc 2019"
             + "|1890-01-01 12:00+00|20270105T101112|2027-01|x||2027-01-05 10|2027-01-05 10:00 GMT+2";
     List.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)
         .forEach(type -> inputs.put(type, times));

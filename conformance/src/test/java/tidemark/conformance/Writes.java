@@ -14,10 +14,16 @@ final class Writes {
   private final Expressions expressions;
   private final Set<Leeway> leeway = EnumSet.of(Leeway.ROW_ORDER);
 
-  Writes(TableModel table, Dice dice) {
+  Writes(TableModel table, List<TableModel> tables, Dice dice) {
     this.table = table;
     this.dice = dice;
-    expressions = new Expressions(dice, table.fields(), dice.percent(8), dice.percent(50));
+    expressions =
+        new Expressions(
+            dice,
+            TableModel.qualify(table.name(), table.fields()),
+            tables,
+            dice.percent(8),
+            dice.percent(50));
   }
 
   Step any() {
@@ -25,8 +31,22 @@ final class Writes {
       case 0 -> finish("delete from " + table.name() + selection());
       case 1, 2, 3 -> updateMany();
       case 4, 5 -> updateOne();
+      case 6 -> insertSelected();
       default -> insert();
     };
+  }
+
+  /** Copies changed rows of the table into itself, in an order that decides every conflict. */
+  private Step insertSelected() {
+    leeway.addAll(List.of(Leeway.WHICH_ERROR, Leeway.WHETHER_ERROR));
+    List<String> values =
+        table.fields().stream()
+            .map(field -> dice.percent(60) ? field.name() : expressions.of(field.type(), 1))
+            .toList();
+    String order = TableModel.names(TableModel.qualify(table.name(), table.primaryKey()));
+    return finish(
+        "insert into %1$s select %2$s from %1$s%3$s order by %4$s limit 5 on conflict do nothing"
+            .formatted(table.name(), String.join(", ", values), selection(), order));
   }
 
   Step insert() {
@@ -52,7 +72,8 @@ final class Writes {
   }
 
   private String value(Field field) {
-    Expressions constants = new Expressions(dice, List.of(), false, expressions.parameters());
+    Expressions constants =
+        new Expressions(dice, List.of(), List.of(), false, expressions.parameters());
     return switch (dice.between(0, 29)) {
       case 0 -> "default";
       case 1, 2 -> table.primaryKey().contains(field) ? constants.constant(field.type()) : "null";
@@ -70,7 +91,7 @@ final class Writes {
       case 3, 4 -> {
         List<Field> scope = new ArrayList<>(TableModel.qualify(table.name(), table.fields()));
         scope.addAll(TableModel.qualify("excluded", table.fields()));
-        Expressions both = new Expressions(dice, scope, false, expressions.parameters());
+        Expressions both = new Expressions(dice, scope, List.of(), false, expressions.parameters());
         yield target
             + " do update"
             + assignments(table.fields(), both)
@@ -129,7 +150,8 @@ final class Writes {
     if (expressions.risky()) {
       leeway.addAll(List.of(Leeway.WHICH_ERROR, Leeway.WHETHER_ERROR));
     }
-    String returned = dice.percent(60) ? "*" : expressions.of(expressions.anyType(), 1);
+    String returned =
+        dice.percent(60) ? "*" : expressions.repeatable().of(expressions.anyType(), 1);
     return new Step(sql + dice.maybe(40, " returning " + returned), leeway);
   }
 }

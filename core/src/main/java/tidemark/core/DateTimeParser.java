@@ -5,16 +5,25 @@ import static tidemark.core.DateTimes.MICROS_PER_SECOND;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads dates and timestamps: a date ({@code 2027-01-31}, {@code 2027/1/31}, {@code 20270131},
- * {@code 1/31/2027}), then perhaps a time, an offset or zone name, and {@code BC}. As in
- * PostgreSQL, each type accepts every part and drops those that it has no use for.
+ * {@code 1/31/2027}, {@code 31 Jan 2027}, {@code January 31, 2027}), then perhaps a time, an offset
+ * or zone name, and {@code BC}. As in PostgreSQL, each type accepts every part and drops those that
+ * it has no use for.
  */
 final class DateTimeParser {
+  private static final Pattern NAMED_MONTH =
+      Pattern.compile(
+          "(?:(\\d{1,2})[ /-]([A-Za-z]+)|([A-Za-z]+)[ /-](\\d{1,2}))(?:, ?|[ /-])(\\d+)");
+
   private final SqlType type;
   private final String text;
   private int position;
@@ -32,10 +41,10 @@ final class DateTimeParser {
 
   static long parse(SqlType type, String text, ZoneId zone) {
     DateTimeParser parser = new DateTimeParser(type, TextFormat.trim(text));
-    return parser.atDigit() ? parser.value(zone) : parser.namedValue();
+    return parser.atDigit() ? parser.value(zone) : parser.namedValue(zone);
   }
 
-  private long namedValue() {
+  private long namedValue(ZoneId zone) {
     return switch (Comparisons.lower(text)) {
       case "infinity", "+infinity" -> DateTimes.INFINITY;
       case "-infinity" -> DateTimes.MINUS_INFINITY;
@@ -43,7 +52,7 @@ final class DateTimeParser {
       // These would freeze one moment into a cached plan or result.
       case "now", "today", "tomorrow", "yesterday" ->
           throw ValueErrors.unsupported("the date/time input " + ValueErrors.quote(text));
-      default -> throw syntax();
+      default -> value(zone);
     };
   }
 
@@ -73,6 +82,11 @@ final class DateTimeParser {
   }
 
   private void readDate() {
+    Matcher named = startsAsIso() ? null : NAMED_MONTH.matcher(text);
+    if (named != null && named.lookingAt()) {
+      readNamedMonth(named);
+      return;
+    }
     int first = number();
     int firstDigits = position;
     char separator = position < text.length() ? text.charAt(position) : ' ';
@@ -93,11 +107,35 @@ final class DateTimeParser {
       month = second;
       day = third;
     } else {
-      boolean shortYear = position - thirdStart <= 2;
-      year = shortYear ? third + (third < 70 ? 2000 : 1900) : third;
+      year = fullYear(third, position - thirdStart);
       month = first;
       day = second;
     }
+  }
+
+  /** Spares the usual form a regular expression. */
+  private boolean startsAsIso() {
+    return NumberText.afterDigits(text, 0) == 4;
+  }
+
+  private void readNamedMonth(Matcher date) {
+    boolean dayFirst = date.group(1) != null;
+    String name = Comparisons.upper(date.group(dayFirst ? 2 : 3));
+    month =
+        Stream.of(Month.values())
+            .filter(
+                candidate ->
+                    candidate.name().equals(name) || candidate.name().substring(0, 3).equals(name))
+            .findFirst()
+            .orElseThrow(this::syntax)
+            .getValue();
+    day = Integer.parseInt(date.group(dayFirst ? 1 : 4));
+    position = date.start(5);
+    year = fullYear(number(), date.group(5).length());
+  }
+
+  private static int fullYear(int year, int digits) {
+    return digits > 2 ? year : year + (year < 70 ? 2000 : 1900);
   }
 
   private void readTime() {

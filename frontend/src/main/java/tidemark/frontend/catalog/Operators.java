@@ -7,13 +7,13 @@ import static tidemark.frontend.catalog.Datums.integer;
 import static tidemark.frontend.catalog.Datums.list;
 import static tidemark.frontend.catalog.Datums.text;
 
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Arithmetic;
 import tidemark.core.Like;
@@ -22,12 +22,13 @@ import tidemark.core.SqlType;
 
 /** SQL's operators and special syntax, for catalog queries. */
 final class Operators {
-  /** Ample for names, and small enough that a regular expression cannot overflow the stack. */
+  /** Ample for names, and it bounds the work of one match. */
   private static final int MAX_MATCHED_CHARS = 256;
 
-  /** Java would read these differently from PostgreSQL, or repeat them without reading any text. */
-  private static final Pattern UNPORTABLE =
-      Pattern.compile("\\[[:.=]|\\\\\\p{Alnum}|\\(\\?|\\{|\\(\\||\\|[|)]");
+  /**
+   * Escapes and groups that RE2 reads differently from PostgreSQL, and counts, which it unrolls.
+   */
+  private static final Pattern REFUSED = Pattern.compile("\\\\[[:alnum:]]|\\(\\?|\\{|\\[[.=]");
 
   private interface Test {
     boolean holds(Run run, Object left, Object right);
@@ -199,40 +200,17 @@ final class Operators {
     return text;
   }
 
+  /** Uses RE2, since a backtracking matcher could hold the thread for hours. */
   private static boolean finds(Run run, String text, String pattern, boolean ignoreCase) {
-    if (UNPORTABLE.matcher(pattern).find()) {
+    if (REFUSED.matcher(pattern).find()) {
       throw Datums.unsupported("the regular expression \"" + pattern + '"');
     }
+    run.charge((1L + text.length()) * pattern.length() / 8);
     try {
       int flags = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
-      return Pattern.compile(pattern, flags).matcher(new Metered(text, run)).find();
+      return Pattern.compile(pattern, flags).matcher(text).find();
     } catch (PatternSyntaxException e) {
       throw new SqlException("2201B", "invalid regular expression: " + e.getDescription());
-    }
-  }
-
-  /** Text whose reading counts as work, which stops a pattern that backtracks without end. */
-  private record Metered(String text, Run run) implements CharSequence {
-    @Override
-    public char charAt(int index) {
-      run.charge(1);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      run.charge(1);
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
     }
   }
 }
