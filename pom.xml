@@ -35,6 +35,7 @@
     <module>e2e</module>
     <module>client</module>
     <module>conformance</module>
+    <module>drivers</module>
   </modules>
 
   <properties>

@@ -196,3 +196,13 @@ insert into "Mixed Case" values (1, 'a', 2, 3)
 select "Id", "select", KEY, Value from "Mixed Case"
 select Id from "Mixed Case"
 drop table g, "Mixed Case"
+-- A literal in a definition is read once, in the time zone of that statement.
+create table z (id int primary key, at timestamptz default '2027-03-29 02:30' check (at >= '2027-03-29 02:30'))
+set time zone 'Asia/Kolkata'
+insert into z values (1) returning at
+insert into z values (2, '2027-03-29 02:30')
+select id from z x for no key update of x
+alter table z drop constraint if exists nosuch
+alter table z drop constraint z_at_check
+insert into z values (2, '2027-03-29 02:30')
+drop table z

@@ -1,0 +1,86 @@
+// Needs a cluster: one site in libpq's variables (PGHOST, PGPORT...), and another's port in FAR_PORT.
+import assert from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import pg from 'pg';
+import postgres from 'postgres';
+import postgres3 from 'postgres3';
+import * as pgToken from './pg-token.js';
+import * as postgresToken from './postgres-token.js';
+
+const farPort = Number(process.env.FAR_PORT);
+const near = new pg.Pool();
+const far = new pg.Pool({ port: farPort });
+const noon = new Date('2027-01-05T12:00:00.250Z');
+
+before(() =>
+  near.query(`
+    CREATE TABLE counters (name text PRIMARY KEY, value integer, seen timestamptz, ok boolean)`),
+);
+after(() => Promise.all([near.end(), far.end()]));
+
+test('node-postgres sends values, arrays and limits', async () => {
+  await near.query('INSERT INTO counters VALUES ($1, $2, $3, $4)', ["o'k", 1, noon, true]);
+  const { rows } = await near.query('SELECT * FROM counters WHERE name = ANY($1) LIMIT $2', [
+    ["o'k", 'a,"b"'],
+    5,
+  ]);
+  assert.deepEqual(rows, [{ name: "o'k", value: 1, seen: noon, ok: true }]);
+  await assert.rejects(near.query('INSERT INTO counters (name) VALUES ($1)', ["o'k"]), {
+    code: '23505',
+  });
+});
+
+test('node-postgres carries a token to another site', async () => {
+  const user = { token: '' };
+  for (let value = 0; value < 5; value++) {
+    await pgToken.withToken(near, user, (client) =>
+      client.query(
+        "INSERT INTO counters VALUES ('pg', $1) ON CONFLICT (name) DO UPDATE SET value = $1",
+        [value],
+      ),
+    );
+    const { rows } = await pgToken.withToken(far, user, (client) =>
+      client.query("SELECT value FROM counters WHERE name = 'pg'"),
+    );
+    assert.deepEqual(rows, [{ value }]);
+  }
+});
+
+const versions = {
+  'postgres.js 4': postgres,
+  'postgres.js 3': /** @type {typeof postgres} */ (/** @type {unknown} */ (postgres3)),
+};
+
+for (const [name, connect] of Object.entries(versions)) {
+  test(`${name} sends values and arrays, in a transaction`, async (t) => {
+    const sql = connect();
+    t.after(() => sql.end());
+    const row = { name: `${name} row`, value: 2, seen: noon, ok: false };
+    const rows = await sql.begin(async (transaction) => {
+      await transaction`INSERT INTO counters ${transaction(row)}`;
+      return transaction`SELECT * FROM counters WHERE name = ANY(${[row.name, 'absent']})`;
+    });
+    assert.deepEqual([...rows], [row]);
+  });
+
+  test(`${name} carries a token to another site`, async (t) => {
+    const [writer, reader] = [connect(), connect({ port: farPort })];
+    t.after(() => Promise.all([writer.end(), reader.end()]));
+    const user = { token: '' };
+    for (let value = 0; value < 5; value++) {
+      await postgresToken.withToken(
+        writer,
+        user,
+        (sql) => sql`
+          INSERT INTO counters VALUES (${name}, ${value})
+          ON CONFLICT (name) DO UPDATE SET value = excluded.value`,
+      );
+      const rows = await postgresToken.withToken(
+        reader,
+        user,
+        (sql) => sql`SELECT value FROM counters WHERE name = ${name}`,
+      );
+      assert.deepEqual([...rows], [{ value }]);
+    }
+  });
+}
