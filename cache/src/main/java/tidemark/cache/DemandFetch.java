@@ -154,6 +154,6 @@ final class DemandFetch {
     if (group > 0 && !index.hasLargeGroups) {
       range = KeyRange.prefix(range.indexId(), Arrays.copyOf(range.low(), group));
     }
-    return misses.sight((int) Keys.mix(range.hashCode())) >= WORTH_HOLDING ? range : null;
+    return misses.sight(range.hashCode()) >= WORTH_HOLDING ? range : null;
   }
 }

@@ -53,6 +53,6 @@ public record KeyRange(int indexId, byte[] low, byte[] high) {
 
   @Override
   public int hashCode() {
-    return 31 * (31 * indexId + Arrays.hashCode(low)) + Arrays.hashCode(high);
+    return (int) (Keys.hash(low, 0, low.length) + 31 * Keys.hash(high, 0, high.length)) + indexId;
   }
 }
