@@ -34,6 +34,13 @@ behind a one-way cut would yield to a node that cannot hear it, time out, claim 
 so by the clock everyone else looks dead. A pause is one tick. In the test that stops a whole site
 five times for 1 s, no view changes.
 
+**That was not enough.** A real cluster confined to two busy cores, with five caches in a site,
+passed the duty round more than half a dozen times in its first ten seconds. Nodes stalled one at a time, so each in
+turn really was silent, and its successor was no better. Now a node that comes back after a short
+silence raises the wait from 500 to 900 ms for 30 s. With every node stalling at random for up to
+800 ms, over two simulated minutes, one node saw 41 relays and 151 views before and 3 and 3 after.
+Stalls of several seconds still move the duty, as they should.
+
 **Members fetch gaps from the relay, not from their parent,** and learn of gaps from the relay's
 status, which does not travel down the tree. A dead inner node then needs no handling of its own. It
 cost its subtree under 200 ms in the test. The status carries the *relay's* position and not home's:

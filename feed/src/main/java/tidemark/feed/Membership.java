@@ -42,7 +42,7 @@ final class Membership {
 
   static final long TICK_NANOS = 50 * Scheduler.MILLIS;
   static final int HEARTBEAT_TICKS = 2;
-  static final int SILENT_TICKS = 10;
+  static final int SILENT_TICKS = Patience.USUAL_TICKS;
 
   /** A member whose relay has been silent for this long follows any that announces itself. */
   private static final int DOUBT_TICKS = 6;
@@ -76,6 +76,7 @@ final class Membership {
   private final Host host;
   private final RandomGenerator random;
   private final long incarnation;
+  private final Patience patience = new Patience();
   private @Nullable Peer followed;
   private @Nullable Relay duty;
   private String suspect = "";
@@ -119,6 +120,7 @@ final class Membership {
   }
 
   void tick() {
+    patience.tick();
     if (duty != null) {
       duty.tick();
     } else if (followed != null) {
@@ -130,6 +132,9 @@ final class Membership {
   }
 
   void onMessage(Peer from, FeedMessage message) {
+    if (!(message instanceof Answer || message instanceof Appointment)) {
+      patience.onHeard(from.name());
+    }
     switch (message) {
       case Appointment appointment -> onAppointment(appointment.relay());
       case View announced -> onView(from, announced);
@@ -152,7 +157,7 @@ final class Membership {
     if (duty != null) {
       duty.onUnreachable(peer);
     } else if (follows(peer)) {
-      silentTicks = Math.max(silentTicks, SILENT_TICKS);
+      silentTicks = Math.max(silentTicks, patience.ticks());
     }
   }
 
@@ -172,7 +177,7 @@ final class Membership {
   private void tickFollowing(Peer relay) {
     silentTicks++;
     unprovedTicks++;
-    if (silentTicks > SILENT_TICKS + turnTicks()) {
+    if (silentTicks > patience.ticks() + turnTicks()) {
       onRelaySilent(relay);
       return;
     }
@@ -185,7 +190,7 @@ final class Membership {
       outbox.sendLive(relay, heartbeat());
     }
     // Those further back ask less often, so that a failover does not end in a flood.
-    long starvedTicks = unprovedTicks - SILENT_TICKS - DISCOVER_TICKS * (place - 1L);
+    long starvedTicks = unprovedTicks - patience.ticks() - DISCOVER_TICKS * (place - 1L);
     if (starvedTicks >= 0 && starvedTicks % ((long) DISCOVER_TICKS * Math.max(1, place)) == 0) {
       discover();
     }
@@ -273,7 +278,8 @@ final class Membership {
     List<Peer> inherited = view.members().stream().filter(peer -> !follows(peer)).toList();
     leave();
     followed = null;
-    Relay relay = new Relay(scheduler, outbox, new RelayHost(), random.nextLong(), inherited);
+    Relay relay =
+        new Relay(scheduler, outbox, new RelayHost(), patience, random.nextLong(), inherited);
     duty = relay;
     host.onRelayChanged();
     relay.tick();

@@ -70,6 +70,7 @@ final class Relay {
   private final Scheduler scheduler;
   private final Outbox outbox;
   private final Host host;
+  private final Patience patience;
   private final long term;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final ArrayDeque<SentProbe> unanswered = new ArrayDeque<>();
@@ -82,10 +83,17 @@ final class Relay {
   private byte[] encodedView = new byte[0];
   private boolean viewChanged = true;
 
-  Relay(Scheduler scheduler, Outbox outbox, Host host, long term, List<Peer> inherited) {
+  Relay(
+      Scheduler scheduler,
+      Outbox outbox,
+      Host host,
+      Patience patience,
+      long term,
+      List<Peer> inherited) {
     this.scheduler = scheduler;
     this.outbox = outbox;
     this.host = host;
+    this.patience = patience;
     this.term = term;
     roundTripNanos = host.route().roundTripNanos();
     for (Peer peer : inherited) {
@@ -98,7 +106,7 @@ final class Relay {
   void tick() {
     tick++;
     for (Member member : List.copyOf(members.values())) {
-      if (tick - member.heardTick > Membership.SILENT_TICKS) {
+      if (tick - member.heardTick > patience.ticks()) {
         drop(member.peer, member.following ? "it is silent" : "it does not follow this relay");
       }
     }

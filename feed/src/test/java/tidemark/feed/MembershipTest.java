@@ -9,6 +9,7 @@ import static tidemark.feed.Scene.SITE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,26 @@ class MembershipTest {
       scene.world.runFor(400 * MILLIS);
     }
     assertEquals(changes, scene.caches.stream().map(cache -> cache.memberChanges).toList());
+  }
+
+  @Test
+  void aSiteWhoseNodesAllStallNowAndThenSeldomChangesRelayOrView() {
+    Scene scene = Scene.of(5);
+    RandomGenerator random = scene.world.newRandom();
+    scene.caches.forEach(cache -> stallAgainAndAgain(scene, cache, random));
+    scene.world.runFor(120 * SECONDS);
+    CheckedCache witness = scene.caches.getLast();
+    double relayChanges = witness.metrics.value("tidemark_relay_changes_total");
+    assertTrue(relayChanges <= 6, relayChanges + " relays");
+    assertTrue(witness.memberChanges <= 30, witness.memberChanges + " views");
+  }
+
+  private static void stallAgainAndAgain(Scene scene, CheckedCache cache, RandomGenerator random) {
+    long stallNanos = random.nextLong(800 * MILLIS);
+    cache.node.pause();
+    scene.world.after(stallNanos, cache.node::resume);
+    scene.world.after(
+        stallNanos + random.nextLong(2 * SECONDS), () -> stallAgainAndAgain(scene, cache, random));
   }
 
   @Test
