@@ -34,7 +34,7 @@ public final class Simulation {
   private static final int READS_TO_WARM = 4;
 
   /** A smaller cache may have no room for a single wide row's result. */
-  private static final long ROOM_FOR_A_ROW = 64 << 10;
+  private static final long ROOM_FOR_A_ROW = 256 << 10;
 
   private final World world;
   private final Scenario scenario;
