@@ -28,7 +28,7 @@ class ClusterTest {
             "--sites=eu=2",
             "--nodes=1",
             "--site-nodes=eu=2",
-            "--memory=64m",
+            "--memory=" + System.getProperty("memory", "64m"),
             "--loss=0",
             "--empty");
   }
@@ -54,6 +54,19 @@ class ClusterTest {
       System.out.println("reads by source: " + sites.sources());
       comparison.assertAgreed();
       assertTrue(sites.sources().containsKey("node"), "no answer came from a cache");
+    }
+  }
+
+  @Test
+  void largeTablesAndBulkWritesGiveTheSameAnswers() throws Exception {
+    try (JdbcEngine postgres = JdbcEngine.to(server, false);
+        SitesEngine sites = new SitesEngine(cluster, false)) {
+      Comparison comparison = new Comparison(postgres, sites);
+      for (long seed : Scenario.seeds(1)) {
+        new LargeScenario(seed, comparison).play();
+      }
+      System.out.println("reads by source: " + sites.sources());
+      comparison.assertAgreed();
     }
   }
 
