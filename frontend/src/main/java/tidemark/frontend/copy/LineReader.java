@@ -103,6 +103,8 @@ public final class LineReader {
   private void readRow(byte[] line, int length) {
     row.clear();
     int start = 0;
+    SqlException badValue = null;
+ String badColumn = null;
     for (ResultColumn column : columns) {
       if (start > length) {
         throw badFormat("missing data for column \"" + column.name() + "\"");
@@ -111,15 +113,23 @@ public final class LineReader {
       int end = options.csv() ? readCsv(line, start, length) : readText(line, start, length);
       if (Arrays.equals(line, start, end, nullText, 0, nullText.length)) {
         Rows.append(row, null);
-      } else {
-        failingColumn = column.name();
-        Rows.append(row, TextFormat.parse(column.type(), field.array(), 0, field.size(), zone));
-        failingColumn = null;
+      } else if (badValue == null) {
+        try {
+          Rows.append(row, TextFormat.parse(column.type(), field.array(), 0, field.size(), zone));
+        } catch (SqlException error) {
+          badValue = error;
+          badColumn = column.name();
+        }
       }
       start = end + 1;
     }
     if (start <= length) {
       throw badFormat("extra data after last expected column");
+    }
+    // A wrong number of fields comes first, as it is the likelier cause of a bad value.
+    if (badValue != null) {
+      failingColumn = badColumn;
+      throw badValue;
     }
     onRow.accept(row.toBytes());
   }

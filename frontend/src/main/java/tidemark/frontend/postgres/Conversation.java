@@ -47,6 +47,9 @@ final class Conversation implements Script {
   /** What the statement in progress is doing, once it has started to answer. */
   private @Nullable Transfer transfer;
 
+  /** Whether the Describe before the next Execute is to be answered from the result itself. */
+  private boolean describeIsDue;
+
   private boolean skipsToSync;
   private boolean ready = true;
   private long statementsStarted;
@@ -111,8 +114,9 @@ final class Conversation implements Script {
     status.reportChanges(out);
     out.error(reported);
     transfer = null;
-    statementsStarted++;
-    if (query != null) {
+ describeIsDue = false;
+ statementsStarted++;
+ if (query != null) {
       query = null;
       readyForQuery();
     } else if (execute == null && inbox.peek(0) == Message.SYNC) {
@@ -216,7 +220,7 @@ final class Conversation implements Script {
         && next.portalName.equals(message.name)
         && !portal.started
         && !isCopy(portal.execution.statement())) {
-      next.describes = true;
+      describeIsDue = true;
     } else {
       describe(prepared, portal.formats);
     }
@@ -245,7 +249,7 @@ final class Conversation implements Script {
     }
     if (transfer == null) {
       Portal portal = current.portal(current.position, session.scope());
-      if (portal == null || !start(portal, null)) {
+      if (portal == null || !start(portal, Long.MAX_VALUE)) {
         return false;
       }
     }
@@ -257,7 +261,7 @@ final class Conversation implements Script {
   }
 
   private boolean continueExecute(Message.Execute current) {
-    if (transfer == null && !start(namespace.portal(current.portalName), current)) {
+    if (transfer == null && !start(namespace.portal(current.portalName), current.maxRows)) {
       return false;
     }
     Transfer.Progress progress = proceed();
@@ -276,14 +280,10 @@ final class Conversation implements Script {
     return progress;
   }
 
-  /**
-   * Runs a portal, or resumes it, and sets up the transfer of its rows. Gives false while it waits.
-   *
-   * @param message null for a statement of a Query
-   */
-  private boolean start(Portal portal, Message.@Nullable Execute message) {
+  /** Runs a portal, or resumes it, and starts on its rows. Gives false while it waits. */
+  private boolean start(Portal portal, long maxRows) {
     Execution execution = portal.execution;
-    long maxRows = message == null ? Long.MAX_VALUE : message.maxRows;
+    
     if (portal.isSpent()) {
       resume(portal, maxRows);
       return true;
@@ -299,7 +299,8 @@ final class Conversation implements Script {
       return false;
     }
     namespace.apply(execution.statement());
-    answer(portal, answer, message, maxRows);
+    answer(portal, answer, maxRows);
+ describeIsDue = false;
     return true;
   }
 
@@ -316,15 +317,15 @@ final class Conversation implements Script {
   }
 
   private void answer(
-      Portal portal, Answer given, Message.@Nullable Execute message, long maxRows) {
+      Portal portal, Answer given, long maxRows) {
     Execution execution = portal.execution;
-    boolean describes = message == null || message.describes;
+    boolean describes = query != null || describeIsDue;
     Answer answer =
         describes && portal.formats.isUniform() ? given : given.as(execution.prepared().columns());
     status.reportChanges(out);
     warn(answer.warning());
     if (answer.columns().isEmpty()) {
-      if (message != null && message.describes) {
+      if (describeIsDue) {
         out.signal('n');
       }
       if (execution.prepared().command().isEmpty()) {
@@ -341,8 +342,13 @@ final class Conversation implements Script {
       if (describes) {
         format.describe(out);
       }
-      portal.hold(answer);
-      transfer = new ResultSender(portal, answer, format, maxRows);
+      if (answer.rows().count() < maxRows && format.writeIfSmall(answer.rows(), out)) {
+        portal.finish();
+        out.commandComplete(answer.tag(), answer.count());
+      } else {
+        portal.hold(answer);
+        transfer = new ResultSender(portal, answer, format, maxRows);
+      }
     }
   }
 

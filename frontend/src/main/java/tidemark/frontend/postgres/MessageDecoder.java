@@ -66,15 +66,30 @@ final class MessageDecoder extends ByteToMessageDecoder {
       return null;
     }
     in.skipBytes(HEADER_BYTES);
-    if (type == 'S' || type == 'H') {
+    Message constant = constant(type, in, bodyBytes);
+    if (constant != null) {
       in.skipBytes(bodyBytes);
-      return type == 'S' ? Message.SYNC : Message.FLUSH;
+      return constant;
     }
     try {
       return parse(type, take(in, bodyBytes));
     } catch (SqlException malformed) {
       return new Message.Invalid(malformed);
     }
+  }
+
+  private static @Nullable Message constant(byte type, ByteBuf body, int length) {
+    int start = body.readerIndex();
+    return switch (type) {
+      case 'S' -> Message.SYNC;
+      case 'H' -> Message.FLUSH;
+      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? Message.DESCRIBE_UNNAMED : null;
+      case 'E' ->
+          length == 5 && body.getByte(start) == 0 && body.getInt(start + 1) == 0
+              ? Message.EXECUTE_UNNAMED
+              : null;
+      default -> null;
+    };
   }
 
   private static boolean isKnown(byte type) {

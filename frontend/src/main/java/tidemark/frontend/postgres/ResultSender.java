@@ -1,13 +1,13 @@
 package tidemark.frontend.postgres;
 
+import java.util.Objects;
 import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
 import tidemark.sql.ResultRows;
 
 /** Sends one Execute's share of a result, no faster than the client takes it. */
 final class ResultSender implements Transfer {
-  /** Results up to this size keep their bytes, so that the next hit is one copy. */
-  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
+  
 
   private final Portal portal;
   private final Answer answer;
@@ -24,16 +24,12 @@ final class ResultSender implements Transfer {
 
   @Override
   public Progress proceed(Output out) {
-    ByteReader rows = portal.unsent;
-    if (rows != null && rows.position() == 0 && isSmall(answer.rows())) {
-      sendWhole(answer.rows(), rows, out);
-    } else if (rows != null) {
-      for (; rows.remaining() > 0 && sentRows < maxRows; sentRows++) {
-        if (out.size() >= Conversation.CHUNK_BYTES) {
-          return Progress.MORE;
-        }
-        format.writeRow(rows, out);
+    ByteReader rows = Objects.requireNonNull(portal.unsent);
+    for (; rows.remaining() > 0 && sentRows < maxRows; sentRows++) {
+      if (out.size() >= Conversation.CHUNK_BYTES) {
+        return Progress.MORE;
       }
+      format.writeRow(rows, out);
     }
     if (sentRows == maxRows) {
       out.signal('s');
@@ -45,23 +41,4 @@ final class ResultSender implements Transfer {
     return Progress.DONE;
   }
 
-  private boolean isSmall(ResultRows result) {
-    return result.count() < maxRows && result.bytes().length <= MAX_REMEMBERED_BYTES;
-  }
-
-  private void sendWhole(ResultRows result, ByteReader rows, Output out) {
-    sentRows = result.count();
-    ResultRows.Rendering last = result.rendering();
-    if (last != null && format.equals(last.format())) {
-      out.raw(last.bytes());
-      return;
-    }
-    int start = out.size();
-    while (rows.remaining() > 0) {
-      format.writeRow(rows, out);
-    }
-    if (out.size() - start <= MAX_REMEMBERED_BYTES) {
-      result.remember(new ResultRows.Rendering(format, out.since(start)));
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.sql.ResultRows;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,9 @@ import tidemark.sql.ResultColumn;
 
 /** How a result's rows look on the wire. Equal formats give equal bytes for the same rows. */
 final class RowFormat {
+  /** Results up to this size keep their bytes, so that the next hit is one copy. */
+  private static final int MAX_REMEMBERED_BYTES = 64 << 10;
+
   private final List<ResultColumn> columns;
   private final Formats formats;
   private final ZoneId zone;
@@ -40,6 +44,26 @@ final class RowFormat {
   /** A RowDescription, or NoData. */
   void describe(Output out) {
     out.raw(description);
+  }
+
+  /** Writes a whole result, unless it is large enough to need back-pressure. */
+  boolean writeIfSmall(ResultRows result, Output out) {
+    ResultRows.Rendering last = result.rendering();
+    if (last != null && equals(last.format())) {
+      out.raw(last.bytes());
+      return true;
+    }
+    if (result.bytes().length > MAX_REMEMBERED_BYTES) {
+      return false;
+    }
+    int start = out.size();
+    for (ByteReader rows = new ByteReader(result.bytes()); rows.remaining() > 0; ) {
+      writeRow(rows, out);
+    }
+    if (out.size() - start <= MAX_REMEMBERED_BYTES) {
+      result.remember(new ResultRows.Rendering(this, out.since(start)));
+    }
+    return true;
   }
 
   /** Writes the next of a result's rows as a DataRow. */
