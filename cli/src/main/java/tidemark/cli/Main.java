@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import tidemark.bench.BenchCommand;
+import tidemark.check.CheckCommand;
 import tidemark.cli.dev.DevCommand;
 
 /** The {@code tidemark} command. */
@@ -61,6 +62,7 @@ public final class Main {
     COMMANDS.put("backup", BackupCommand::new);
     COMMANDS.put("restore", RestoreCommand::new);
     COMMANDS.put("bench", BenchCommand::new);
+    COMMANDS.put("check", () -> new CheckCommand(CheckedCluster::new));
   }
 
   private Main() {}

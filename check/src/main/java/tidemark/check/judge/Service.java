@@ -1,0 +1,125 @@
+package tidemark.check.judge;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.check.history.Event.Fault;
+import tidemark.check.history.Event.Node;
+import tidemark.check.history.Event.Read;
+import tidemark.check.history.Event.Request;
+import tidemark.check.history.Event.Write;
+import tidemark.check.history.History;
+import tidemark.check.model.Form;
+
+/** Checks that the cluster was of use, since refusing everything keeps all the other promises. */
+final class Service {
+  /** The promised 5 s, and a little for the client's own thread to be scheduled. */
+  private static final long ANSWER_LIMIT_US = 5_250_000;
+
+  private static final long LONG_FAULT_US = 2_000_000;
+  private static final Set<String> UNAVAILABLE = Set.of("72000", "53000", "57P01", "08006");
+
+  private Service() {}
+
+  static void judge(History history, Findings findings) {
+    List<Fault> faults = history.all(Fault.class);
+    for (Request request : history.all(Request.class)) {
+      if (request.error() != null) {
+        findings.check(Promise.ERRORS, isDocumented(request, request.error()), request::toString);
+      }
+      if (faults.stream()
+          .noneMatch(
+              fault ->
+                  fault.silences(request.node())
+                      && overlaps(fault, request.sentUs(), request.answeredUs()))) {
+        long waitUs =
+            request instanceof Write write
+                ? write.longestWaitUs()
+                : request.answeredUs() - request.sentUs();
+        findings.check(
+            Promise.IN_TIME,
+            waitUs <= ANSWER_LIMIT_US,
+            () -> "it waited %d ms: %s".formatted(waitUs / 1000, request));
+      }
+    }
+    judgeHomeWrites(history, faults, findings);
+    judgeShares(history, findings);
+    judgeEnding(history, findings);
+  }
+
+  private static boolean isDocumented(Request request, String error) {
+    return UNAVAILABLE.contains(error)
+        || switch (request) {
+          case Read read -> error.equals("40001") && read.pinnedTs() > 0;
+          case Write write ->
+              switch (error) {
+                case "08007", "53100" -> true;
+                case "40001" -> !write.whole();
+                case "23505" ->
+                    write.steps().stream().anyMatch(step -> step.statement().form().canBreakKey());
+                default -> false;
+              };
+        };
+  }
+
+  /** While only far caches are broken, writes at home must be confirmed before they are mended. */
+  private static void judgeHomeWrites(History history, List<Fault> faults, Findings findings) {
+    Set<String> far = history.nodes(Node::far);
+    List<Write> atHome =
+        history.commits().stream().filter(write -> !far.contains(write.node())).toList();
+    for (Fault fault : faults) {
+      boolean isFarOnly =
+          faults.stream()
+              .filter(other -> overlaps(other, fault.beganUs() - LONG_FAULT_US, fault.mendedUs()))
+              .allMatch(other -> far.containsAll(other.nodes()));
+      if (isFarOnly && fault.mendedUs() - fault.beganUs() >= LONG_FAULT_US) {
+        long middleUs = (fault.beganUs() + fault.mendedUs()) / 2;
+        findings.check(
+            Promise.HOME_ONLY,
+            confirmsWithin(atHome, fault.beganUs(), middleUs)
+                && confirmsWithin(atHome, middleUs, fault.mendedUs()),
+            () -> "home confirmed no write during half of " + fault);
+      }
+    }
+  }
+
+  private static boolean confirmsWithin(List<Write> commits, long fromUs, long toUs) {
+    return commits.stream().anyMatch(write -> write.sentUs() > fromUs && write.answeredUs() < toUs);
+  }
+
+  private static void judgeShares(History history, Findings findings) {
+    Set<String> caches = history.nodes(Node::cache);
+    List<Read> reads =
+        history.all(Read.class).stream().filter(read -> caches.contains(read.node())).toList();
+    long inSite = reads.stream().filter(Read::answeredInSite).count();
+    findings.check(
+        Promise.SERVICE,
+        inSite * 2 > reads.size(),
+        () ->
+            "only %d of %d reads at caches were answered in their site"
+                .formatted(inSite, reads.size()));
+    int writes = history.all(Write.class).size();
+    int commits = history.commits().size();
+    findings.check(
+        Promise.SERVICE,
+        commits * 2 > writes,
+        () -> "only %d of %d writes committed".formatted(commits, writes));
+  }
+
+  /** A run ends with every node showing all the receipts, without which a lost write could hide. */
+  private static void judgeEnding(History history, Findings findings) {
+    Set<String> audited =
+        history.answeredReads().stream()
+            .filter(read -> read.statement().form() == Form.ALL_RECEIPTS)
+            .map(Read::node)
+            .collect(Collectors.toSet());
+    for (String node : history.nodes(_ -> true)) {
+      findings.check(
+          Promise.SERVICE, audited.contains(node), () -> node + " did not answer the last reads");
+    }
+  }
+
+  private static boolean overlaps(Fault fault, long fromUs, long toUs) {
+    return fault.beganUs() <= toUs && fromUs <= fault.overUs();
+  }
+}

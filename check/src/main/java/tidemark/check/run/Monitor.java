@@ -1,0 +1,91 @@
+package tidemark.check.run;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Asks nodes about themselves, over HTTP. */
+final class Monitor implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final Login login;
+  private final HttpClient http;
+
+  Monitor(Login login) throws IOException {
+    this.login = login;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+    if (login.authority() != null) {
+      builder.sslContext(trusting(login.authority()));
+    }
+    http = builder.build();
+  }
+
+  boolean isReady(Endpoint node) throws InterruptedException {
+    return get(node, "/readyz").isPresent();
+  }
+
+  /** The value of a series without labels, or 0 if the node does not give it just now. */
+  long metric(Endpoint node, String series) throws InterruptedException {
+    return get(node, "/metrics")
+        .orElse("")
+        .lines()
+        .filter(line -> line.startsWith(series + " "))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(series.length() + 1)))
+        .findFirst()
+        .orElse(0);
+  }
+
+  private Optional<String> get(Endpoint node, String path) throws InterruptedException {
+    String scheme = login.authority() == null ? "http" : "https";
+    byte[] credentials = (login.user() + ":" + login.password()).getBytes(StandardCharsets.UTF_8);
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("%s://%s:%d%s".formatted(scheme, node.host(), node.httpPort(), path)))
+            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials))
+            .timeout(TIMEOUT)
+            .build();
+    try {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static SSLContext trusting(Path authority) throws IOException {
+    try (InputStream pem = Files.newInputStream(authority)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException(authority + " is not a certificate: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

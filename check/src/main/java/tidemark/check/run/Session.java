@@ -1,0 +1,225 @@
+package tidemark.check.run;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import tidemark.check.history.Event.Read;
+import tidemark.check.history.Recorder;
+import tidemark.check.model.Statement;
+
+/** A client's connection to one node. It keeps its own account of the token, and records reads. */
+final class Session implements AutoCloseable {
+  static final String CONNECTION_LOST = "08006";
+  static final int DEFAULT_STALENESS_MILLIS = 2000;
+
+  private final Endpoint endpoint;
+  private final Recorder recorder;
+  private final Connection connection;
+  private final boolean usesLiterals;
+  private long token;
+  private int stalenessMillis = DEFAULT_STALENESS_MILLIS;
+  private String comment = "";
+  private boolean hasFailed;
+
+  /** With {@code usesLiterals} it sends simple queries, and otherwise prepared statements. */
+  Session(Endpoint endpoint, Login login, Recorder recorder, boolean usesLiterals)
+      throws SQLException {
+    this.endpoint = endpoint;
+    this.recorder = recorder;
+    this.usesLiterals = usesLiterals;
+    Properties settings = new Properties();
+    settings.setProperty("user", login.user());
+    settings.setProperty("password", login.password());
+    settings.setProperty("connectTimeout", "2");
+    settings.setProperty("socketTimeout", "12");
+    settings.setProperty("preferQueryMode", usesLiterals ? "simple" : "extended");
+    settings.setProperty("sslmode", login.authority() == null ? "disable" : "verify-full");
+    if (login.authority() != null) {
+      settings.setProperty("sslrootcert", login.authority().toString());
+    }
+    connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://%s:%d/tidemark".formatted(endpoint.host(), endpoint.sqlPort()),
+            settings);
+  }
+
+  /** The driver has several codes for a connection that is gone; 08007 comes from the server. */
+  static String errorOf(SQLException failure) {
+    String state = Objects.requireNonNullElse(failure.getSQLState(), "none");
+    return state.startsWith("08") && !state.equals("08007") && !state.equals("08P01")
+        ? CONNECTION_LOST
+        : state;
+  }
+
+  String node() {
+    return endpoint.name();
+  }
+
+  long token() {
+    return token;
+  }
+
+  boolean isOpen() throws SQLException {
+    return !connection.isClosed();
+  }
+
+  /** Whether the last statements that went to {@link #send} failed. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Runs a statement that the node answers by itself. */
+  void execute(String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  void replaceToken(long ts) throws SQLException {
+    execute("SELECT tidemark.use_token('%s')".formatted(ts == 0 ? "" : ts));
+    token = ts;
+  }
+
+  void raiseToken(long ts) throws SQLException {
+    execute("SET tidemark.token = '%d'".formatted(ts));
+    token = Math.max(token, ts);
+  }
+
+  void raiseTokenInNextStatement(long ts) {
+    comment = "/* tidemark.token=%d */ ".formatted(ts);
+    token = Math.max(token, ts);
+  }
+
+  void setStaleness(int millis) throws SQLException {
+    if (millis != stalenessMillis) {
+      execute("SET tidemark.max_staleness = '%dms'".formatted(millis));
+      stalenessMillis = millis;
+    }
+  }
+
+  /** Runs and records a query. {@code first} began its REPEATABLE READ transaction, if any. */
+  Read read(Statement query, @Nullable Read first) {
+    long sentUs = recorder.nowUs();
+    long freshAsOfUs = first == null ? sentUs - stalenessMillis * 1000L : first.freshAsOfUs();
+    long pinnedTs = first == null ? 0 : first.label();
+    long requiredTs = token;
+    Read read;
+    try {
+      List<List<Long>> rows = send(List.of(query)).getFirst();
+      read =
+          new Read(
+              node(),
+              sentUs,
+              recorder.nowUs(),
+              query,
+              requiredTs,
+              freshAsOfUs,
+              pinnedTs,
+              null,
+              takeLabel(),
+              status("source"),
+              rows);
+    } catch (SQLException e) {
+      read =
+          new Read(
+              node(),
+              sentUs,
+              recorder.nowUs(),
+              query,
+              requiredTs,
+              freshAsOfUs,
+              pinnedTs,
+              errorOf(e),
+              0,
+              "",
+              List.of());
+    }
+    recorder.add(read);
+    return read;
+  }
+
+  /** Sends the statements in one piece, and gives the rows of each, or how many it changed. */
+  List<List<List<Long>>> send(List<Statement> statements) throws SQLException {
+    hasFailed = true;
+    List<List<List<Long>>> answers = exchange(statements);
+    hasFailed = false;
+    return answers;
+  }
+
+  private List<List<List<Long>>> exchange(List<Statement> statements) throws SQLException {
+    List<Long> parameters = new ArrayList<>();
+    StringBuilder sql = new StringBuilder(comment);
+    comment = "";
+    for (Statement statement : statements) {
+      sql.append(
+              statement.sql(
+                  value -> usesLiterals ? Long.toString(value) : place(parameters, value)))
+          .append(';');
+    }
+    if (usesLiterals) {
+      try (var simple = connection.createStatement()) {
+        return answers(simple, simple.execute(sql.toString()), statements.size());
+      }
+    }
+    try (PreparedStatement prepared = connection.prepareStatement(sql.toString())) {
+      for (int i = 0; i < parameters.size(); i++) {
+        prepared.setLong(i + 1, parameters.get(i));
+      }
+      return answers(prepared, prepared.execute(), statements.size());
+    }
+  }
+
+  /** The label of the last read or commit, which from now on is part of the token. */
+  long takeLabel() throws SQLException {
+    long label = Long.parseLong(status("snapshot"));
+    token = Math.max(token, label);
+    return label;
+  }
+
+  private String status(String name) throws SQLException {
+    return Objects.requireNonNull(
+        connection.unwrap(PGConnection.class).getParameterStatus("tidemark." + name), name);
+  }
+
+  private static String place(List<Long> parameters, long value) {
+    parameters.add(value);
+    return "?";
+  }
+
+  private static List<List<List<Long>>> answers(
+      java.sql.Statement sent, boolean firstHasRows, int count) throws SQLException {
+    List<List<List<Long>>> answers = new ArrayList<>();
+    for (boolean hasRows = firstHasRows; answers.size() < count; hasRows = sent.getMoreResults()) {
+      answers.add(
+          hasRows ? rows(sent.getResultSet()) : List.of(List.of(sent.getLargeUpdateCount())));
+    }
+    return answers;
+  }
+
+  private static List<List<Long>> rows(ResultSet result) throws SQLException {
+    int columns = result.getMetaData().getColumnCount();
+    List<List<Long>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<Long> row = new ArrayList<>();
+      for (int column = 1; column <= columns; column++) {
+        long value = result.getLong(column);
+        row.add(result.wasNull() ? Long.MIN_VALUE : value); // No right answer has a NULL.
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}
