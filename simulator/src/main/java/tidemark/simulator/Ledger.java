@@ -15,6 +15,7 @@ import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.SchemaChange;
 import tidemark.simulator.model.Application;
 import tidemark.simulator.model.Effect;
 import tidemark.simulator.model.State;
@@ -32,6 +33,7 @@ final class Ledger {
   private final Map<Long, Transaction> byReceipt = new HashMap<>();
   private final TreeMap<Long, State> states = new TreeMap<>(Map.of(0L, State.EMPTY));
   private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
+  private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
   private final List<History.Span> lost = new ArrayList<>();
   private @Nullable Transaction openBare;
   private long transactions;
@@ -75,6 +77,10 @@ final class Ledger {
     return states.floorEntry(ts).getValue();
   }
 
+  long catalogVersionAt(long ts) {
+    return catalogVersions.floorEntry(ts).getValue();
+  }
+
   /** Every state that the database has been in from a timestamp on. */
   Collection<State> since(long ts) {
     return states.tailMap(states.floorKey(ts), true).values();
@@ -107,6 +113,7 @@ final class Ledger {
     if (restoredToTs != 0) {
       lost.add(new History.Span(restoredToTs, frame.afterTs() - 1));
       states.put(frame.afterTs(), at(restoredToTs));
+      catalogVersions.put(frame.afterTs(), catalogVersionAt(restoredToTs));
       restoredToTs = 0;
     }
     closedTs = frame.closedTs();
@@ -114,7 +121,9 @@ final class Ledger {
     Map<Long, @Nullable Transaction> commits = new TreeMap<>();
     for (LogRecord record : frame.records()) {
       commits.putIfAbsent(record.commitTs(), null);
-      if (record instanceof BulkChange) {
+      if (record instanceof SchemaChange) {
+        catalogVersions.put(record.commitTs(), record.commitTs());
+      } else if (record instanceof BulkChange) {
         diary.count("bulk changes", 1);
       } else if (record instanceof RowChange change
           && receipts != null

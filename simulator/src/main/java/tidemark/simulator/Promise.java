@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 
 /** What Tidemark promises, each as the simulator checks it. */
 public enum Promise {
-  /** A result is what the model gives at its label, which is a timestamp that home has closed. */
+  /** Rows and catalog are those of the model at the label, a timestamp that home has closed. */
   RESULT_MATCHES_LABEL,
   /** A label is at or above the token, and is the pinned snapshot if there is one. */
   LABEL_COVERS_TOKEN,
@@ -16,6 +16,8 @@ public enum Promise {
   ONE_HISTORY,
   /** A confirmed write is in the durable log, at its label. */
   CONFIRMED_WRITE_IS_SAVED,
+  /** With every cache stopped, home confirms writes as fast as ever. */
+  WRITES_WAIT_ONLY_FOR_HOME,
   /** A write commits at most once, and nothing commits that was not asked for. */
   WRITE_APPLIES_ONCE,
   /** A write that got any error but 08007 never commits. */

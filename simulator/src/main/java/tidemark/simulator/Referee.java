@@ -50,6 +50,9 @@ final class Referee {
     Promise.ONE_HISTORY.require(lost == null || label <= lost.throughTs(), story);
     Promise.RESULT_MATCHES_LABEL.require(
         label <= ledger.closedTs(), () -> story.get() + ", which is not closed");
+    Promise.RESULT_MATCHES_LABEL.require(
+        result.catalogVersion() == ledger.catalogVersionAt(label),
+        () -> story.get() + " under catalog " + result.catalogVersion());
     List<List<@Nullable Object>> given = result.rows().decode();
     List<List<@Nullable Object>> right;
     try {

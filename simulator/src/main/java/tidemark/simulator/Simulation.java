@@ -30,6 +30,9 @@ public final class Simulation {
   /** With tiny chunks a bulk statement takes a second, and clients may have sent dozens. */
   private static final long BACKLOG_NANOS = 120 * SECONDS;
 
+  /** Room for slow syncs, and less than the second in which a stopped relay's lease ends. */
+  private static final long COMMIT_NANOS = 700 * MILLIS;
+
   private static final long CALL_NANOS = 6 * SECONDS;
   private static final int READS_TO_WARM = 4;
 
@@ -85,6 +88,7 @@ public final class Simulation {
     Promise.ANSWER_IN_TIME.require(
         world.runUntil(calls::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
     checkService();
+    checkWritesWithoutCaches();
     diary.count("events", world.eventCount());
     diary.count("simulated seconds", world.nowNanos() / SECONDS);
     cluster.metrics().counters().forEach(diary::count);
@@ -115,6 +119,13 @@ public final class Simulation {
     long token = ledger.closedTs();
     cluster.caches().forEach(cache -> readUntilLocal(cluster.endpoint(cache), query, token, 1));
     await();
+  }
+
+  private void checkWritesWithoutCaches() {
+    cluster.caches().forEach(cache -> cluster.endpoint(cache).node().pause());
+    write(cluster.endpoint(cluster.leader()), withReceipt(application.touch()), _ -> {});
+    Promise.WRITES_WAIT_ONLY_FOR_HOME.require(
+        world.runUntil(() -> outstanding == 0, COMMIT_NANOS), () -> "a write at home is held up");
   }
 
   private void readUntilLocal(Endpoint endpoint, ModelStatement query, long token, int attempt) {
