@@ -115,10 +115,8 @@ final class PathMeter {
     if (sample.queueNanos() >= QUEUE_NANOS) {
       queuedUntilNanos = nowNanos + sample.roundTripNanos();
     }
-    boolean queued = queuedUntilNanos - nowNanos > 0;
-    countedWhileQueued |= queued;
-    if (!queued
-        && sample.lostPackets() >= BURST_PACKETS
+    countedWhileQueued |= queuedUntilNanos - nowNanos > 0;
+if (sample.queueNanos() < QUEUE_NANOS && sample.lostPackets() >= BURST_PACKETS
         && sample.lostPackets() * 3 >= sample.packets()) {
       burstyUntilNanos = nowNanos + BURST_MEMORY_NANOS;
     }
