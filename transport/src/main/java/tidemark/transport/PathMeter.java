@@ -17,6 +17,9 @@ final class PathMeter {
   /** This much loss beyond twice the usual, while a queue stands, is that queue overflowing. */
   private static final double OVERFLOW_LOSS = 0.04;
 
+  /** In a row, because one burst of loss on a busy machine looks the same for a moment. */
+  private static final int UPDATES_TO_PROVE_OVERFLOW = 3;
+
   private static final double FIRST_LOSS = 0.01;
   private static final int PACKETS_PER_LOSS_UPDATE = 250;
   private static final double AVERAGING_WEIGHT = 0.25;
@@ -59,6 +62,7 @@ final class PathMeter {
   private double loss = FIRST_LOSS;
   private double latestLoss;
   private boolean countedWhileQueued;
+  private int updatesOverflowing;
   private boolean overflowing;
   private boolean lossy;
   private long burstyUntilNanos;
@@ -116,7 +120,8 @@ final class PathMeter {
       queuedUntilNanos = nowNanos + sample.roundTripNanos();
     }
     countedWhileQueued |= queuedUntilNanos - nowNanos > 0;
-if (sample.queueNanos() < QUEUE_NANOS && sample.lostPackets() >= BURST_PACKETS
+    if (sample.queueNanos() < QUEUE_NANOS
+        && sample.lostPackets() >= BURST_PACKETS
         && sample.lostPackets() * 3 >= sample.packets()) {
       burstyUntilNanos = nowNanos + BURST_MEMORY_NANOS;
     }
@@ -125,8 +130,9 @@ if (sample.queueNanos() < QUEUE_NANOS && sample.lostPackets() >= BURST_PACKETS
     if (packets >= PACKETS_PER_LOSS_UPDATE) {
       latestLoss = Math.min(1, (double) lostPackets / packets);
       if (countedWhileQueued && latestLoss > 2 * loss + OVERFLOW_LOSS) {
-        overflowing = true;
+        overflowing |= ++updatesOverflowing >= UPDATES_TO_PROVE_OVERFLOW;
       } else {
+        updatesOverflowing = 0;
         loss += (latestLoss - loss) * AVERAGING_WEIGHT;
         lossy |= Math.min(loss, latestLoss) > CONGESTIVE_LOSS;
       }

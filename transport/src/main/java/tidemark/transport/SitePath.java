@@ -47,6 +47,7 @@ final class SitePath {
 
   private static final double MAX_GROWTH = 0.5;
   private static final double ROUNDS_TO_DOUBLE_PROBING = 12;
+  private static final double ROUNDS_TO_DOUBLE_UNPROVEN = 3;
 
   /** A sender that was late may catch up by this much. */
   private static final long CATCH_UP_NANOS = 2 * Scheduler.MILLIS;
@@ -107,7 +108,7 @@ final class SitePath {
     boolean draining = interval.queueNanos() < previousQueueNanos - Scheduler.MILLIS;
     if (nowNanos - cutShowsNanos >= 0) {
       if (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS) {
-        grow(interval);
+        grow(nowNanos, interval);
       } else if (!draining) {
         cut(nowNanos, interval);
       }
@@ -118,7 +119,7 @@ final class SitePath {
     pacedLive = false;
   }
 
-  private void grow(PathMeter.Interval interval) {
+  private void grow(long nowNanos, PathMeter.Interval interval) {
     overloaded = false;
     double rate = meter.usualSendRate();
     boolean shareMayGrow = redundancyShare < 1 && !pacedLive;
@@ -138,14 +139,15 @@ final class SitePath {
     }
     if (shareMayGrow || bulkMayGrow) {
       boolean outgrown = meter.usualDeliveryRate() > capacity * WELL_PAST_CAPACITY;
-      double faster =
-          probingGrowth * Math.pow(2, outgrown ? rounds : rounds / ROUNDS_TO_DOUBLE_PROBING);
+      double roundsToDouble =
+          isProven(nowNanos) ? ROUNDS_TO_DOUBLE_PROBING : ROUNDS_TO_DOUBLE_UNPROVEN;
+      double faster = probingGrowth * Math.pow(2, outgrown ? rounds : rounds / roundsToDouble);
       probingGrowth = Math.min(MAX_GROWTH, faster);
     }
   }
 
   private void cut(long nowNanos, PathMeter.Interval interval) {
-    boolean proven = provenUntilNanos - nowNanos > 0;
+    boolean proven = isProven(nowNanos);
     boolean severe = proven && (interval.lossy() || interval.queueNanos() > LONG_QUEUE_NANOS);
     if (!severe && (pacedBytes == 0 || (!proven && bulkRate <= FIRST_BULK_RATE))) {
       return;
@@ -175,6 +177,10 @@ final class SitePath {
     }
     probingGrowth = MIN_GROWTH;
     lastCutNanos = nowNanos;
+  }
+
+  private boolean isProven(long nowNanos) {
+    return provenUntilNanos - nowNanos > 0;
   }
 
   private void cutRedundancy(double excess, double redundantRate) {
