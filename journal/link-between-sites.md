@@ -90,7 +90,8 @@ brought that to 5 ms.
 The two QUIC threads take about half a core between them for 1,700 messages a second. A profile put
 54% of that in the kernel, mostly waking threads on a virtual machine, and 13% in the QUIC library.
 Receive offload (`UDP_GRO`) saved a tenth with bulk and nothing without, and was not kept. Sending
-runs of like packets as one took the emulator from 65,000 packets a second to 100,000.
+runs of like packets as one, with Netty's leak tracking turned off in the same step, took the emulator
+from 65,000 packets a second to 100,000.
 
 ## Reconnecting
 
