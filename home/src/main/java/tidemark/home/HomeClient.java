@@ -251,11 +251,8 @@ public final class HomeClient {
       case HomeProtocol.ELSEWHERE -> onRedirect(request, from, in.string());
       case HomeProtocol.RUNNING -> {
         request.resendNanos = scheduler.nowNanos() + resendDelay(request);
-        // A leader that has lost its majority also says that it is at work, but proves nothing.
-        if (route.silenceNanos() < Scheduler.SECONDS + route.roundTripNanos()) {
-          long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
-          request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
-        }
+        long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
+        request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
       }
       case HomeProtocol.SHED -> {
         siteBudget = in.varLong();

@@ -67,8 +67,10 @@ public final class HomeServer {
   private final Metrics metrics;
   private final HomeLimits limits;
   private final SharedFills fills;
+  private final SharedLayouts layouts;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
+  private long reassuredAtTs;
 
   public HomeServer(
       Scheduler scheduler, Network network, Database database, Metrics metrics, HomeLimits limits) {
@@ -78,6 +80,7 @@ public final class HomeServer {
     this.metrics = metrics;
     this.limits = limits;
     this.fills = new SharedFills(database, limits.cacheBytes());
+    this.layouts = new SharedLayouts(scheduler, database);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
   }
@@ -114,7 +117,7 @@ public final class HomeServer {
       case HomeProtocol.FETCH -> fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
       case HomeProtocol.LAYOUT -> {
         int indexId = in.varInt();
-        database.layout(indexId, exchange.start().replyWith(Layout::writeTo));
+        layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));
       }
       default -> throw ByteReader.malformed();
     }
@@ -217,6 +220,11 @@ public final class HomeServer {
 
   /** Tells those whose requests are slow that home is still at work. */
   private void reassure() {
+    // A replica that closes no timestamps has lost its majority, and will finish nothing.
+    if (database.closedTs() == reassuredAtTs) {
+      return;
+    }
+    reassuredAtTs = database.closedTs();
     long slowBeforeNanos = scheduler.nowNanos() - HomeProtocol.RUNNING_PERIOD_NANOS;
     for (Exchange exchange : running.values()) {
       if (exchange.startedNanos > slowBeforeNanos) {
