@@ -20,6 +20,7 @@ final class Applier {
   private final Storage storage;
   private final StagedRuns runs;
   private final KeptLog keptLog;
+  private final long restoredAboveTs;
   private Progress progress;
   private @Nullable History history;
   private Plans plans;
@@ -32,6 +33,7 @@ final class Applier {
     try {
       progress = Meta.progress(stored);
       history = Meta.history(stored);
+      restoredAboveTs = Meta.restoredAboveTs(stored);
       plans = new Plans(Meta.catalog(stored));
       keptLog.recover(stored, progress);
       runs.recover(stored, progress);
@@ -64,7 +66,10 @@ final class Applier {
 
   private void open(long index, Opening opening) {
     boolean isNew = progress.tenure() == Progress.NO_HISTORY;
-    long ts = isNew ? Math.max(opening.startTs(), progress.closedTs() + 1) : progress.closedTs();
+    long ts =
+        isNew
+            ? Math.max(opening.startTs(), Math.max(progress.closedTs(), restoredAboveTs) + 1)
+            : progress.closedTs();
     try (Storage.Edits edits = storage.edit()) {
       if (isNew) {
         List<History.Span> lost = new ArrayList<>();

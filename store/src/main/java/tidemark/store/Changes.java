@@ -25,7 +25,7 @@ final class Changes {
   /** Beyond this much in one commit, no further table is listed row by row. */
   private static final int MAX_LISTED_BYTES = 1 << 20;
 
-  private static final int BYTES_PER_ENTRY = 80;
+  private static final int BYTES_PER_ENTRY = 100;
 
   private final StoreLimits limits;
 

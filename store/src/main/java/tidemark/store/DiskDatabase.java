@@ -36,6 +36,7 @@ public final class DiskDatabase implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDatabase.class);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final Duration REOPEN_PERIOD = Duration.ofSeconds(1);
+  private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
   private static final String DISK_FULL = "the database's disk is full";
 
   private final StoreSettings settings;
@@ -50,6 +51,7 @@ public final class DiskDatabase implements AutoCloseable {
   private volatile @Nullable RaftNode node;
   private boolean isFull;
   private long failedNanos;
+  private long warnedNanos = System.nanoTime();
   private boolean isClosed;
 
   private DiskDatabase(
@@ -182,6 +184,25 @@ public final class DiskDatabase implements AutoCloseable {
     if (isFull != wasFull) {
       LOG.warn(isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes");
       replica.refuseWrites(isFull ? DISK_FULL : null);
+      if (isFull) {
+        handOver();
+      }
+    }
+  }
+
+  private void handOver() {
+    RaftNode current = node;
+    if (current != null) {
+      current.handOver();
+    }
+  }
+
+  private void warnOf(@Nullable String trouble) {
+    if (trouble == null) {
+      warnedNanos = System.nanoTime();
+    } else if (System.nanoTime() - warnedNanos > WARNING_PERIOD.toNanos()) {
+      warnedNanos = System.nanoTime();
+      LOG.warn(trouble);
     }
   }
 
@@ -190,6 +211,7 @@ public final class DiskDatabase implements AutoCloseable {
     try {
       if (current != null) {
         current.maintain();
+        warnOf(current.trouble());
       } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
         node = startNode();
         LOG.info("The database is open again");
@@ -217,6 +239,7 @@ public final class DiskDatabase implements AutoCloseable {
   public synchronized void close() {
     isClosed = true;
     watchers.shutdown();
+    handOver();
     closeNode();
     pools.forEach(ExecutorService::shutdown);
   }

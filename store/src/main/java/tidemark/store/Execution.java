@@ -28,10 +28,13 @@ final class Execution implements Workspace {
   /** A read made at a cache, with the ranges that it reads now. */
   record Earlier(Reading reading, long label) {}
 
-  /** Watches a run. Either method may throw {@link Interrupted} or an error to stop it. */
+  /** Watches a run. Any method may throw {@link Interrupted} or an error to stop it. */
   interface Observer {
     /** A row has been looked for or written. */
     void onRow();
+
+    /** The executor has done some thousands of rows of work, perhaps without reading any. */
+    void onCheckpoint();
 
     void onRead(Reading reading);
   }
@@ -76,7 +79,7 @@ final class Execution implements Workspace {
     List<Layer> stack = new ArrayList<>(layers.size() + 1);
     stack.add(transaction.changes().rows());
     stack.addAll(layers);
-    this.rows = new LayeredRows(stack, observer::onRow);
+    this.rows = new LayeredRows(stack, observer::onRow, observer::onCheckpoint);
   }
 
   /** Runs the part to its end or its first error. False if it was interrupted. */
@@ -229,6 +232,11 @@ final class Execution implements Workspace {
   @Override
   public RowCursor lookUp(KeyRange range) {
     return rows.lookUp(range);
+  }
+
+  @Override
+  public void checkpoint() {
+    rows.checkpoint();
   }
 
   @Override

@@ -112,6 +112,9 @@ final class Job extends OpenTransaction implements Execution.Observer {
   }
 
   private Runnable execute(Request part, View view, Commit snapshot) {
+    if (!part.write.steps().isEmpty() || part.write.ending() != Write.Ending.COMMIT) {
+      rebase = null;
+    }
     if (!catchUp(snapshot)) {
       return this::onConflict;
     }
@@ -126,7 +129,7 @@ final class Job extends OpenTransaction implements Execution.Observer {
         execution.error() == null
             && part.write.ending() == Write.Ending.COMMIT
             && !transaction.changes().isEmpty();
-    if (commits && results.size() == 1) {
+    if (execution.error() == null && results.size() == 1) {
       rebase = Rebase.of(part.write, transaction, results.getFirst().rowCount());
     }
     Run run = commits ? maybeFreeze() : null;
@@ -179,8 +182,12 @@ final class Job extends OpenTransaction implements Execution.Observer {
   }
 
   private void commit() {
-    if (rebase != null) {
+    if (rebase != null && !results.isEmpty()) {
       results = List.of(new StepResult(rebase.rowCount(), List.of(), results.getFirst().rows()));
+    } else if (rebase != null && rebase.hasChangedRowCount()) {
+      // The client was told the count when the statement ran, in the part before this one.
+      onConflict();
+      return;
     }
     long commitTs = tenure.commit(transaction, List.copyOf(runIds));
     runIds.clear();
@@ -264,10 +271,14 @@ final class Job extends OpenTransaction implements Execution.Observer {
 
   @Override
   public void onRow() {
-    if (++rowsSinceCheck < ROWS_PER_CHECK
-        && transaction.changes().rows().bytes() < checkedRowBytes + BYTES_PER_CHECK) {
-      return;
+    if (++rowsSinceCheck >= ROWS_PER_CHECK
+        || transaction.changes().rows().bytes() >= checkedRowBytes + BYTES_PER_CHECK) {
+      onCheckpoint();
     }
+  }
+
+  @Override
+  public void onCheckpoint() {
     rowsSinceCheck = 0;
     checkedRowBytes = transaction.changes().rows().bytes();
     if (isOver) {

@@ -18,14 +18,22 @@ final class LayeredRows implements RowSource, AutoCloseable {
 
   private final List<Layer> layers;
   private final Runnable onRow;
+  private final Runnable onCheckpoint;
   private final List<Cursor> opened = new ArrayList<>();
   private final ArrayDeque<Cursor> idle = new ArrayDeque<>();
 
+  LayeredRows(List<Layer> layers) {
+    this(layers, () -> {}, () -> {});
+  }
+
   /**
+   * Either task may throw to stop the statement.
+   *
    * @param layers topmost first
-   * @param onRow is told of each row looked for, and throws to stop the statement
+   * @param onRow is told of each row looked for
    */
-  LayeredRows(List<Layer> layers, Runnable onRow) {
+  LayeredRows(List<Layer> layers, Runnable onRow, Runnable onCheckpoint) {
+    this.onCheckpoint = onCheckpoint;
     this.layers = layers;
     this.onRow = onRow;
   }
@@ -102,6 +110,11 @@ final class LayeredRows implements RowSource, AutoCloseable {
       }
     }
     return new OneRow(Layer.DELETED);
+  }
+
+  @Override
+  public void checkpoint() {
+    onCheckpoint.run();
   }
 
   @Override

@@ -65,7 +65,7 @@ final class Layouts {
       return new Layout(indexId, samples.bytes << SAMPLED_LEVEL, samples.splits());
     }
     Layouts all = new Layouts();
-    try (LayeredRows rows = new LayeredRows(view.layers(), () -> {});
+    try (LayeredRows rows = new LayeredRows(view.layers());
         Cursor cursor = rows.entries(KeyRange.all(indexId), false)) {
       while (cursor.next()) {
         all.add(cursor.key(), cursor.value().length);

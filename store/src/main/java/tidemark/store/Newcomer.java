@@ -52,7 +52,9 @@ final class Newcomer {
         }
       }
       case InstallSnapshotRequestProto _ -> bar();
-      default -> {}
+      default -> {
+        return false;
+      }
     }
     return true;
   }

@@ -23,7 +23,6 @@ import tidemark.sql.Scanned;
 /** The ways to read a view. They run on workers. */
 final class Queries {
   private static final long TIME_LIMIT_NANOS = 60 * Scheduler.SECONDS;
-  private static final int ROWS_PER_CHECK = 4_096;
 
   private Queries() {}
 
@@ -80,14 +79,14 @@ final class Queries {
   private static Fill read(
       Call call, View view, List<Layer> layers, long fromTs, long throughTs, LongSupplier nanos) {
     long deadlineNanos = nanos.getAsLong() + TIME_LIMIT_NANOS;
-    int[] rowCount = {0};
+
     Runnable watch =
         () -> {
-          if (++rowCount[0] % ROWS_PER_CHECK == 0 && nanos.getAsLong() > deadlineNanos) {
+          if (nanos.getAsLong() > deadlineNanos) {
             throw StoreErrors.timedOut();
           }
         };
-    try (LayeredRows rows = new LayeredRows(layers, watch)) {
+    try (LayeredRows rows = new LayeredRows(layers, () -> {}, watch)) {
       List<Scanned> scanned = new ArrayList<>();
       ResultRows result = asQuery(view.plans().plan(call.shape())).execute(call, rows, scanned);
       return new Fill(result, scanned, view.plans().catalog().version(), fromTs, throughTs);
@@ -97,7 +96,7 @@ final class Queries {
   static List<Slice> fetch(View view, List<KeyRange> ranges, int maxBytes) {
     List<Slice> slices = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
-    try (LayeredRows rows = new LayeredRows(view.layers(), () -> {})) {
+    try (LayeredRows rows = new LayeredRows(view.layers())) {
       for (KeyRange range : ranges) {
         if (view.plans().catalog().index(range.indexId()) != null) {
           entries.clear();

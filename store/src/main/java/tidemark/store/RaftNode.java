@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
@@ -18,11 +21,15 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server, from its start until it is closed or fails. */
 final class RaftNode implements ReplicatedLog, AutoCloseable {
@@ -35,6 +42,9 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final int PATIENCE = 6;
 
   private static final int LAGGING_ENTRIES = 1_000;
+  private static final long HAND_OVER_MILLIS = 500;
+  private static final long SILENT_MILLIS = 2_000;
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -142,6 +152,51 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
         || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES) {
       snapshot();
     }
+  }
+
+  /** Passes the lead, if this replica has it, to the follower that it heard from last. */
+  void handOver() {
+    try {
+      Optional<ServerRpcProto> successor =
+          followers().stream()
+              .min(Comparator.comparingLong(ServerRpcProto::getLastRpcElapsedTimeMs));
+      if (successor.isPresent()) {
+        RaftPeerId id = RaftPeerId.valueOf(successor.get().getId().getId());
+        server.transferLeadership(
+            new TransferLeadershipRequest(
+                client, server.getId(), GROUP, calls.incrementAndGet(), id, HAND_OVER_MILLIS));
+      }
+    } catch (IOException e) {
+      LOG.info("Could not hand over the lead: {}", e.toString());
+    }
+  }
+
+  /** What an operator should know about this replica's place in the group; null if all is well. */
+  @Nullable String trouble() throws IOException {
+    if (server.getDivision(GROUP).getInfo().getLeaderId() == null) {
+      return "The database has no leader. A majority of its replicas must be up, have caught up since"
+          + " any loss of their disks, reach each other's Raft ports and accept each other's certificates";
+    }
+    List<String> silent =
+        followers().stream()
+            .filter(follower -> follower.getLastRpcElapsedTimeMs() > SILENT_MILLIS)
+            .map(
+                follower ->
+                    follower.getId().getId().toStringUtf8()
+                        + " at "
+                        + follower.getId().getAddress())
+            .toList();
+    return silent.isEmpty() ? null : "No answer from the database replicas " + silent;
+  }
+
+  /** Empty unless this replica leads. */
+  private List<ServerRpcProto> followers() throws IOException {
+    return server
+        .getDivision(GROUP)
+        .getInfo()
+        .getRoleInfoProto()
+        .getLeaderInfo()
+        .getFollowerInfoList();
   }
 
   private static boolean hasLaggingFollower(DivisionInfo info) {

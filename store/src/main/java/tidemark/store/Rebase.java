@@ -25,6 +25,7 @@ final class Rebase {
   private final RowRewrite rewrite;
   private final Changes changes;
   private final Set<byte[]> revisited = new TreeSet<>(StorageKeys.ORDER);
+  private final long firstRowCount;
   private long rowCount;
 
   private Rebase(Table table, Call call, RowRewrite rewrite, Changes changes, long rowCount) {
@@ -32,6 +33,7 @@ final class Rebase {
     this.call = call;
     this.rewrite = rewrite;
     this.changes = changes;
+    this.firstRowCount = rowCount;
     this.rowCount = rowCount;
   }
 
@@ -66,6 +68,10 @@ final class Rebase {
 
   long rowCount() {
     return rowCount;
+  }
+
+  boolean hasChangedRowCount() {
+    return rowCount != firstRowCount;
   }
 
   /** False if the statement must start again after all. */

@@ -97,9 +97,9 @@ public final class Replica implements Database {
     View start = loaded.view();
     try {
       Outcomes outcomes = KeptLog.outcomes(start);
-      long aboveTs = Meta.restoredAboveTs(start.stored());
+
       scheduler.execute(this::withdraw);
-      sequencer.execute(() -> sequencer.onLoad(log, outcomes, aboveTs));
+      sequencer.execute(() -> sequencer.onLoad(log, outcomes));
     } finally {
       start.release();
     }

@@ -5,6 +5,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -63,6 +64,7 @@ final class ReplicaFilter implements ServerInterceptor {
       case AppendEntriesRequestProto append -> append.getServerRequest();
       case RequestVoteRequestProto vote -> vote.getServerRequest();
       case InstallSnapshotRequestProto snapshot -> snapshot.getServerRequest();
+      case StartLeaderElectionRequestProto handOver -> handOver.getServerRequest();
       default -> null;
     };
   }

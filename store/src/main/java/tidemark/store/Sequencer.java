@@ -38,7 +38,6 @@ final class Sequencer {
   private @Nullable ReplicatedLog log;
   private @Nullable Tenure tenure;
   private boolean isLeader;
-  private long restoredAboveTs;
 
   /** The tenure that is open or opening; {@link Progress#NO_HISTORY} if there is none. */
   private long tenureId;
@@ -70,11 +69,10 @@ final class Sequencer {
         });
   }
 
-  void onLoad(ReplicatedLog newLog, Outcomes recorded, long aboveTs) {
+  void onLoad(ReplicatedLog newLog, Outcomes recorded) {
     endTenure();
     log = newLog;
     outcomes = recorded;
-    restoredAboveTs = aboveTs;
   }
 
   void onUnload() {
@@ -179,7 +177,7 @@ final class Sequencer {
       RandomGenerator random = environment.random();
       tenureId = random.nextLong() | 1;
       openedNanos = environment.nanos().getAsLong();
-      long startTs = Math.max(environment.wallMicros().getAsLong(), restoredAboveTs + 1);
+      long startTs = environment.wallMicros().getAsLong();
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
       append(tenureId, new Opening(tenureId, historyId, startTs).encode());
     }

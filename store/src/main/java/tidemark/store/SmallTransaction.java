@@ -50,6 +50,11 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
   }
 
   @Override
+  public void onCheckpoint() {
+    throw new Execution.Interrupted();
+  }
+
+  @Override
   public void onRead(Reading reading) {
     onRow();
     readings.add(reading);

@@ -74,6 +74,18 @@ class BulkCommitsTest {
   }
 
   @Test
+  void aRewriteBetweenBeginAndCommitWinsUnlessItsCountWouldChange() {
+    UUID first = new UUID(1, 1);
+    db.write(part(first, 0, STAY_OPEN, step("UPDATE t SET n = n + 1000")));
+    int increments = raceWith(db.send(part(first, 1, COMMIT))).size();
+    assertEquals(String.valueOf(1000L * ROWS + increments), db.select("SELECT sum(n) FROM t"));
+    UUID second = new UUID(2, 2);
+    db.write(part(second, 0, STAY_OPEN, step("UPDATE t SET n = 0")));
+    db.run("DELETE FROM t WHERE id = 1");
+    assertEquals("40001", state(db.write(part(second, 1, COMMIT))));
+  }
+
+  @Test
   void anyOtherStatementWinsByItsSecondRun() {
     int increments =
         raceWith(db.send(whole(step("UPDATE t SET n = n + 1000 RETURNING id")))).size();

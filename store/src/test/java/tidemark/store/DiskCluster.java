@@ -19,10 +19,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidemark.api.Database;
 import tidemark.api.Fill;
@@ -37,7 +37,9 @@ import tidemark.core.SqlException;
 final class DiskCluster implements AutoCloseable, Scheduler {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  final AtomicLong usableBytes = new AtomicLong(200 << 20);
+  /** The room on each replica's disk. By default it is too little to be worth a ballast file. */
+  volatile ToLongFunction<String> usableBytes = _ -> 200 << 20;
+
   final Map<String, DiskDatabase> running = new TreeMap<>();
   final List<StoreSettings.Member> members = new ArrayList<>();
   StoreLimits limits = StoreLimits.DEFAULT;
@@ -62,7 +64,10 @@ final class DiskCluster implements AutoCloseable, Scheduler {
 
   void start(String name) throws IOException {
     StoreSettings settings = new StoreSettings(directory(name), name, members, tls, cacheBytes);
-    running.put(name, DiskDatabase.open(settings, this, Metrics.NONE, limits, usableBytes::get));
+    running.put(
+        name,
+        DiskDatabase.open(
+            settings, this, Metrics.NONE, limits, () -> usableBytes.applyAsLong(name)));
   }
 
   void startAll() throws IOException {

@@ -71,7 +71,7 @@ class DiskDatabaseTest {
   void aNearlyFullDiskRefusesWritesButKeepsProving() throws IOException {
     cluster.startAll();
     cluster.run("CREATE TABLE t (id serial PRIMARY KEY)");
-    cluster.usableBytes.set(1 << 20);
+    cluster.usableBytes = _ -> 1 << 20;
     int[] confirmed = {0};
     SqlException refusal =
         assertThrows(
@@ -88,7 +88,7 @@ class DiskDatabaseTest {
     long provedTs = cluster.ask("db-1", Database::prove);
     assertEquals(
         String.valueOf(confirmed[0]), cluster.select("db-1", provedTs, "SELECT count(*) FROM t"));
-    cluster.usableBytes.set(1 << 30);
+    cluster.usableBytes = _ -> 1 << 30;
     DiskCluster.eventually(
         () -> {
           try {

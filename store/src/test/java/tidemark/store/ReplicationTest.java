@@ -38,7 +38,8 @@ class ReplicationTest {
   void start() throws IOException {
     cluster = new DiskCluster(root, 3);
     cluster.startAll();
-    cluster.run("CREATE TABLE t (id int PRIMARY KEY, pad text)");
+    long label = cluster.run("CREATE TABLE t (id int PRIMARY KEY, pad text)");
+    cluster.running.keySet().forEach(name -> cluster.select(name, label, "SELECT 1"));
   }
 
   @AfterEach
@@ -93,6 +94,16 @@ class ReplicationTest {
         cluster.<Long>ask(old, (database, reply) -> reply.succeed(database.closedTs())) < label);
     cluster.running.values().forEach(replica -> replica.setUnreachable(Set.of()));
     assertEquals("kept", cluster.select(old, label, "SELECT pad FROM t"));
+  }
+
+  @Test
+  void aLeaderWhoseDiskFillsHandsOverAndWritesGoOn() {
+    String full = cluster.leader();
+    cluster.usableBytes = name -> name.equals(full) ? 0 : 200 << 20;
+    DiskCluster.eventually(() -> cluster.leader().equals(full) ? null : true);
+    assertEquals(
+        "a",
+        cluster.select(full, cluster.run("INSERT INTO t VALUES (1, 'a')"), "SELECT pad FROM t"));
   }
 
   @Test

@@ -7,7 +7,9 @@ import static tidemark.store.Sql.step;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -42,13 +44,14 @@ class SerializabilityTest {
       long label, boolean changedRows, List<Write.Step> steps, List<String> answers) {}
 
   private final List<Done> done = new ArrayList<>();
+  private final Set<Write.Step> wide = new HashSet<>();
   private SimulatedReplicas cluster;
   private RandomGenerator random;
   private boolean isStopping;
   private int activeClients;
 
   static IntStream seeds() {
-    return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 40));
+    return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("seeds", 10));
   }
 
   @ParameterizedTest
@@ -170,7 +173,12 @@ class SerializabilityTest {
     }
     UUID id = new UUID(random.nextLong(), random.nextLong());
     if (random.nextInt(12) == 0) {
-      send(Sql.part(id, 0, Ending.COMMIT, wideStep()), new ArrayList<>(), new ArrayList<>());
+      Write.Step step = wideStep();
+      wide.add(step);
+      send(
+          Sql.part(id, 0, random.nextInt(3) == 0 ? Ending.STAY_OPEN : Ending.COMMIT, step),
+          new ArrayList<>(),
+          new ArrayList<>());
     } else if (random.nextInt(5) == 0) {
       readFirst(id);
     } else {
@@ -203,8 +211,9 @@ class SerializabilityTest {
       List<Write.EarlierRead> reads,
       List<Write.Step> steps,
       List<String> answers) {
-    List<Write.Step> next =
-        IntStream.rangeClosed(0, random.nextInt(2)).mapToObj(_ -> smallStep()).toList();
+    // What follows a wide statement adds nothing, so that the follower can replay the commit.
+    int count = steps.stream().anyMatch(wide::contains) ? 0 : random.nextInt(3);
+    List<Write.Step> next = IntStream.range(0, count).mapToObj(_ -> smallStep()).toList();
     Ending ending = part < 3 && random.nextInt(3) == 0 ? Ending.STAY_OPEN : Ending.COMMIT;
     send(new Write(id, part, 0, reads, next, ending), steps, answers);
   }

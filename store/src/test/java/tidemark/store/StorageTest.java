@@ -73,7 +73,7 @@ class StorageTest {
       write(storage, stored, 100);
       List<Layer> layers = new ArrayList<>(view.layers());
       layers.addFirst(top);
-      try (LayeredRows rows = new LayeredRows(layers, () -> {})) {
+      try (LayeredRows rows = new LayeredRows(layers)) {
         for (int i = 0; i < 500; i++) {
           compareScan(rows, expected);
         }
