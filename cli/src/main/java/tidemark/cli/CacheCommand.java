@@ -53,7 +53,7 @@ final class CacheCommand extends NodeCommand {
 
   @Override
   List<String> jvmOptions() {
-    return JvmOptions.forCache(memoryBytes);
+    return JvmOptions.forCache(memoryBytes, 1);
   }
 
   @Override

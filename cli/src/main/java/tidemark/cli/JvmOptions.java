@@ -1,5 +1,7 @@
 package tidemark.cli;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,19 +11,35 @@ public final class JvmOptions {
   /** Extra options for nodes, which come last and so win. */
   private static final String OVERRIDES = "TIDEMARK_JAVA_OPTS";
 
+  private static final long GIB = 1024 * ByteSize.MIB;
+
   private JvmOptions() {}
 
-  /** A concurrent collector needs room to work in beyond what is live. */
-  public static List<String> forCache(long memoryBytes) {
-    return withHeap(2 * memoryBytes + 384 * ByteSize.MIB);
+  /** For one of {@code caches} equal caches on this machine. */
+  public static List<String> forCache(long memoryBytes, int caches) {
+    // A concurrent collector needs room to work in beyond what is live.
+    long heapBytes = memoryBytes * 3 / 2 + 512 * ByteSize.MIB;
+    return withHeap(heapBytes, memoryBytes >= GIB && fits(heapBytes * caches) ? heapBytes : 0);
   }
 
   /** The budget is mostly RocksDB's, outside the heap. The heap takes the writes in progress. */
   public static List<String> forDatabase(long memoryBytes) {
-    return withHeap(memoryBytes + 3072 * ByteSize.MIB);
+    return withHeap(
+        memoryBytes + 3 * GIB, memoryBytes > GIB && fits(memoryBytes + 3 * GIB) ? 3 * GIB : 0);
   }
 
-  private static List<String> withHeap(long heapBytes) {
+  private static boolean fits(long bytes) {
+    return bytes
+        <= ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            * 3
+            / 4;
+  }
+
+  /**
+   * {@code claimedBytes} of the heap are touched at the start, since a heap that grows under load
+   * takes its page faults on the event loop. Nodes of a trial's size claim none, and start sooner.
+   */
+  private static List<String> withHeap(long heapBytes, long claimedBytes) {
     List<String> overrides =
         Stream.of(System.getenv().getOrDefault(OVERRIDES, "").split("\\s+", -1))
             .filter(option -> !option.isEmpty())
@@ -37,9 +55,17 @@ public final class JvmOptions {
     options.add("-XX:CICompilerCount=2");
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=2"));
-      options.add("-XX:InitialHeapSize=64m");
     }
+    if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+      options.addAll(claimedBytes == 0 ? List.of("-XX:InitialHeapSize=64m") : claim(claimedBytes));
+    }
+    options.add("-Dio.netty.leakDetection.level=disabled");
     options.addAll(overrides);
     return options;
+  }
+
+  private static List<String> claim(long bytes) {
+    String size = bytes / ByteSize.MIB + "m";
+    return List.of("-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-XX:+AlwaysPreTouch");
   }
 }

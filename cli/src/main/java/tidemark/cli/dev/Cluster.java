@@ -101,7 +101,9 @@ final class Cluster {
     flags.add("--memory=" + options.memoryBytes);
     flags.add("--site=" + site);
     return add(
-        place(name, CACHE, site, CACHE_PORTS), JvmOptions.forCache(options.memoryBytes), flags);
+        place(name, CACHE, site, CACHE_PORTS),
+        JvmOptions.forCache(options.memoryBytes, sites.stream().mapToInt(Site::caches).sum()),
+        flags);
   }
 
   private Place place(String name, String role, String site, int portCount) {
