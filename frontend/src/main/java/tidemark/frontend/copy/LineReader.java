@@ -104,7 +104,7 @@ public final class LineReader {
     row.clear();
     int start = 0;
     SqlException badValue = null;
- String badColumn = null;
+    String badColumn = null;
     for (ResultColumn column : columns) {
       if (start > length) {
         throw badFormat("missing data for column \"" + column.name() + "\"");

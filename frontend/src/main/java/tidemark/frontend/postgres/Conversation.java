@@ -114,9 +114,9 @@ final class Conversation implements Script {
     status.reportChanges(out);
     out.error(reported);
     transfer = null;
- describeIsDue = false;
- statementsStarted++;
- if (query != null) {
+    describeIsDue = false;
+    statementsStarted++;
+    if (query != null) {
       query = null;
       readyForQuery();
     } else if (execute == null && inbox.peek(0) == Message.SYNC) {
@@ -283,7 +283,7 @@ final class Conversation implements Script {
   /** Runs a portal, or resumes it, and starts on its rows. Gives false while it waits. */
   private boolean start(Portal portal, long maxRows) {
     Execution execution = portal.execution;
-    
+
     if (portal.isSpent()) {
       resume(portal, maxRows);
       return true;
@@ -300,7 +300,7 @@ final class Conversation implements Script {
     }
     namespace.apply(execution.statement());
     answer(portal, answer, maxRows);
- describeIsDue = false;
+    describeIsDue = false;
     return true;
   }
 
@@ -316,8 +316,7 @@ final class Conversation implements Script {
     }
   }
 
-  private void answer(
-      Portal portal, Answer given, long maxRows) {
+  private void answer(Portal portal, Answer given, long maxRows) {
     Execution execution = portal.execution;
     boolean describes = query != null || describeIsDue;
     Answer answer =

@@ -27,11 +27,6 @@ abstract sealed class Message {
   static final Sync SYNC = new Sync();
   static final Flush FLUSH = new Flush();
 
-  /** Nearly every Describe and Execute is one of these, so they are decoded once. */
-  static final Describe DESCRIBE_UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
-
-  static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
-
   private final int bytes;
 
   Message(int bodyBytes) {
@@ -228,8 +223,6 @@ abstract sealed class Message {
   static final class Execute extends Message {
     final String portalName;
     final long maxRows;
-
-    
 
     Execute(Fields fields) {
       super(fields.remaining());

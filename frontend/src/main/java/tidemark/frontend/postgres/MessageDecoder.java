@@ -13,6 +13,11 @@ final class MessageDecoder extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int HEADER_BYTES = 5;
 
+  /** Nearly every Describe and Execute is one of these, so they are decoded once. */
+  private static final Message DESCRIBE_UNNAMED = parse((byte) 'D', new byte[] {'P', 0});
+
+  private static final Message EXECUTE_UNNAMED = parse((byte) 'E', new byte[5]);
+
   /** What is still to come of a CopyData, which is passed on in pieces and so has no limit. */
   private int copyBytesLeft;
 
@@ -83,10 +88,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
     return switch (type) {
       case 'S' -> Message.SYNC;
       case 'H' -> Message.FLUSH;
-      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? Message.DESCRIBE_UNNAMED : null;
+      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? DESCRIBE_UNNAMED : null;
       case 'E' ->
           length == 5 && body.getByte(start) == 0 && body.getInt(start + 1) == 0
-              ? Message.EXECUTE_UNNAMED
+              ? EXECUTE_UNNAMED
               : null;
       default -> null;
     };

@@ -3,11 +3,9 @@ package tidemark.frontend.postgres;
 import java.util.Objects;
 import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
-import tidemark.sql.ResultRows;
 
 /** Sends one Execute's share of a result, no faster than the client takes it. */
 final class ResultSender implements Transfer {
-  
 
   private final Portal portal;
   private final Answer answer;
@@ -40,5 +38,4 @@ final class ResultSender implements Transfer {
     out.commandComplete(answer.tag(), countsRowsSent ? sentRows : answer.count());
     return Progress.DONE;
   }
-
 }

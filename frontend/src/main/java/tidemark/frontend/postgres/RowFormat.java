@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.sql.ResultRows;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.frontend.session.Answer;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
 
 /** How a result's rows look on the wire. Equal formats give equal bytes for the same rows. */
 final class RowFormat {

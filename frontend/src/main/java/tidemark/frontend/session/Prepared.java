@@ -11,7 +11,10 @@ import tidemark.sql.Plan;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 
-/** A command with the types of its parameters and its result, which never change afterwards. */
+/**
+ * A command with the types of its parameters and its result, which never change afterwards.
+ * Sessions may share one.
+ */
 public final class Prepared {
   final Command command;
   final Command.Access access;
@@ -44,12 +47,12 @@ public final class Prepared {
   }
 
   Plan plan() {
-    return Objects.requireNonNull(planned).plan();
+    return Objects.requireNonNull(planned).plan;
   }
 
   /** Only a definition is left for home to plan. */
   Shape shape() {
-    return planned != null ? planned.shape() : Objects.requireNonNull(command.plannable()).shape();
+    return planned != null ? planned.shape : Objects.requireNonNull(command.plannable()).shape();
   }
 
   /** Drivers know this error by its text, and prepare the statement again. */

@@ -167,7 +167,7 @@ final class Reader {
       return prepared.columns();
     }
     Schema schema = scope.schemas.withVersion(catalogVersion);
-    return schema == null ? null : schema.plan(prepared.shape()).columns();
+    return schema == null ? null : schema.plan(prepared.shape()).columns;
   }
 
   /**

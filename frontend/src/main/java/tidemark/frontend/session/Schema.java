@@ -3,6 +3,7 @@ package tidemark.frontend.session;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.Catalog;
 import tidemark.sql.Plan;
 import tidemark.sql.Plans;
@@ -18,7 +19,20 @@ final class Schema {
    * A plan, and the shape under which other nodes know it. Since that shape leaves nothing to
    * infer, no later catalog can read the same arguments as values of other types.
    */
-  record Planned(Shape shape, Plan plan, List<ResultColumn> columns) {}
+  static final class Planned {
+    final Shape shape;
+    final Plan plan;
+    final List<ResultColumn> columns;
+
+    /** The statement as connections last prepared it. Sharing it keeps it in the CPU's cache. */
+    @Nullable Prepared prepared;
+
+    private Planned(Shape declared, Plan plan) {
+      this.shape = new Shape(declared.sql(), plan.parameterTypes());
+      this.plan = plan;
+      this.columns = plan.columns();
+    }
+  }
 
   private final Plans plans;
   private final Cache<Shape, Planned> planned =
@@ -39,8 +53,7 @@ final class Schema {
   Planned plan(Shape shape) {
     Planned known = planned.getIfPresent(shape);
     if (known == null) {
-      Plan plan = plans.plan(shape);
-      known = new Planned(new Shape(shape.sql(), plan.parameterTypes()), plan, plan.columns());
+      known = new Planned(shape, plans.plan(shape));
       planned.put(shape, known);
     }
     return known;

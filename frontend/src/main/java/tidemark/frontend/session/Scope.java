@@ -137,8 +137,17 @@ public final class Scope {
         command.statement() instanceof Statement.CopyIn copy
             ? copy.insert(schema.catalog())
             : Objects.requireNonNull(command.plannable()).shape();
-    Prepared prepared = planned(command, schema.plan(shape));
-    prepared.catalog = schema.catalog();
+    Schema.Planned planned = schema.plan(shape);
+    Prepared prepared = planned.prepared;
+    if (prepared == null
+        || !schema.catalog().equals(prepared.catalog)
+        || !prepared.command.equals(command)) {
+      prepared = planned(command, planned);
+      prepared.catalog = schema.catalog();
+      if (command.parsed().literals().isEmpty()) {
+        planned.prepared = prepared;
+      }
+    }
     return prepared;
   }
 
@@ -146,11 +155,11 @@ public final class Scope {
     List<SqlType> parameterTypes =
         command.statement() instanceof Statement.CopyIn
             ? List.of()
-            : planned.shape().parameterTypes();
+            : planned.shape.parameterTypes();
     List<ResultColumn> columns =
         command.statement() instanceof Statement.Explain
             ? LocalStatements.columnsOf(command.statement())
-            : planned.columns();
+            : planned.columns;
     Prepared prepared = new Prepared(command, parameterTypes, columns);
     prepared.planned = planned;
     return prepared;
@@ -202,8 +211,8 @@ public final class Scope {
 
   private static Prepared check(Prepared prepared, Schema schema) {
     if (prepared.planned != null) {
-      Schema.Planned again = schema.plan(prepared.planned.shape());
-      if (!again.columns().equals(prepared.planned.columns())) {
+      Schema.Planned again = schema.plan(prepared.planned.shape);
+      if (!again.columns.equals(prepared.planned.columns)) {
         throw Prepared.resultTypeChanged();
       }
       prepared.planned = again;
