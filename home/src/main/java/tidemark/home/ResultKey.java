@@ -3,6 +3,7 @@ package tidemark.home;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
+import tidemark.log.ProvenResult;
 import tidemark.sql.Call;
 import tidemark.sql.Query;
 
@@ -18,6 +19,11 @@ public final class ResultKey {
     this.arguments = call.arguments();
     this.timeZone = query.usesTimeZone() ? call.timeZone() : "";
     this.hash = (int) Keys.hash(arguments, 0, arguments.length) + call.shape().sql().hashCode();
+  }
+
+  boolean isAnsweredBy(ProvenResult result) {
+    return result.isOf(query, arguments)
+        && (timeZone.isEmpty() || timeZone.equals(result.timeZone()));
   }
 
   @Override

@@ -1,47 +1,36 @@
 package tidemark.home;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
 
 /**
- * Results within a memory budget. Eviction is a clock: each use earns a result one more turn, up to
- * three, so what is read once leaves first. It involves no threads and no chance, so that a
- * simulation replays exactly.
+ * Results within a memory budget. Eviction is a clock: a result starts with one turn and each use
+ * earns it another, up to three, so what is read once leaves first. It involves no threads and no
+ * chance, so that a simulation replays exactly.
+ *
+ * <p>A hit costs little but its cache misses, so the results lie directly in open-addressed tables,
+ * with no node or key in between. There are many tables, since growing one large one would stall
+ * every reader.
  */
 public final class ResultStore {
-  private static final int MAX_TURNS = 3;
-  private static final int MAX_SECOND_CHANCES = 32;
-  private static final int TYPICAL_WEIGHT = 1024;
+  private static final int TABLES = 256;
 
-  private static final class Entry {
-    ProvenResult result;
-    int turns;
+  /** Each time that this many results in a row are spared, it takes one more turn to be spared. */
+  private static final int SPARED_IN_A_ROW = 16;
 
-    Entry(ProvenResult result) {
-      this.result = result;
-    }
-  }
-
-  private final LinkedHashMap<ResultKey, Entry> entries;
+  private final ResultTable[] tables = new ResultTable[TABLES];
   private long budgetBytes;
   private long bytes;
+  private int nextToSweep;
 
   public ResultStore(long budgetBytes) {
     this.budgetBytes = budgetBytes;
-    // Growing a large table would stall every reader.
-    this.entries =
-        LinkedHashMap.newLinkedHashMap(Math.clamp(budgetBytes / TYPICAL_WEIGHT, 16, 1 << 21));
+    clear();
   }
 
   public @Nullable ProvenResult get(ResultKey key) {
-    Entry entry = entries.get(key);
-    if (entry == null) {
-      return null;
-    }
-    entry.turns = Math.min(MAX_TURNS, entry.turns + 1);
-    return entry.result;
+    return tableOf(key).use(key);
   }
 
   /** Stores a result, unless it is too large or a newer one is there. */
@@ -50,33 +39,27 @@ public final class ResultStore {
       remove(key);
       return;
     }
-    Entry entry = entries.get(key);
-    if (entry == null) {
-      entries.put(key, new Entry(result));
-    } else if (entry.result.throughTs() <= result.throughTs()) {
-      bytes -= entry.result.weight();
-      entry.result = result;
-    } else {
+    ProvenResult kept = tableOf(key).peek(key);
+    if (kept != null && kept.throughTs() > result.throughTs()) {
       return;
     }
-    bytes += result.weight();
-    evict();
+    // Making room first keeps the newcomer from being its own victim.
+    evictDownTo(budgetBytes - result.weight() + weightOf(kept));
+    bytes += result.weight() - weightOf(tableOf(key).put(key, result));
+    evictDownTo(budgetBytes);
   }
 
   public void remove(ResultKey key) {
-    Entry entry = entries.remove(key);
-    if (entry != null) {
-      bytes -= entry.result.weight();
-    }
+    bytes -= weightOf(tableOf(key).remove(key));
   }
 
   public void setBudget(long newBudgetBytes) {
     budgetBytes = newBudgetBytes;
-    evict();
+    evictDownTo(budgetBytes);
   }
 
   public void clear() {
-    entries.clear();
+    Arrays.setAll(tables, _ -> new ResultTable());
     bytes = 0;
   }
 
@@ -85,20 +68,26 @@ public final class ResultStore {
   }
 
   public int size() {
-    return entries.size();
+    return Arrays.stream(tables).mapToInt(ResultTable::size).sum();
   }
 
-  private void evict() {
-    int chances = MAX_SECOND_CHANCES;
-    while (bytes > budgetBytes) {
-      Map.Entry<ResultKey, Entry> oldest = entries.pollFirstEntry();
-      Entry entry = oldest.getValue();
-      if (entry.turns > 0 && chances-- > 0) {
-        entry.turns--;
-        entries.put(oldest.getKey(), entry);
-      } else {
-        bytes -= entry.result.weight();
+  private ResultTable tableOf(ResultKey key) {
+    return tables[key.hashCode() >>> (Integer.SIZE - Byte.SIZE)];
+  }
+
+  private void evictDownTo(long limitBytes) {
+    int spared = 0;
+    while (bytes > Math.max(0, limitBytes)) {
+      ResultTable table = tables[nextToSweep];
+      nextToSweep = (nextToSweep + 1) % TABLES;
+      if (table.advanceHand() && !table.spareAtHand(1 + spared++ / SPARED_IN_A_ROW)) {
+        bytes -= table.removeAtHand().weight();
+        spared = 0;
       }
     }
+  }
+
+  private static long weightOf(@Nullable ProvenResult result) {
+    return result == null ? 0 : result.weight();
   }
 }

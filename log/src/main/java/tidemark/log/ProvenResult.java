@@ -1,6 +1,7 @@
 package tidemark.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -18,6 +19,10 @@ public final class ProvenResult {
 
   private final Query query;
   private final Call call;
+
+  /** The call's, kept here too so that a look-up need not load the call. */
+  private final byte[] arguments;
+
   private final ResultRows rows;
   private final long fromTs;
 
@@ -44,6 +49,7 @@ public final class ProvenResult {
     this.maxSteps = maxSteps;
     this.query = query;
     this.call = call;
+    this.arguments = call.arguments();
     this.rows = rows;
     this.fromTs = fromTs;
     this.throughTs = throughTs;
@@ -99,6 +105,14 @@ public final class ProvenResult {
     return Scanned.readFrom(new ByteReader(ranges, offset, ranges.length - offset));
   }
 
+  public boolean isOf(Query otherQuery, byte[] otherArguments) {
+    return query.equals(otherQuery) && Arrays.equals(arguments, otherArguments);
+  }
+
+  public String timeZone() {
+    return call.timeZone();
+  }
+
   public ResultRows rows() {
     return rows;
   }
@@ -119,7 +133,7 @@ public final class ProvenResult {
   /** About what it takes in memory, once its rows have been rendered for a client too. */
   public int weight() {
     return OBJECT_OVERHEAD_BYTES
-        + call.arguments().length
+        + arguments.length
         + 4 * rows.bytes().length
         + ranges.length
         + Integer.BYTES * directory.length;
