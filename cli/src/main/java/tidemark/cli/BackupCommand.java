@@ -3,6 +3,8 @@ package tidemark.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     description = {
       "Copy a running database, as of one timestamp, into a new folder. Writes go on meanwhile.",
-      "Run it on any replica's machine, as the user that runs the replica."
+      "Run it on any replica's machine, as root or as the replica's user, who writes the copy."
     })
 final class BackupCommand implements Callable<Integer> {
   @Option(
@@ -33,7 +35,8 @@ final class BackupCommand implements Callable<Integer> {
     Files.createDirectories(target.toAbsolutePath().getParent());
     String timestamp =
         Control.call(dataDir, "database replica", List.of(target.toAbsolutePath().toString()));
-    System.out.printf("backed up to %s, as of timestamp %s%n", target, timestamp);
+    Instant time = Instant.EPOCH.plus(Long.parseLong(timestamp), ChronoUnit.MICROS);
+    System.out.printf("backed up to %s, as of timestamp %s (%s)%n", target, timestamp, time);
     return 0;
   }
 }

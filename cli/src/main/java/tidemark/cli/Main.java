@@ -45,8 +45,12 @@ public final class Main {
     "  tidemark fault cut ap         in another terminal: cut a site off from home",
     "  tidemark status               see what each node makes of that",
     "",
-    "`tidemark COMMAND --help` explains a command. In a checkout, `tidemark test` runs the tests",
-    "and `tidemark package` builds an archive to install elsewhere."
+    "Only in a checkout:",
+    "  tidemark test                 run the tests",
+    "  tidemark simulate             run the protocols under a seeded clock and network",
+    "  tidemark package              build an archive to install elsewhere",
+    "",
+    "`tidemark COMMAND --help` explains a command."
   };
 
   private static final Map<String, Supplier<Object>> COMMANDS = new LinkedHashMap<>();

@@ -40,7 +40,12 @@ public final class Programs {
     command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(arguments);
-    return new ProcessBuilder(command);
+    ProcessBuilder program = new ProcessBuilder(command);
+    // The optimizing compiler takes half of a short-lived node's CPU time, and tests time nothing.
+    program
+        .environment()
+        .putIfAbsent("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
+    return program;
   }
 
   /** Starts a program, which ends with this JVM at the latest. */
