@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.api.Peer;
@@ -78,6 +79,9 @@ final class DbCommand extends NodeCommand {
     if (readsPerSite < 1) {
       throw new UserError("--site-reads must be at least 1");
     }
+    // Raft's transport logs through java.util.logging.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     Replica replica =
         new Replica(
             dataDir,

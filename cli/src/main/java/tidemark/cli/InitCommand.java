@@ -41,7 +41,8 @@ final class InitCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "NAME=HOST[,HOST...]",
-      description = "A node, and the names and addresses by which clients reach it.")
+      description =
+          "A node, and the names and addresses by which clients and other nodes reach it.")
   private List<String> nodes = List.of();
 
   @Override
@@ -54,7 +55,7 @@ final class InitCommand implements Callable<Integer> {
     }
     CertificateAuthority authority = CertificateAuthority.load(cluster.authority(), authorityKey);
     for (Map.Entry<String, List<String>> node : hostsByNode.entrySet()) {
-      Pem asNode = authority.issueNode(node.getKey());
+      Pem asNode = authority.issueNode(node.getKey(), node.getValue().toArray(String[]::new));
       Pem asServer = authority.issueServer(node.getValue());
       Secrets secrets = new Secrets(PrivateFiles.createDirectories(nodeDir(dir, node.getKey())));
       Files.copy(cluster.authority(), secrets.authority());

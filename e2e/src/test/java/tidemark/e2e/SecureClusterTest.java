@@ -24,7 +24,9 @@ import tidemark.harness.FreePorts;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
-/** A database and a far cache started by hand, from config files, as docs/deployment.md has it. */
+/**
+ * Three replicas and a far cache started by hand, from config files, as docs/deployment.md has it.
+ */
 class SecureClusterTest {
   @TempDir private static Path dir;
   private static final List<Process> NODES = new ArrayList<>();
@@ -37,16 +39,25 @@ class SecureClusterTest {
   static void startCluster() throws Exception {
     basePort = FreePorts.block();
     secrets = dir.resolve("secrets");
-    password = password("init", "--dir=" + secrets, "db-1=127.0.0.1", "eu-1=127.0.0.1");
+    password =
+        password(
+            "init",
+            "--dir=" + secrets,
+            "db-1=127.0.0.1",
+            "db-2=127.0.0.1",
+            "db-3=localhost",
+            "eu-1=127.0.0.1");
     readerPassword = password("user", "add", "reports", "--read-only", "--dir=" + secrets);
-    start("db", "db-1", 0, secrets, "data-dir = " + dir.resolve("data"));
+    start("db", "db-1", 0, secrets, "data-dir = " + dir.resolve("db-1"));
+    start("db", "db-2", 30, secrets, "data-dir = " + dir.resolve("db-2"));
+    start("db", "db-3", 40, secrets, "data-dir = " + dir.resolve("db-3") + "\nhost = localhost");
     start("cache", "eu-1", 10, secrets, "site = eu");
     Eventually.expect(
         "the cache to reach the database",
         () ->
             status(password)
                 .output()
-                .matches("(?s).*db-1 +home +leader +ready.*eu-1 +eu +relay +ready.*"));
+                .matches("(?s).*(db-. +home +\\w+ +ready.*){3}eu-1 +eu +relay +ready.*"));
     try (Session eu = connect(10, secrets, "tidemark", password)) {
       eu.write("CREATE TABLE note (id int PRIMARY KEY)");
       eu.write("INSERT INTO note VALUES (1)");
@@ -140,7 +151,8 @@ class SecureClusterTest {
             "sql-port = " + port,
             "http-port = " + (port + 1),
             "node-port = " + (port + 2),
-            "db = db-1=127.0.0.1:" + (basePort + 2),
+            "db = db-1=127.0.0.1:%d, db-2=127.0.0.1:%d, db-3=localhost:%d"
+                .formatted(basePort + 2, basePort + 32, basePort + 42),
             "memory = 64m",
             "secrets = " + secretsDir.resolve("nodes").resolve(name),
             setting);

@@ -13,6 +13,7 @@ import tidemark.cache.CacheSettings;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.security.Security;
 import tidemark.node.status.StatusExchange;
+import tidemark.sql.Statements;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.Credentials;
 import tidemark.transport.EventLoopScheduler;
@@ -26,6 +27,7 @@ public final class Node {
   private final Role role;
   private final Frontend frontend;
   private final StatusExchange status;
+  private final CompletableFuture<Void> parserLoaded;
 
   /** Makes a role. Called off the scheduler thread, so that it may wait for a disk. */
   interface RoleFactory {
@@ -34,6 +36,8 @@ public final class Node {
 
   Node(NodeSettings settings, RoleFactory roleFactory) throws IOException {
     this.settings = settings;
+    parserLoaded =
+        CompletableFuture.runAsync(Statements::warmUp, task -> new Thread(task, "warm-up").start());
     Secrets secrets = settings.secrets();
     Credentials credentials = Credentials.insecure();
     Security security = null;
@@ -78,6 +82,7 @@ public final class Node {
   public void start() throws IOException {
     wiring.network().start(address(settings.nodePort()), role.isReplica());
     wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
+    parserLoaded.join();
     frontend.listenSql(address(settings.sqlPort()));
     frontend.listenHttp(address(settings.httpPort()), new Pages(wiring.metrics(), status).routes());
     LOG.info(

@@ -76,9 +76,13 @@ public final class CertificateAuthority {
     return own;
   }
 
-  /** Whoever holds this is a member of the cluster, under any name and at any address. */
-  public Pem issueNode(String name) {
-    return issue(name, List.of(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+  /**
+   * Whoever holds this is a member of the cluster, under any name and at any address. Only Raft
+   * checks the hosts, which must include the one by which other replicas dial a replica.
+   */
+  public Pem issueNode(String name, String... hosts) {
+    return issue(
+        name, List.of(hosts), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
   }
 
   /** For the SQL and HTTP ports under these host names or addresses. Nodes do not accept it. */
