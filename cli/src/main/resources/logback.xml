@@ -2,7 +2,7 @@
 <configuration>
   <!-- A message may quote a client's text, which must not be able to start a line of its own. -->
   <property name="line"
-      value="%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\\p{Cntrl}',' '}%n"/>
+      value="%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\p{Cntrl}',' '}%n"/>
 
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * loopback, and answers only those who can read the secret that it leaves in its folder.
  */
 public final class Control implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   private static final String FILE = "control";
   private static final int MAX_CALLERS = 64;
   private static final int REQUEST_TIMEOUT_MILLIS = 5_000;
@@ -35,6 +34,8 @@ public final class Control implements AutoCloseable {
     String handle(List<String> request) throws Exception;
   }
 
+  // Not static, so that a caller does not wait for logging to start.
+  private final Logger log = LoggerFactory.getLogger(Control.class);
   private final ServerSocket server;
   private final Path file;
   private final String secret = UUID.randomUUID().toString();
@@ -91,7 +92,7 @@ public final class Control implements AutoCloseable {
         Thread.ofVirtual().start(() -> answer(socket));
       } catch (IOException e) {
         callers.release();
-        LOG.debug("Could not accept a control connection", e);
+        log.debug("Could not accept a control connection", e);
       }
     }
   }
@@ -110,14 +111,14 @@ public final class Control implements AutoCloseable {
       } catch (UserError | IOException e) {
         answer = String.valueOf(e.getMessage());
       } catch (Exception e) {
-        LOG.warn("Could not carry out {}", request, e);
+        log.warn("Could not carry out {}", request, e);
         answer = e.toString();
       }
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.writeBoolean(succeeded);
       out.writeUTF(answer);
     } catch (IOException e) {
-      LOG.debug("A control connection broke", e);
+      log.debug("A control connection broke", e);
     } finally {
       callers.release();
     }
