@@ -148,7 +148,8 @@ final class Cluster {
     for (NodeProcess node : which) {
       node.start(faults);
     }
-    new ClusterFile(nodes.stream().map(NodeProcess::entry).toList()).write(dir);
+    new ClusterFile(nodes.stream().map(NodeProcess::entry).filter(node -> node.pid() != 0).toList())
+        .write(dir);
   }
 
   /** Asks every process to stop, and kills those that are slow to. */

@@ -6,13 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -41,7 +37,6 @@ public final class DevCommand implements Callable<Integer> {
 
   private static final Logger LOG = LoggerFactory.getLogger(DevCommand.class);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
-  private static final Pattern WATERMARK = Pattern.compile("(?m)^tidemark_watermark (\\S+)");
 
   @Mixin private DevOptions options = new DevOptions();
 
@@ -70,21 +65,15 @@ public final class DevCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, control), "stop"));
 
     System.out.printf("starting %d nodes in %s%n", cluster.nodes().size(), dir);
-    cluster.start(cluster.nodes(), NodeFaults.NONE);
-    awaitReady(cluster.withRole(Cluster.DB));
+    start(cluster, Cluster.DB);
     Path setUp = dir.resolve("set-up");
     boolean loadsSample = !options.empty && !Files.exists(setUp);
     if (loadsSample) {
       Sample.load(Ports.address(cluster.withRole(Cluster.DB).getFirst().place().sqlPort()));
     }
     Files.writeString(setUp, "");
-    long loadedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    awaitReady(cluster.withRole(Cluster.CACHE));
-    if (loadsSample) {
-      for (NodeProcess cache : cluster.withRole(Cluster.CACHE)) {
-        cache.awaitHttp("/metrics", metrics -> watermark(metrics) >= loadedMicros, READY_TIMEOUT);
-      }
-    }
+    // Caches that join the log after the sample can never answer as of before it.
+    start(cluster, Cluster.CACHE);
     printConnections(cluster);
     if (loadsSample) {
       System.out.println("a query to try: SELECT name, stars FROM hotels WHERE id = 7;");
@@ -110,15 +99,11 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private static void awaitReady(List<NodeProcess> nodes) throws InterruptedException {
-    for (NodeProcess node : nodes) {
-      node.awaitHttp("/readyz", _ -> true, READY_TIMEOUT);
+  private static void start(Cluster cluster, String role) throws IOException, InterruptedException {
+    cluster.start(cluster.withRole(role), NodeFaults.NONE);
+    for (NodeProcess node : cluster.withRole(role)) {
+      node.awaitHttp("/readyz", READY_TIMEOUT);
     }
-  }
-
-  private static double watermark(String metrics) {
-    Matcher watermark = WATERMARK.matcher(metrics);
-    return watermark.find() ? Double.parseDouble(watermark.group(1)) : 0;
   }
 
   private static void printConnections(Cluster cluster) {

@@ -83,7 +83,7 @@ final class FaultInjector implements Control.Handler {
     synchronized (this) {
       cluster.start(List.of(node), faults());
     }
-    node.awaitHttp("/healthz", _ -> true, START_TIMEOUT);
+    node.awaitHttp("/healthz", START_TIMEOUT);
   }
 
   private synchronized void cut(String target) throws InterruptedException {

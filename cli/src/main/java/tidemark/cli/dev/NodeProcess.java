@@ -2,11 +2,9 @@ package tidemark.cli.dev;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,10 +142,9 @@ final class NodeProcess {
     }
   }
 
-  /** Waits until the node gives 200 for the path, with a body that passes the test. */
-  void awaitHttp(String path, Predicate<String> test, Duration timeout)
-      throws InterruptedException {
-    boolean answered = Waiting.until(timeout, () -> !isAlive() || answers(path, test));
+  /** Waits until the node gives 200 for the path. */
+  void awaitHttp(String path, Duration timeout) throws InterruptedException {
+    boolean answered = Waiting.until(timeout, () -> !isAlive() || answers(path));
     if (!answered || !isAlive()) {
       throw new UserError(
           "%s %s. The end of %s:%n%s",
@@ -159,13 +155,13 @@ final class NodeProcess {
     }
   }
 
-  private boolean answers(String path, Predicate<String> test) {
+  private boolean answers(String path) {
     try {
       URI uri = URI.create("http://" + Ports.HOST + ":" + place.httpPort() + path);
       HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
       http.setReadTimeout(5_000);
-      try (InputStream body = http.getInputStream()) {
-        return test.test(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+      try {
+        return http.getResponseCode() == HttpURLConnection.HTTP_OK;
       } finally {
         http.disconnect();
       }
