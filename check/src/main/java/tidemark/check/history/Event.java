@@ -30,7 +30,9 @@ public sealed interface Event {
     }
   }
 
-  /** A statement sent to a node, and the SQLSTATE with which it failed, if it did. */
+  record Failure(String code, String message) {}
+
+  /** Something that a client sent to a node. */
   sealed interface Request extends Event {
     String node();
 
@@ -38,7 +40,13 @@ public sealed interface Event {
 
     long answeredUs();
 
-    @Nullable String error();
+    @Nullable Failure failure();
+
+    /** The SQLSTATE with which it failed, if it did. */
+    default @Nullable String error() {
+      Failure failure = failure();
+      return failure == null ? null : failure.code();
+    }
   }
 
   /**
@@ -56,13 +64,13 @@ public sealed interface Event {
       long token,
       long freshAsOfUs,
       long pinnedTs,
-      @Nullable String error,
+      @Nullable Failure failure,
       long label,
       String source,
       List<List<Long>> rows)
       implements Request {
     public boolean answered() {
-      return error == null;
+      return failure == null;
     }
 
     public boolean answeredInSite() {
@@ -97,7 +105,7 @@ public sealed interface Event {
       List<Step> steps,
       long longestWaitUs,
       Outcome outcome,
-      @Nullable String error,
+      @Nullable Failure failure,
       long commitTs)
       implements Request {
     public boolean committed() {
@@ -115,6 +123,10 @@ public sealed interface Event {
    */
   record Fault(String kind, List<String> nodes, long beganUs, long mendedUs, long overUs)
       implements Event {
+    public boolean overlaps(long fromUs, long toUs) {
+      return beganUs <= toUs && fromUs <= overUs;
+    }
+
     public boolean silences(String node) {
       return nodes.contains(node) && !kind.matches("(cut|slow|lag|stall|link)\\b.*");
     }

@@ -24,14 +24,15 @@ final class Service {
   static void judge(History history, Findings findings) {
     List<Fault> faults = history.all(Fault.class);
     for (Request request : history.all(Request.class)) {
-      if (request.error() != null) {
-        findings.check(Promise.ERRORS, isDocumented(request, request.error()), request::toString);
+      String error = request.error();
+      if (error != null) {
+        findings.check(Promise.ERRORS, isDocumented(request, error), request::toString);
       }
       if (faults.stream()
           .noneMatch(
               fault ->
                   fault.silences(request.node())
-                      && overlaps(fault, request.sentUs(), request.answeredUs()))) {
+                      && fault.overlaps(request.sentUs(), request.answeredUs()))) {
         long waitUs =
             request instanceof Write write
                 ? write.longestWaitUs()
@@ -70,7 +71,7 @@ final class Service {
     for (Fault fault : faults) {
       boolean isFarOnly =
           faults.stream()
-              .filter(other -> overlaps(other, fault.beganUs() - LONG_FAULT_US, fault.mendedUs()))
+              .filter(other -> other.overlaps(fault.beganUs() - LONG_FAULT_US, fault.mendedUs()))
               .allMatch(other -> far.containsAll(other.nodes()));
       if (isFarOnly && fault.mendedUs() - fault.beganUs() >= LONG_FAULT_US) {
         long middleUs = (fault.beganUs() + fault.mendedUs()) / 2;
@@ -117,9 +118,5 @@ final class Service {
       findings.check(
           Promise.SERVICE, audited.contains(node), () -> node + " did not answer the last reads");
     }
-  }
-
-  private static boolean overlaps(Fault fault, long fromUs, long toUs) {
-    return fault.beganUs() <= toUs && fromUs <= fault.overUs();
   }
 }

@@ -59,14 +59,24 @@ public final class Summary {
   }
 
   private void printFaults(PrintWriter out) {
+    List<Fault> all = history.all(Fault.class);
     Map<String, List<Fault>> byKind =
-        history.all(Fault.class).stream()
+        all.stream()
+            .filter(
+                fault ->
+                    all.stream()
+                            .filter(
+                                other ->
+                                    other.overlaps(fault.beganUs(), fault.overUs() + AFTERMATH_US))
+                            .count()
+                        == 1)
             .collect(Collectors.groupingBy(Fault::kind, TreeMap::new, Collectors.toList()));
     if (byKind.isEmpty()) {
       return;
     }
     String line = "%-22s %5s %14s %14s %14s %14s%n";
-    out.println("\nThe worst of each kind of fault. `tidemark check --help` explains the columns.");
+    out.println(
+        "\nThe worst of each kind of fault, where it came alone. --help explains the columns.");
     out.printf(
         line, "fault", "times", "no commit, ms", "no read, ms", "failed reads", "recovery, ms");
     byKind.forEach(

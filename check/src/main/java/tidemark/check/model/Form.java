@@ -12,7 +12,9 @@ public enum Form {
       "SELECT slot, tag, amount FROM check_items WHERE shelf = $1 AND slot BETWEEN $2 AND $3 ORDER BY slot"),
   FILTER("SELECT slot FROM check_items WHERE shelf = $1 AND amount < $2 ORDER BY slot"),
   TAGGED("SELECT shelf, slot, amount FROM check_items WHERE tag = $1 ORDER BY shelf, slot"),
-  TOTAL("SELECT count(*), coalesce(sum(amount), 0) FROM check_items WHERE shelf BETWEEN $1 AND $2"),
+  /** The cast matters: before a result of unbounded size, pgjdbc ends its pipeline with a Sync. */
+  TOTAL(
+      "SELECT count(*), coalesce(sum(amount), 0)::bigint FROM check_items WHERE shelf BETWEEN $1 AND $2"),
   /** A top-N that an index gives, so that the scan stops early. */
   LAST_SLOTS("SELECT slot, tag FROM check_items WHERE shelf = $1 ORDER BY slot DESC LIMIT 3"),
   LARGEST(

@@ -60,7 +60,7 @@ public final class Load implements AutoCloseable {
                       Statement.of(Form.BUILD_SHELVES),
                       Statement.of(Form.FILL, 0, Warehouse.SHELVES - 1)));
       if (!stock.committed()) {
-        throw new SQLException("the tables could not be filled: error " + stock.error());
+        throw new SQLException("the tables could not be filled: " + stock.failure());
       }
     }
     // Until then a cache may rightly show the time before the tables.

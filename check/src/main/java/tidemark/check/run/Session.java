@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Recorder;
 import tidemark.check.model.Statement;
@@ -52,11 +53,10 @@ final class Session implements AutoCloseable {
   }
 
   /** The driver has several codes for a connection that is gone; 08007 comes from the server. */
-  static String errorOf(SQLException failure) {
-    String state = Objects.requireNonNullElse(failure.getSQLState(), "none");
-    return state.startsWith("08") && !state.equals("08007") && !state.equals("08P01")
-        ? CONNECTION_LOST
-        : state;
+  static Failure failureOf(SQLException error) {
+    String code = Objects.requireNonNullElse(error.getSQLState(), "none");
+    boolean isLost = code.startsWith("08") && !code.equals("08007") && !code.equals("08P01");
+    return new Failure(isLost ? CONNECTION_LOST : code, String.valueOf(error.getMessage()));
   }
 
   String node() {
@@ -137,7 +137,7 @@ final class Session implements AutoCloseable {
               requiredTs,
               freshAsOfUs,
               pinnedTs,
-              errorOf(e),
+              failureOf(e),
               0,
               "",
               List.of());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Event.Step;
@@ -90,11 +91,12 @@ final class Transaction {
     }
   }
 
-  private Write fail(boolean isWhole, boolean isCommitSent, SQLException failure) {
-    String error = Session.errorOf(failure);
+  private Write fail(boolean isWhole, boolean isCommitSent, SQLException error) {
+    Failure failure = Session.failureOf(error);
     boolean isUnknown =
-        isCommitSent && (error.equals("08007") || error.equals(Session.CONNECTION_LOST));
-    return record(isWhole, isUnknown ? Outcome.UNKNOWN : Outcome.FAILED, error, 0);
+        isCommitSent
+            && (failure.code().equals("08007") || failure.code().equals(Session.CONNECTION_LOST));
+    return record(isWhole, isUnknown ? Outcome.UNKNOWN : Outcome.FAILED, failure, 0);
   }
 
   private void rollBack() {
@@ -111,7 +113,7 @@ final class Transaction {
     lastAnswerUs = nowUs;
   }
 
-  private Write record(boolean isWhole, Outcome outcome, @Nullable String error, long commitTs) {
+  private Write record(boolean isWhole, Outcome outcome, @Nullable Failure failure, long commitTs) {
     noteAnswer();
     if (outcome != Outcome.UNKNOWN) {
       grapevine.settle(id);
@@ -126,7 +128,7 @@ final class Transaction {
             steps,
             longestWaitUs,
             outcome,
-            error,
+            failure,
             commitTs);
     recorder.add(write);
     return write;
