@@ -53,6 +53,7 @@ final class Clients {
   void start() {
     repeat(scenario.readsPerSecond(), this::read);
     repeat(scenario.writesPerSecond(), this::write);
+    repeat(1, this::rush);
   }
 
   void stop() {
@@ -68,6 +69,21 @@ final class Clients {
             repeat(perSecond, action);
           }
         });
+  }
+
+  /** Requests that arrive in one instant are merged, batched and run side by side. */
+  private void rush(int user) {
+    Endpoint endpoint = cluster.anyEndpoint(random);
+    ModelStatement query = application.query();
+    boolean writes = random.nextBoolean();
+    for (int i = random.nextInt(4, 10); i > 0; i--) {
+      if (writes) {
+        transact(user, endpoint, List.of());
+      } else {
+        long token = tokens[random.nextInt(USERS)];
+        read(user, cluster.anyEndpoint(random), query, token, Read.MAX_STALENESS_NANOS, 0, _ -> {});
+      }
+    }
   }
 
   private void read(int user) {
