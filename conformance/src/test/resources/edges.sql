@@ -206,3 +206,25 @@ alter table z drop constraint if exists nosuch
 alter table z drop constraint z_at_check
 insert into z values (2, '2027-03-29 02:30')
 drop table z
+-- A cached answer must not outlive a change of spelling or of time zone. On a cluster, reads take
+-- turns between two nodes, so each is asked twice.
+create table k (id int primary key, price numeric, ratio float8, at timestamptz)
+insert into k values (1, 7.1, 0, '2027-01-05 23:30+00')
+select price, ratio from k order by id
+select price, ratio from k order by id
+update k set price = 7.10
+select price, ratio from k order by id
+select price, ratio from k order by id
+update k set ratio = '-0'
+select price, ratio from k order by id
+select price, ratio from k order by id
+select at, at::date from k order by id
+select at, at::date from k order by id
+select at from k order by id
+select at from k order by id
+set time zone 'America/New_York'
+select at, at::date from k order by id
+select at, at::date from k order by id
+select at from k order by id
+select at from k order by id
+drop table k

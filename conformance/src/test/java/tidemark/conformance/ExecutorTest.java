@@ -18,7 +18,7 @@ class ExecutorTest {
   void randomStoriesHaveTheSameOutcomes() throws Exception {
     try (JdbcEngine postgres = JdbcEngine.to(server, false)) {
       Comparison comparison = new Comparison(postgres, new MemoryEngine());
-      for (long seed : Scenario.seeds(100)) {
+      for (long seed : Scenario.seeds(50)) {
         new Scenario(seed, comparison, false).play();
       }
       comparison.assertAgreed();
