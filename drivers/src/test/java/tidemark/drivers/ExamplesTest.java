@@ -65,12 +65,19 @@ class ExamplesTest {
       Sites.prepare(Files.readString(Sites.EXAMPLES.resolve("booking/schema.sql")));
       String near = serve(Sites.NEAR, servers);
       String far = serve(Sites.FAR, servers);
-      browser.get(far);
+      Eventually.expect(
+          "the far site to cache the page",
+          () -> {
+            browser.get(far);
+            return texts(browser, "footer").getFirst().endsWith("node");
+          });
       assertEquals(List.of(), texts(browser, "#stays li"));
 
       String guest = "<b>Zoë</b> O'Neil";
       browser.get(near);
       browser.findElement(By.name("guest")).sendKeys(guest);
+      // With its log stalled, the far site would show the old page for up to 2 s but for the token.
+      Sites.cluster().fault("stall", "ap");
       browser.findElement(By.cssSelector("button[value='2']")).click();
       Eventually.expect("the booking", () -> texts(browser, "#stays li").size() == 1);
       long token = Long.parseLong(browser.manage().getCookieNamed("tidemark_token").getValue());
@@ -87,6 +94,7 @@ class ExamplesTest {
     } finally {
       browser.quit();
       servers.forEach(Process::destroy);
+      Sites.cluster().fault("heal");
     }
   }
 
