@@ -59,7 +59,6 @@ public final class JvmOptions {
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
       options.addAll(claimedBytes == 0 ? List.of("-XX:InitialHeapSize=64m") : claim(claimedBytes));
     }
-    options.add("-Dio.netty.leakDetection.level=disabled");
     options.addAll(overrides);
     return options;
   }
