@@ -30,6 +30,8 @@ import tidemark.bench.workload.Workload;
 final class Peers implements AutoCloseable {
   private static final int MAGIC = 0x746d6231;
   private static final int MAX_QUEUED_MESSAGES = 50_000;
+  private static final long PAUSE_MILLIS_PER_PEER = 10;
+  private static final long MAX_PAUSE_MILLIS = 400;
   private static final Progress FINISHED = new Progress(List.of(), Long.MAX_VALUE, 0);
 
   private final Workload workload;
@@ -113,6 +115,9 @@ final class Peers implements AutoCloseable {
         encode(progress, out);
         if (outbox.isEmpty()) {
           out.flush();
+          // With many generators, a packet to each at every step would crowd the network under
+          // test.
+          Thread.sleep(Math.min(MAX_PAUSE_MILLIS, PAUSE_MILLIS_PER_PEER * (addresses.size() - 2)));
         }
       } while (progress.completeThrough() != Long.MAX_VALUE);
     } catch (IOException | InterruptedException e) {
