@@ -76,7 +76,7 @@ final class Tenure {
   void submit(Request request, Reply<WriteOutcome> reply) {
     long ageMicros = pipeline.timestamps().now() - request.issuedTs;
     OpenTransaction known = open.get(request.write.transaction());
-    if (ageMicros > Database.WRITE_LIFETIME_MICROS) {
+    if (ageMicros > Database.WRITE_LIFETIME_MICROS || predatesRestore(request)) {
       reply.fail(
           new SqlException(
               SqlState.OUTCOME_UNKNOWN, "the write is too old for its outcome to be known"));
@@ -91,6 +91,12 @@ final class Tenure {
       running.put(request.id(), request);
       run(request);
     }
+  }
+
+  /** Such a write may have been answered in the history that was lost. */
+  private boolean predatesRestore(Request request) {
+    List<History.Span> lost = Objects.requireNonNull(pipeline.view().history()).lost();
+    return !lost.isEmpty() && request.issuedTs <= lost.getLast().throughTs();
   }
 
   private void run(Request request) {

@@ -94,6 +94,12 @@ class TransactionsTest {
     long label =
         db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label();
     db.restoreFrom(db.leader.storage);
+    Write unrecorded = whole(step("DELETE FROM t"));
+    assertEquals(
+        "08007",
+        db.<WriteOutcome>await(reply -> db.database().write(unrecorded, issuedTs, reply))
+            .error
+            .state());
     assertEquals(
         label,
         db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label());
