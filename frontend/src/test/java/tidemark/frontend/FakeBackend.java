@@ -38,6 +38,10 @@ public final class FakeBackend implements Backend {
   public final List<Runnable> held = new ArrayList<>();
   public boolean ready = true;
   public boolean conflicts;
+
+  /** Whether the node is behind every token, so that each catalog has to be asked for. */
+  public boolean behind;
+
   public Source source = Source.NODE;
   public SqlException writeFailure;
 
@@ -83,6 +87,15 @@ public final class FakeBackend implements Backend {
     }
   }
 
+  /** Answers one request at a time, and lets the client go on after each. */
+  public void releaseAll(Runnable client) {
+    while (!held.isEmpty()) {
+      held.removeFirst().run();
+      client.run();
+    }
+    holding = false;
+  }
+
   public long lastTs() {
     return lastTs;
   }
@@ -100,6 +113,9 @@ public final class FakeBackend implements Backend {
 
   @Override
   public Catalog catalogAt(long token) {
+    if (behind) {
+      return null;
+    }
     if (frozen != null) {
       return token > frozen.version() + 1 ? null : frozen;
     }

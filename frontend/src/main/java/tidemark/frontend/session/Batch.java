@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.api.Write.Ending;
 import tidemark.api.WriteOutcome;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.sql.Statement;
 
 /**
@@ -39,8 +40,11 @@ final class Batch {
     return batch;
   }
 
-  /** Tries the statements after {@code first} on a fork, and stops before any that would fail. */
-  static Batch gather(Execution first, Script script, Scope fork) {
+  /**
+   * Tries the statements after {@code first} on a fork, and stops before any that would fail. Gives
+   * null while one of them waits for a catalog: going ahead without it would split the transaction.
+   */
+  static @Nullable Batch gather(Execution first, Script script, Scope fork) {
     Batch batch = new Batch();
     batch.add(first, fork);
     Script.Cursor cursor = script.lookAhead();
@@ -48,10 +52,14 @@ final class Batch {
       while (batch.bytes < MAX_BYTES && batch.take(cursor.next(fork), fork)) {
         batch.token = Math.max(batch.token, fork.parameters.token());
       }
-    } catch (SqlException reportedInItsTurn) {
-      batch.ending = Ending.STAY_OPEN;
+    } catch (SqlException error) {
+      // Any other error will come again in its statement's turn.
+      if (error.state().equals(SqlState.READ_REFUSED)
+          || error.state().equals(SqlState.OVERLOADED)) {
+        throw error;
+      }
     }
-    return batch;
+    return batch.ending == Ending.STAY_OPEN && fork.awaitsCatalog() ? null : batch;
   }
 
   /** Gives false at the end of the batch. */
@@ -86,6 +94,7 @@ final class Batch {
     if (step.prepared.access == Command.Access.WRITE) {
       fork.parameters.requireWritable();
       writes = true;
+      fork.writes = true;
       if (step.prepared.command.isDefinition()) {
         fork.define(step);
       }

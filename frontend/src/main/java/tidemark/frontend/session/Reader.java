@@ -175,7 +175,7 @@ final class Reader {
    * again at that one. Gives false while it waits.
    */
   private boolean catchUpWith(ReadResult result, Execution execution) {
-    Catalog catalog = scope.fetchCatalog(result.catalogVersion(), Read.MAX_STALENESS_NANOS);
+    Catalog catalog = scope.fetch.get(result.catalogVersion(), Read.MAX_STALENESS_NANOS);
     if (catalog == null) {
       return false;
     }
@@ -199,7 +199,7 @@ final class Reader {
     parameters.label(result.label());
     parameters.answeredAt(result.source());
     catalogRetries = 0;
-    scope.forgetFetch();
+
     if (parameters.settings().sharesSnapshot()) {
       pinnedTs = result.label();
     }

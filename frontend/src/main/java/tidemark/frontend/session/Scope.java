@@ -20,7 +20,7 @@ import tidemark.sql.Statement.Kind;
 
 /**
  * What gives a statement its meaning: the session's parameters, and the catalog as its transaction
- * sees it. A look ahead works on a {@link #fork}, which never asks the backend for a catalog.
+ * sees it. A look ahead works on a {@link #fork}.
  *
  * <p>A method that gives null is waiting for a catalog, and is to be called again once the session
  * has been woken.
@@ -32,10 +32,8 @@ public final class Scope {
   final Schemas schemas;
   final Parameters parameters;
 
-  /** Null in a fork. */
-  private final @Nullable Runnable wake;
+  final CatalogFetch fetch;
 
-  private @Nullable Pending<Catalog> fetch;
   private @Nullable Definitions definitions;
   private long nowMicros;
 
@@ -47,15 +45,15 @@ public final class Scope {
   /** Whether the transaction has gone home, where statements see the newest catalog. */
   boolean writes;
 
-  Scope(Backend backend, Schemas schemas, Parameters parameters, @Nullable Runnable wake) {
+  Scope(Backend backend, Schemas schemas, Parameters parameters, CatalogFetch fetch) {
     this.backend = backend;
     this.schemas = schemas;
     this.parameters = parameters;
-    this.wake = wake;
+    this.fetch = fetch;
   }
 
   Scope fork() {
-    Scope fork = new Scope(backend, schemas, parameters.copy(), null);
+    Scope fork = new Scope(backend, schemas, parameters.copy(), fetch);
     fork.definitions = definitions;
     fork.nowMicros = nowMicros;
     fork.explicit = explicit;
@@ -68,7 +66,12 @@ public final class Scope {
   }
 
   public boolean awaitsCatalog() {
-    return fetch != null;
+    return fetch.isUnderWay();
+  }
+
+  /** Says that the client may now see answers, and send more in the light of them. */
+  public void onFlush() {
+    fetch.forget();
   }
 
   public ZoneId zone() {
@@ -93,7 +96,7 @@ public final class Scope {
 
   void endTransaction(boolean committed) {
     parameters.endTransaction(committed);
-    fetch = null;
+    fetch.forget();
     definitions = null;
     nowMicros = 0;
     explicit = false;
@@ -193,7 +196,7 @@ public final class Scope {
   /** Binds arguments, encoded as one row, to a statement that may have been prepared long ago. */
   public @Nullable Execution bind(Prepared prepared, byte[] arguments) {
     requireUsable(prepared.command);
-    if ((fetch != null || needsCheck(prepared))
+    if (needsCheck(prepared)
         && withSchema(prepared.command, schema -> check(prepared, schema)) == null) {
       return null;
     }
@@ -229,47 +232,27 @@ public final class Scope {
     long token = Math.max(parameters.token(), command.parsed().token());
     long staleness = parameters.settings().maxStalenessNanos();
     boolean atHome = writes || command.access() == Command.Access.WRITE;
-    if (fetch == null) {
-      Catalog known = backend.catalogAt(token);
-      if (known != null) {
-        try {
-          return planning.apply(viewOf(known));
-        } catch (SqlException unconfirmed) {
-          if (atHome && !unconfirmed.state().equals(SqlState.FEATURE_NOT_SUPPORTED)) {
-            staleness = 0;
-          }
-        }
-      }
+    Catalog catalog = backend.catalogAt(token);
+    if (catalog == null) {
+      catalog = fresh(token, staleness, atHome);
     }
-    Catalog fresh;
     try {
-      fresh = fetchCatalog(token, staleness);
+      return catalog == null ? null : planning.apply(viewOf(catalog));
+    } catch (SqlException unconfirmed) {
+      boolean needsNewest = atHome && !unconfirmed.state().equals(SqlState.FEATURE_NOT_SUPPORTED);
+      catalog = fresh(token, needsNewest ? 0 : staleness, atHome);
+      return catalog == null ? null : planning.apply(viewOf(catalog));
+    }
+  }
+
+  private @Nullable Catalog fresh(long token, long maxStalenessNanos, boolean forWrite) {
+    try {
+      return fetch.get(token, maxStalenessNanos);
     } catch (SqlException error) {
-      throw atHome && error.state().equals(SqlState.READ_REFUSED)
+      throw forWrite && error.state().equals(SqlState.READ_REFUSED)
           ? new SqlException(SqlState.OVERLOADED, "the write was not sent: " + error.getMessage())
           : error;
     }
-    return fresh == null ? null : planning.apply(viewOf(fresh));
-  }
-
-  @Nullable Catalog fetchCatalog(long token, long maxStalenessNanos) {
-    if (wake == null) {
-      return null;
-    }
-    if (fetch == null) {
-      fetch = new Pending<>();
-      backend.catalog(token, maxStalenessNanos, fetch);
-    }
-    if (!fetch.isDoneOr(wake)) {
-      return null;
-    }
-    Pending<Catalog> done = fetch;
-    fetch = null;
-    return done.get();
-  }
-
-  void forgetFetch() {
-    fetch = null;
   }
 
   private Schema viewOf(Catalog committed) {

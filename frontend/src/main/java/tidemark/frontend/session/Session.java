@@ -35,7 +35,12 @@ public final class Session {
     this.sessions = sessions;
     this.wake = wake;
     parameters = new Parameters(identity);
-    scope = new Scope(sessions.backend, sessions.schemas, parameters, wake);
+    scope =
+        new Scope(
+            sessions.backend,
+            sessions.schemas,
+            parameters,
+            new CatalogFetch(sessions.backend, wake));
     reader = new Reader(scope, wake);
   }
 
@@ -98,6 +103,7 @@ public final class Session {
 
   /** Ends a pipeline or a message, and so an implicit transaction. Gives false while it waits. */
   public boolean endGroup() {
+    scope.fetch.forget();
     if (scope.explicit) {
       return true;
     }
@@ -136,6 +142,9 @@ public final class Session {
       }
       if (home == null || !home.isInFlight()) {
         Batch batch = Batch.gather(execution, script, scope.fork());
+        if (batch == null) {
+          return null;
+        }
         if (home == null && !batch.writes) {
           for (Execution read : batch.steps) {
             read.readsAlone = true;

@@ -80,9 +80,11 @@ class FuzzTest extends WireTest {
       var _ = whole.channel.close();
       String hotels = client.ask("RESET tidemark.token; SELECT * FROM hotels");
       backend.reset();
+      backend.behind = seed % 2 == 1;
       Wire pieces = new Wire(port);
       assertEquals(expected, play(pieces, bytes, random), "seed " + seed);
       var _ = pieces.channel.close();
+      backend.behind = false;
       assertEquals(
           hotels, client.ask("RESET tidemark.token; SELECT * FROM hotels"), "seed " + seed);
     }

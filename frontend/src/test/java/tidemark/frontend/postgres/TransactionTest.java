@@ -47,6 +47,20 @@ class TransactionTest extends WireTest {
   }
 
   @Test
+  void aTransactionStaysWholeWhileItWaitsForACatalog() {
+    backend.freezeCatalog();
+    backend.commit("CREATE TABLE fresh (id int PRIMARY KEY)");
+    backend.holding = true;
+    client.ask(READ + "; INSERT INTO fresh VALUES (1)");
+    backend.releaseAll(client::receive);
+    backend.holding = true;
+    client.run(READ).run(WRITE).sync().send();
+    backend.releaseAll(client::receive);
+    assertEquals("2:COMMIT 2:COMMIT", backend.parts());
+    assertEquals(List.of(), backend.reads);
+  }
+
+  @Test
   void eachTransactionOfAMessageIsItsOwnWrite() {
     assertEquals(
         "C(BEGIN) C(INSERT 0 1) C(COMMIT) C(DELETE 4) E(22012) Z(I)",
