@@ -1,11 +1,11 @@
 package tidemark.transport;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +21,6 @@ import tidemark.api.Peer;
 final class QuicDialler implements QuicSession.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(QuicDialler.class);
 
-  private static final int TICKS_UNTIL_SUSPECT = 6;
   private static final int TICKS_BETWEEN_HANDSHAKES = 2;
   private static final int TICKS_UNTIL_LONG_OUTAGE = 240;
   private static final int TICKS_BETWEEN_HANDSHAKES_IN_LONG_OUTAGE = 8;
@@ -32,7 +31,6 @@ final class QuicDialler implements QuicSession.Owner {
 
   private final NodeContext node;
   private final QuicEndpoint endpoint;
-  private final EventLoop loop;
   private final Executor thread;
   private final Peer replica;
   private final FarConnection connection;
@@ -40,6 +38,7 @@ final class QuicDialler implements QuicSession.Owner {
   private long waitingBytes;
   private @Nullable QuicSession session;
   private @Nullable QuicSender sender;
+  private Silence silence = new Silence();
   private long ticks;
   private long ticksDown;
   private boolean resolving;
@@ -54,27 +53,26 @@ final class QuicDialler implements QuicSession.Owner {
   QuicDialler(NodeContext node, QuicEndpoint endpoint, EventLoop loop, Peer replica) {
     this.node = node;
     this.endpoint = endpoint;
-    this.loop = loop;
     this.thread = node.scheduler().guarding(loop);
     this.replica = replica;
     this.connection = new FarConnection(node, replica, thread, this::transmit);
   }
 
-  Connection start() {
-    thread.execute(this::tick);
+  Connection connection() {
     return connection;
   }
 
-  private void tick() {
-    var _ =
-        loop.schedule(
-            () -> node.scheduler().guarded(this::tick),
-            QuicSession.TICK_NANOS,
-            TimeUnit.NANOSECONDS);
+  void tick() {
     ticks++;
-    if (session != null && sender != null) {
-      sender.ping();
-      if (session.silentTicks() < TICKS_UNTIL_SUSPECT) {
+    QuicConnectionPathStats stats = session == null ? null : session.stats();
+    if (session != null && sender != null && stats != null) {
+      if (silence.tick(stats.recv(), stats.rtt())) {
+        sender.ping();
+      }
+      if (silence.isDead()) {
+        session.closeSoon();
+      }
+      if (!silence.isSuspect()) {
         if (givenUp) {
           LOG.info("{} is reachable again", replica.name());
         }
@@ -128,6 +126,7 @@ final class QuicDialler implements QuicSession.Owner {
   private void transmit(List<Envelope> messages) {
     sentSinceTick = true;
     if (sender != null) {
+      silence.onSend();
       sender.send(messages);
       return;
     }
@@ -151,11 +150,13 @@ final class QuicDialler implements QuicSession.Owner {
   @Override
   public void onEstablished(QuicSession established) {
     QuicSession old = session;
-    if (old != null && old.silentTicks() < TICKS_UNTIL_SUSPECT) {
+    QuicConnectionPathStats stats = old == null ? null : old.stats();
+    if (stats != null && !silence.isSuspect(stats.recv())) {
       established.closeSoon();
       return;
     }
     session = established;
+    silence = new Silence();
     sender = established.startSending(endpoint.pathTo(replica.site()));
     List<Envelope> messages = new ArrayList<>(List.of(Hello.write(node.self(), replica)));
     waiting.forEach(entry -> messages.add(entry.message()));

@@ -18,6 +18,8 @@ import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.SegmentedDatagramPacketAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,7 +50,10 @@ final class QuicEndpoint implements AutoCloseable {
   private static final int MAX_OPEN_STREAMS = 131_072;
   private static final int MAX_QUEUED_DATAGRAMS = 2048;
   private static final int MAX_SESSIONS = 8192;
-  private static final int IDLE_TIMEOUT_SECONDS = 5;
+
+  /** How a replica finds that a cache has gone. Longer than a cache's own {@link Silence} lasts. */
+  private static final int IDLE_TIMEOUT_SECONDS = 6;
+
   private static final int PACKETS_PER_SEND = 32;
   private static final int LISTENING_THREADS =
       Sockets.EPOLL ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
@@ -56,6 +61,7 @@ final class QuicEndpoint implements AutoCloseable {
   private final NodeContext node;
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
   private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
+  private final List<QuicDialler> diallers = new ArrayList<>();
   private final EventLoopGroup loops;
   private final EventLoop diallingLoop;
   private @Nullable ChannelFuture diallingSocket;
@@ -102,7 +108,23 @@ final class QuicEndpoint implements AutoCloseable {
 
   /** A connection that dials again by itself for as long as the node runs. */
   Connection dial(Peer replica) {
-    return new QuicDialler(node, this, diallingLoop, replica).start();
+    QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica);
+    node.scheduler().guarding(diallingLoop).execute(() -> startTicking(dialler));
+    return dialler.connection();
+  }
+
+  /** The diallers share one timer, so that an idle thread wakes once for them all. */
+  private void startTicking(QuicDialler dialler) {
+    if (diallers.isEmpty()) {
+      var _ =
+          diallingLoop.scheduleWithFixedDelay(
+              () -> node.scheduler().guarded(() -> diallers.forEach(QuicDialler::tick)),
+              Silence.TICK_NANOS,
+              Silence.TICK_NANOS,
+              TimeUnit.NANOSECONDS);
+    }
+    diallers.add(dialler);
+    dialler.tick();
   }
 
   /** Starts one handshake. Called on the dialling thread. */

@@ -9,22 +9,15 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
+import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import io.netty.handler.codec.quic.QuicStreamChannel;
-import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Network;
-import tidemark.core.Scheduler;
 
-/** One QUIC connection: what arrives on it, and whether it is alive. Runs on its QUIC thread. */
+/** One QUIC connection, and what arrives on it. Runs on its QUIC thread. */
 final class QuicSession extends ChannelInboundHandlerAdapter {
-  /** Silence is counted in ticks, so that this node's own pause is not held against the peer. */
-  static final long TICK_NANOS = 125 * Scheduler.MILLIS;
-
-  private static final int TICKS_UNTIL_DEAD = 24;
-
   /** Reads each stream that the peer opens. */
   static final ChannelHandler STREAM_INITIALIZER =
       new ChannelInitializer<QuicStreamChannel>() {
@@ -50,10 +43,7 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   private final Owner owner;
   private final Executor thread;
   private final ParcelReceiver parcels = new ParcelReceiver(this::onEnvelope);
-  private @Nullable ScheduledFuture<?> ticker;
   private @Nullable QuicSender sender;
-  private long packetsAtLastTick;
-  private int silentTicks;
   private boolean closed;
 
   QuicSession(NodeContext node, QuicChannel channel, Owner owner) {
@@ -72,9 +62,9 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
     return sender;
   }
 
-  /** For how many ticks no packet has come. */
-  int silentTicks() {
-    return silentTicks > 0 && packetsReceived() != packetsAtLastTick ? 0 : silentTicks;
+  /** Null once the connection has closed. */
+  @Nullable QuicConnectionPathStats stats() {
+    return channel.collectPathStats(0).getNow();
   }
 
   /** May be called from any thread. */
@@ -84,25 +74,7 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    ticker =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(this::tick, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
     owner.onEstablished(this);
-  }
-
-  private void tick() {
-    long packets = packetsReceived();
-    silentTicks = packets == packetsAtLastTick ? silentTicks + 1 : 0;
-    packetsAtLastTick = packets;
-    if (silentTicks >= TICKS_UNTIL_DEAD) {
-      close();
-    }
-  }
-
-  private long packetsReceived() {
-    var stats = channel.collectStats().getNow();
-    return stats == null ? packetsAtLastTick : stats.recv();
   }
 
   @Override
@@ -161,9 +133,6 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
       return;
     }
     closed = true;
-    if (ticker != null) {
-      ticker.cancel(false);
-    }
     if (sender != null) {
       sender.stop();
     }
