@@ -109,7 +109,9 @@ public final class StatusExchange {
     if (isGatherer()) {
       keep(network.self(), ownReport);
     } else {
-      send(node.leader(), new ByteWriter().int8(REPORT).bytes(ownReport));
+      // Nobody waits for a report, so it takes the lane that sends no spare copies.
+      byte[] message = new ByteWriter().int8(REPORT).bytes(ownReport).toBytes();
+      network.send(node.leader(), Service.STATUS, Lane.BULK, message);
     }
   }
 
