@@ -68,7 +68,7 @@ final class Refills {
     boolean shareable = demand.pinnedTs == 0 && !query.isVolatile();
     Refill refill = shareable ? running.get(key) : null;
     // A read that a neighbour sent must not wait for that neighbour, whose view may differ.
-    if (refill != null && (demand.mayHop || refill.owner == null)) {
+    if (refill != null && (demand.mayHop || refill.owner == null) && refill.endsInTimeFor(demand)) {
       refill.add(demand);
       return;
     }
@@ -120,6 +120,11 @@ final class Refills {
     void add(Demand demand) {
       waiters.add(demand);
       waiterCount++;
+    }
+
+    /** A read on its second try may be older than the sender, and cannot wait as long. */
+    boolean endsInTimeFor(Demand demand) {
+      return waiters.getFirst().deadlineNanos - demand.deadlineNanos < 300 * Scheduler.MILLIS;
     }
 
     void gatherOrGoHome(Demand sender) {
