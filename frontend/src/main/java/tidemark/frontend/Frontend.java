@@ -2,6 +2,7 @@ package tidemark.frontend;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -39,6 +40,9 @@ public final class Frontend {
 
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
+
+  /** Of up to 64 KiB each. Every other client waits while one is being read. */
+  private static final int READS_PER_TURN = 2;
 
   private final EventLoopGroup loop;
   private final Class<? extends ServerChannel> serverChannel;
@@ -100,6 +104,9 @@ public final class Frontend {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
             .childHandler(port)
             .bind(address)
             .awaitUninterruptibly();

@@ -17,6 +17,7 @@ import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.session.Answer;
+import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
 import tidemark.sql.ResultColumn;
@@ -53,7 +54,7 @@ final class Json {
           "time_zone", Setting.TIME_ZONE.sqlName());
 
   /** A request's body. */
-  record QueryRequest(String sql, List<JsonNode> params, Map<String, String> settings) {}
+  record QueryRequest(String sql, List<JsonNode> params, Map<String, String> settings, int bytes) {}
 
   private Json() {}
 
@@ -85,10 +86,11 @@ final class Json {
     }
     // As in tidemark.use_token, so that a missing cookie can be passed on as it is.
     settings.remove(Parameters.TOKEN, "");
-    return new QueryRequest(text(root.get("sql")), params, settings);
+    return new QueryRequest(text(root.get("sql")), params, settings, body.length);
   }
 
-  static byte[] arguments(List<JsonNode> params, List<SqlType> types, ZoneId zone) {
+  static byte[] arguments(QueryRequest request, List<SqlType> types, ZoneId zone) {
+    List<JsonNode> params = request.params();
     if (params.size() != types.size()) {
       throw badRequest(
           "the statement has %d parameters, but \"params\" has %d"
@@ -97,6 +99,7 @@ final class Json {
     ByteWriter row = new ByteWriter();
     for (int i = 0; i < types.size(); i++) {
       Rows.append(row, value(params.get(i), types.get(i), zone));
+      Arguments.requireModestGrowth(request.bytes(), row.size());
     }
     return row.toBytes();
   }

@@ -110,8 +110,7 @@ final class QueryRun implements Script {
     }
     return prepared == null
         ? null
-        : scope.bind(
-            prepared, Json.arguments(request.params(), prepared.parameterTypes(), scope.zone()));
+        : scope.bind(prepared, Json.arguments(request, prepared.parameterTypes(), scope.zone()));
   }
 
   @Override

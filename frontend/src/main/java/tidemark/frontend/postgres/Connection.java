@@ -21,11 +21,8 @@ import tidemark.frontend.session.Session;
 final class Connection extends ChannelInboundHandlerAdapter implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  /** After this many chunks in a row, the node's other work gets a turn. */
-  private static final int CHUNKS_PER_TURN = 4;
-
-  /** A long pipeline of statements that write little yields as well. */
-  private static final int STEPS_PER_TURN = 4096;
+  /** After a chunk of output, or this many steps, the node's other work gets a turn. */
+  private static final int STEPS_PER_TURN = 1024;
 
   private final Channel channel;
   private final Clients.Account account;
@@ -146,18 +143,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   private void converse() {
     cancelIfAsked();
-    int chunks = 0;
-    for (int steps = 0; !ended && channel.isWritable(); steps++) {
-      if (chunks == CHUNKS_PER_TURN || steps == STEPS_PER_TURN) {
+    for (int steps = 1; channel.isWritable() && conversation.step(); steps++) {
+      if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN) {
+        flush();
         yieldTurn();
         return;
-      }
-      if (!conversation.step()) {
-        return;
-      }
-      if (out.size() >= Conversation.CHUNK_BYTES) {
-        flush();
-        chunks++;
       }
     }
   }
@@ -175,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
     } else if (account.isDraining() && conversation.isIdle()) {
       leave(Clients.shuttingDown());
     } else {
-      if (reading == inbox.isFull()) {
+      if (reading != (channel.isWritable() && !inbox.isFull())) {
         reading = !reading;
         channel.config().setAutoRead(reading);
       }

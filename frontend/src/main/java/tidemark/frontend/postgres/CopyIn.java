@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.copy.LineReader;
+import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
@@ -29,6 +30,10 @@ final class CopyIn implements Transfer {
 
   private List<byte[]> rows = new ArrayList<>();
   private long rowBytes;
+
+  /** No less than the input from which the rows in hand were read. */
+  private long dataBytes;
+
   private long rowCount;
   private boolean ended;
   private @Nullable Execution inFlight;
@@ -54,6 +59,7 @@ final class CopyIn implements Transfer {
     rows.add(row);
     rowBytes += row.length;
     rowCount++;
+    Arguments.requireModestGrowth(dataBytes, rowBytes);
   }
 
   @Override
@@ -94,6 +100,7 @@ final class CopyIn implements Transfer {
     List<byte[]> part = rows;
     rows = new ArrayList<>();
     rowBytes = 0;
+    dataBytes = lines.heldBytes();
     if (!ended) {
       rows.add(part.removeLast());
     }
@@ -108,6 +115,7 @@ final class CopyIn implements Transfer {
       }
       case Message.CopyData data -> {
         inbox.remove();
+        dataBytes += data.bytes.length;
         lines.read(data.bytes);
       }
       case Message.CopyEnd end -> {

@@ -11,6 +11,7 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
+import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
@@ -187,6 +188,7 @@ abstract sealed class Message {
         } else {
           Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));
         }
+        Arguments.requireModestGrowth(body.length, row.size());
       }
       return row.toBytes();
     }

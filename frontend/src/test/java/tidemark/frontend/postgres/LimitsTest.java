@@ -20,6 +20,17 @@ class LimitsTest extends WireTest {
   }
 
   @Test
+  void shortValuesCannotGrowWithoutBound() {
+    String huge = "1e131071";
+    client.ask("CREATE TABLE n (id serial PRIMARY KEY, value numeric)");
+    client.parse("s", "INSERT INTO n (value) VALUES ($1), ($2), ($3), ($4), ($5), ($6)");
+    assertEquals(
+        "1 E(54000) Z(I)", client.call("s", huge, huge, huge, huge, huge, huge).sync().send());
+    client.query("COPY n (value) FROM STDIN").copyData((huge + "\n").repeat(1000)).copyDone();
+    assertEquals("G E(54000) Z(I)", client.send());
+  }
+
+  @Test
   void connectionsAreCounted() {
     SqlPort small = port(1, 1 << 20);
     Wire first = Wire.connect(small);
