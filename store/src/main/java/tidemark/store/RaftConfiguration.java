@@ -42,12 +42,18 @@ final class RaftConfiguration {
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
 
     Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("32MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
     // Nothing is retried at this level, so there is nothing for Ratis to remember.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
+
+    // Having offered a snapshot to a replica that is down, the leader says nothing more to it for
+    // the product of the last two: 24 s by default.
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, 2);
+    GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, millis(1_500));
 
     // A replica that is down must not keep the others' logs growing.
     Log.setPurgeUptoSnapshotIndex(properties, true);
