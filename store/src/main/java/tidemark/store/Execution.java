@@ -2,6 +2,7 @@ package tidemark.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Database;
 import tidemark.api.Write;
@@ -56,12 +57,16 @@ final class Execution implements Workspace {
   private final Observer observer;
   private final Sequences sequences;
   private final View view;
+  private final List<Layer> layers;
   private final LayeredRows rows;
   private final List<Earlier> earlier = new ArrayList<>();
   private final List<StepResult> results = new ArrayList<>();
   private @Nullable SqlException error;
   private @Nullable Call replayable;
   private int lastTableId = -1;
+
+  /** During a load, where to read each range. */
+  private @Nullable Function<KeyRange, RowSource> sources;
 
   /** The layers are the view's, and any newer ones above them. */
   Execution(
@@ -76,6 +81,7 @@ final class Execution implements Workspace {
     this.view = view;
     this.sequences = sequences;
     this.observer = observer;
+    this.layers = layers;
     List<Layer> stack = new ArrayList<>(layers.size() + 1);
     stack.add(transaction.changes().rows());
     stack.addAll(layers);
@@ -173,17 +179,26 @@ final class Execution implements Workspace {
     replayable = null;
     Call first = step.call();
     List<Scanned> scanned = new ArrayList<>();
-    long count = mutation.execute(first, this, scanned).rowCount();
-    for (byte[] arguments : step.moreArguments()) {
-      if (scanned.size() >= RANGES_PER_READING) {
-        report(new Reading(null, first, scanned));
-        scanned = new ArrayList<>();
+    try (LayeredRows snapshot = new LayeredRows(layers);
+        LayeredRows written =
+            new LayeredRows(
+                List.of(transaction.changes().rows()), observer::onRow, observer::onCheckpoint)) {
+      Vacancies vacancies = new Vacancies(snapshot);
+      sources = range -> vacancies.isVacant(range) ? written : rows;
+      long count = mutation.execute(first, this, scanned).rowCount();
+      for (byte[] arguments : step.moreArguments()) {
+        if (scanned.size() >= RANGES_PER_READING) {
+          report(new Reading(null, first, scanned));
+          scanned = new ArrayList<>();
+        }
+        Call call = new Call(first.shape(), arguments, first.timeZone(), first.nowMicros());
+        count += mutation.execute(call, this, scanned).rowCount();
       }
-      Call call = new Call(first.shape(), arguments, first.timeZone(), first.nowMicros());
-      count += mutation.execute(call, this, scanned).rowCount();
+      report(new Reading(null, first, scanned));
+      return rowless(count);
+    } finally {
+      sources = null;
     }
-    report(new Reading(null, first, scanned));
-    return rowless(count);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -226,12 +241,16 @@ final class Execution implements Workspace {
 
   @Override
   public RowCursor scan(KeyRange range, boolean descending) {
-    return rows.scan(range, descending);
+    return sourceOf(range).scan(range, descending);
   }
 
   @Override
   public RowCursor lookUp(KeyRange range) {
-    return rows.lookUp(range);
+    return sourceOf(range).lookUp(range);
+  }
+
+  private RowSource sourceOf(KeyRange range) {
+    return sources == null ? rows : sources.apply(range);
   }
 
   @Override

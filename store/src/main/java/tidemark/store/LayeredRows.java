@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowSource;
@@ -50,19 +50,24 @@ final class LayeredRows implements RowSource, AutoCloseable {
           cursors.add(cursor);
         }
       }
-      cursors.add(scanStorage(low, high, descending));
+      Cursor bottom = scanBottom(low, high, descending);
+      if (bottom != null) {
+        cursors.add(bottom);
+      }
     }
     return new MergedCursor(cursors, descending, this::retire);
   }
 
-  private Cursor scanStorage(byte[] low, byte[] high, boolean descending) {
+  private @Nullable Cursor scanBottom(byte[] low, byte[] high, boolean descending) {
     Cursor cursor = descending ? null : idle.poll();
     if (cursor == null || !cursor.restart(low, high)) {
       if (cursor != null) {
         discard(cursor);
       }
-      cursor = Objects.requireNonNull(layers.getLast().scan(low, high, descending));
-      opened.add(cursor);
+      cursor = layers.getLast().scan(low, high, descending);
+      if (cursor != null) {
+        opened.add(cursor);
+      }
     }
     return cursor;
   }

@@ -126,6 +126,18 @@ class BulkCommitsTest {
   }
 
   @Test
+  void aLoadFindsALoneDuplicateInStorageOrAmongItsOwnRows() {
+    db.run("CREATE UNIQUE INDEX by_code ON t (code)");
+    db.run("INSERT INTO t VALUES (12000, 0, -1), (-1, 0, 15000)");
+    assertEquals("23505", state(db.write(whole(rows(IntStream.rangeClosed(ROWS, 12_000))))));
+    assertEquals("23505", state(db.write(whole(rows(IntStream.range(12_001, 16_000))))));
+    assertEquals(
+        "23505",
+        state(db.write(whole(rows(IntStream.range(0, 2_001).map(i -> 20_000 + i % 2_000))))));
+    assertEquals("ok", state(db.write(whole(rows(IntStream.range(12_001, 15_000))))));
+  }
+
+  @Test
   void rangesLeaveOutTheGapAndTwoStatementsAreNotReplayable() {
     db.write(
         whole(
