@@ -192,6 +192,19 @@ final class RaftMachine extends BaseStateMachine {
     return bytesSinceSnapshot.get();
   }
 
+  /**
+   * The size of the files that the state has compacted away and only the snapshot still links to.
+   */
+  long bytesHeldBySnapshot() {
+    SnapshotInfo latest = snapshot;
+    return latest == null
+        ? 0
+        : latest.getFiles().stream()
+            .filter(file -> !Files.exists(directory.state().resolve(file.getPath().getFileName())))
+            .mapToLong(FileInfo::getFileSize)
+            .sum();
+  }
+
   long entriesSinceSnapshot() {
     SnapshotInfo latest = snapshot;
     return getLastAppliedTermIndex().getIndex() - (latest == null ? 0 : latest.getIndex());

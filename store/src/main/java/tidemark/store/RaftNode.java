@@ -149,7 +149,8 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
     int patience = hasLaggingFollower(info) ? PATIENCE : 1;
     if (machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
-        || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES) {
+        || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES
+        || machine.bytesHeldBySnapshot() > patience * 2L * SNAPSHOT_BYTES) {
       snapshot();
     }
   }

@@ -34,8 +34,8 @@ import tidemark.sql.Catalog;
  * Times the database alone, with its replicas in this process and no client protocol.
  *
  * <p>Arguments: a directory that does not exist, the number of replicas, the rows to load, and then
- * any of {@code commits=RATE}, {@code flood=CLIENTS}, {@code bulk=ROWS}, {@code fetch} and {@code
- * failover}.
+ * any of {@code commits=RATE}, {@code flood=CLIENTS}, {@code bulk=ROWS}, {@code reserving=ROWS} (a
+ * bulk update that cannot be rebased), {@code fetch} and {@code failover}.
  */
 final class StoreBenchmark {
   private static final int NIGHTS = 365;
@@ -78,7 +78,8 @@ final class StoreBenchmark {
     switch (words[0]) {
       case "commits" -> commit(Integer.parseInt(words[1]), rows, after(RUN_NANOS));
       case "flood" -> flood(Integer.parseInt(words[1]));
-      case "bulk" -> bulk(Integer.parseInt(words[1]));
+      case "bulk" -> bulk(Integer.parseInt(words[1]), "");
+      case "reserving" -> bulk(Integer.parseInt(words[1]), " RETURNING 1");
       case "fetch" -> fetch();
       case "failover" -> failOver();
       default -> throw new IllegalArgumentException(task);
@@ -192,12 +193,13 @@ final class StoreBenchmark {
   }
 
   /** One large update, while 10,000 small ones a second hit the same rows. */
-  private void bulk(int count) {
+  private void bulk(int count, String suffix) {
     CompletableFuture<Void> done =
         CompletableFuture.runAsync(
             () -> {
               long start = System.nanoTime();
-              cluster.run("UPDATE nights SET price = price + 1 WHERE hotel < $1", count / NIGHTS);
+              cluster.run(
+                  "UPDATE nights SET price = price + 1 WHERE hotel < $1" + suffix, count / NIGHTS);
               System.out.printf("%.2f s; meanwhile and for 1 s after, ", seconds(start));
               LockSupport.parkNanos(Scheduler.SECONDS);
             },
