@@ -1,5 +1,7 @@
 package tidemark.home;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
@@ -38,15 +40,20 @@ public final class LogView {
   /**
    * Takes in the next frame.
    *
-   * @param onKeyChange hears of each row change, once every earlier record has been taken in
+   * @param onKeyChanges hears of each run of row changes, once every record before the run has been
+   *     taken in
    * @return whether the catalog changed
    */
-  public boolean apply(Frame frame, Consumer<KeyChange> onKeyChange) {
+  public boolean apply(Frame frame, Consumer<List<KeyChange>> onKeyChanges) {
     long versionBefore = catalog().version();
-    Consumer<KeyChange> record = onKeyChange.andThen(changes::append);
+    List<KeyChange> run = new ArrayList<>();
+    Consumer<KeyChange> addToRun = run::add;
     for (LogRecord next : frame.records()) {
+      if (!(next instanceof RowChange)) {
+        takeIn(run, onKeyChanges);
+      }
       switch (next) {
-        case RowChange change -> KeyChange.forEach(change, record);
+        case RowChange change -> KeyChange.forEach(change, addToRun);
         case BulkChange bulk -> changes.append(bulk, rewriteOf(bulk));
         case SchemaChange schema -> {
           plans = new Plans(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
@@ -55,8 +62,15 @@ public final class LogView {
         }
       }
     }
+    takeIn(run, onKeyChanges);
     changes.close(frame.closedTs());
     return catalog().version() != versionBefore;
+  }
+
+  private void takeIn(List<KeyChange> run, Consumer<List<KeyChange>> onKeyChanges) {
+    onKeyChanges.accept(run);
+    changes.appendAll(run);
+    run.clear();
   }
 
   private @Nullable RowRewrite rewriteOf(BulkChange bulk) {

@@ -82,9 +82,32 @@ public final class RecentChanges {
   }
 
   public void append(KeyChange change) {
+    append(change, slotOf(change));
+  }
+
+  /** Quicker than one at a time, because the waits for their stamps overlap. */
+  public void appendAll(List<KeyChange> changes) {
+    int[] slots = new int[changes.size()];
+    Arrays.setAll(slots, i -> slotOf(changes.get(i)));
+    long newestTs = lastChangeTs;
+    for (int slot : slots) {
+      newestTs = Math.max(newestTs, groupHeads[slot]);
+    }
+    // No stamp is newer, but using the result keeps the compiler from leaving out the reads.
+    lastChangeTs = newestTs;
+    for (int i = 0; i < slots.length; i++) {
+      append(changes.get(i), slots[i]);
+    }
+  }
+
+  private int slotOf(KeyChange change) {
     byte[] key = change.key();
-    int group = group(change.indexId(), key, Keys.firstColumnLength(key, 0, key.length));
-    arena.append(change, groupHeads, 2 * (group & groupMask), index(change.indexId()).head);
+    return 2
+        * (group(change.indexId(), key, Keys.firstColumnLength(key, 0, key.length)) & groupMask);
+  }
+
+  private void append(KeyChange change, int slot) {
+    arena.append(change, groupHeads, slot, index(change.indexId()).head);
     lastChangeTs = change.commitTs();
     close(lastChangeTs);
   }

@@ -86,6 +86,10 @@ public final class HeldIndex {
         : null;
   }
 
+  void addTo(Prefetcher prefetcher, byte[] key) {
+    prefetcher.add(pages, key);
+  }
+
   void apply(KeyChange change) {
     Page page = pages.floor(change.key());
     if (page != null && page.endsAfter(change.key()) && catchUp(page, change.commitTs())) {

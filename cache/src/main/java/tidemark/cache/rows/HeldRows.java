@@ -22,6 +22,7 @@ public final class HeldRows {
   private final RecentChanges log;
   private final Map<Integer, HeldIndex> indexes = new LinkedHashMap<>();
   private final Set<KeyRange> holes = new LinkedHashSet<>();
+  private final Prefetcher prefetcher = new Prefetcher();
   private long bytes;
   private long users;
   private int work;
@@ -54,11 +55,35 @@ public final class HeldRows {
     return new HeldSnapshot(this, log, ts, ++users, stopsAtFirstGap);
   }
 
-  /** Takes the next row change of the log. */
-  public void apply(KeyChange change) {
-    HeldIndex index = indexes.get(change.indexId());
+  /** Takes the next row changes of the log, which have no bulk change between them. */
+  public void apply(List<KeyChange> changes) {
+    for (int from = 0; from < changes.size(); from += Prefetcher.BATCH) {
+      int to = Math.min(from + Prefetcher.BATCH, changes.size());
+      for (int i = from; i < to; i++) {
+        expect(changes.get(i).indexId(), changes.get(i).key());
+      }
+      prefetcher.fetch();
+      for (int i = from; i < to; i++) {
+        HeldIndex index = indexes.get(changes.get(i).indexId());
+        if (index != null) {
+          index.apply(changes.get(i));
+        }
+      }
+    }
+  }
+
+  /** Makes the first of these ranges quicker to find. */
+  void prefetch(List<KeyRange> ranges) {
+    for (int i = 0; i < Math.min(ranges.size(), Prefetcher.BATCH); i++) {
+      expect(ranges.get(i).indexId(), ranges.get(i).low());
+    }
+    prefetcher.fetch();
+  }
+
+  private void expect(int indexId, byte[] key) {
+    HeldIndex index = indexes.get(indexId);
     if (index != null) {
-      index.apply(change);
+      index.addTo(prefetcher, key);
     }
   }
 

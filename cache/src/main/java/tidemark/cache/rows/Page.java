@@ -7,9 +7,9 @@ import tidemark.log.KeyChange;
 import tidemark.sql.RowRewrite;
 
 /**
- * Every row whose key lies from {@code low} up to {@code high}, in one array. It is small enough to
- * search from its start, so it needs no table of offsets, and changes are made in place, so that a
- * write leaves the collector nothing to move.
+ * Every row whose key lies from {@code low} up to {@code high}, in one array. A search reads on
+ * from the nearest of a few marks, so it needs no table of offsets, and changes are made in place,
+ * so that a write leaves the collector nothing to move.
  */
 final class Page {
   static final int TARGET_BYTES = 1536;
@@ -18,7 +18,11 @@ final class Page {
   private static final int SLACK_BYTES = 24;
 
   /** This object, its low key, the headers of its arrays, and its place in the directory. */
-  private static final int OVERHEAD_BYTES = 152;
+  private static final int OVERHEAD_BYTES = 160;
+
+  private static final int MARKS = 4;
+  private static final int MAX_MARK = 0xFFFF;
+  private static final int CACHE_LINE_BYTES = 64;
 
   final byte[] low;
   byte[] high;
@@ -44,6 +48,11 @@ final class Page {
   /** How many leading bytes all its keys share. */
   private final int shared;
 
+  /**
+   * Where some evenly spread entries start, in 16 bits each from the lowest. Zero ends the list.
+   */
+  private long marks;
+
   Page(byte[] low, byte[] high, byte[] source, int from, int to, long snapshotTs) {
     this.low = low;
     this.high = high;
@@ -52,6 +61,7 @@ final class Page {
     this.bulkTs = snapshotTs;
     this.size = to - from;
     this.data = padded(source, from, size);
+    placeMarks();
   }
 
   int weight() {
@@ -65,19 +75,68 @@ final class Page {
   /** Leaves {@code entries} just before the first one at or above a key within the page's range. */
   void seek(byte[] key, Entries entries) {
     long wanted = SortedRun.prefix(key, shared);
-    entries.reset(data, 0, size);
-    while (entries.next()) {
-      long prefix = (long) SortedRun.LONGS.get(data, entries.keyOffset + shared);
-      int length = entries.keyLength - shared;
-      if (length < Long.BYTES) {
-        prefix &= ~(-1L >>> (8 * length));
-      }
-      prefix ^= Long.MIN_VALUE;
-      if (prefix > wanted || (prefix == wanted && entries.compareKeyTo(key) >= 0)) {
-        break;
-      }
+    entries.reset(data, markBelow(key, wanted, entries), size);
+    boolean more = entries.next();
+    while (more && isBelow(entries, wanted, key)) {
+      more = entries.next();
     }
     entries.reset(data, entries.start, size);
+  }
+
+  /** Where a search for a key reads on from. */
+  int markBelow(byte[] key) {
+    return markBelow(key, SortedRun.prefix(key, shared), new Entries());
+  }
+
+  private int markBelow(byte[] key, long wanted, Entries entry) {
+    int start = 0;
+    for (long rest = marks; rest != 0; rest >>>= Short.SIZE) {
+      entry.reset(data, (int) rest & MAX_MARK, size);
+      if (!entry.next() || !isBelow(entry, wanted, key)) {
+        break;
+      }
+      start = entry.start;
+    }
+    return start;
+  }
+
+  private boolean isBelow(Entries entry, long wanted, byte[] key) {
+    long prefix = (long) SortedRun.LONGS.get(data, entry.keyOffset + shared);
+    int length = entry.keyLength - shared;
+    if (length < Long.BYTES) {
+      prefix &= ~(-1L >>> (8 * length));
+    }
+    prefix ^= Long.MIN_VALUE;
+    return prefix < wanted || (prefix == wanted && entry.compareKeyTo(key) < 0);
+  }
+
+  /** Reads a byte at each mark, for the {@link Prefetcher}. */
+  int touchMarks() {
+    int sum = 0;
+    for (int i = 0; i < MARKS; i++) {
+      sum += data[(int) (marks >>> (i * Short.SIZE)) & MAX_MARK];
+    }
+    return sum;
+  }
+
+  /** Likewise for the bytes from a mark to about the next. */
+  int touchFrom(int mark) {
+    int sum = 0;
+    for (int i = 1; i <= TARGET_BYTES / MARKS / CACHE_LINE_BYTES; i++) {
+      sum += data[Math.min(mark + i * CACHE_LINE_BYTES, size)];
+    }
+    return sum;
+  }
+
+  private void placeMarks() {
+    marks = 0;
+    int placed = 0;
+    Entries entry = Entries.of(data, 0, size);
+    while (placed < MARKS && entry.next() && entry.start <= MAX_MARK) {
+      if (entry.start > size / (MARKS + 1) * (placed + 1)) {
+        marks |= (long) entry.start << (placed++ * Short.SIZE);
+      }
+    }
   }
 
   /** Sets a key's row, which may be {@link KeyChange#ABSENT} or {@link KeyChange#UNKNOWN}. */
@@ -103,6 +162,7 @@ final class Page {
     System.arraycopy(data, oldEnd, data, start + entry.size(), size - oldEnd);
     System.arraycopy(entry.array(), 0, data, start, entry.size());
     size = newSize;
+    placeMarks();
   }
 
   /** Repeats a bulk statement on these rows. Holes stay holes. */
@@ -128,6 +188,7 @@ final class Page {
       } else {
         System.arraycopy(out.array(), 0, data, 0, size);
       }
+      placeMarks();
       changedTs = Math.max(changedTs, commitTs);
     }
   }
@@ -148,6 +209,7 @@ final class Page {
         high = upper.low;
         size = entry.start;
         data = padded(data, 0, size);
+        placeMarks();
         return upper;
       }
     }

@@ -15,8 +15,8 @@ final class PageDirectory {
     leaves.insert(0, new byte[0], new SortedRun<>());
   }
 
-  @Nullable Page first() {
-    return first;
+  SortedRun<SortedRun<Page>> leaves() {
+    return leaves;
   }
 
   /** The last page that starts at or below a key. */

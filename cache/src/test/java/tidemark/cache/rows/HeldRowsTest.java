@@ -114,7 +114,7 @@ class HeldRowsTest {
       withheld.add(change);
       change = new KeyChange(now(), INDEX, key, -1, summarize(before), summarize(after));
     }
-    held.apply(change);
+    held.apply(List.of(change));
     log.append(change);
   }
 
