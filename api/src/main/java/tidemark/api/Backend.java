@@ -9,22 +9,23 @@ import tidemark.sql.Catalog;
 /**
  * What a client's session needs from its node, be that a cache or a database replica. All calls and
  * replies are on the node's scheduler thread, and a reply may come before the call returns. Every
- * request is answered within five seconds, unless a live home is still running it.
+ * request is answered within five seconds, unless a live home is still running it. Those seconds
+ * include {@code waitedNanos}, which its statement has already spent on other requests.
  */
 public interface Backend {
   /** The node's newest catalog, or null if it may be behind the token. */
   @Nullable Catalog catalogAt(long token);
 
   /** A catalog that is as fresh as a read with this token and staleness would be. */
-  void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply);
+  void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply);
 
   /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
   long nowMicros();
 
-  void read(Read read, Reply<ReadResult> reply);
+  void read(Read read, long waitedNanos, Reply<ReadResult> reply);
 
   /** Fails only with 53000 or 08007. A statement's own error is part of the outcome. */
-  void write(Write write, Reply<WriteOutcome> reply);
+  void write(Write write, long waitedNanos, Reply<WriteOutcome> reply);
 
   /** Lines that say how this node would answer a read: its ranges, partitions and what is held. */
   List<String> explain(Call call);

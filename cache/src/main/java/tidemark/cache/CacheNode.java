@@ -94,9 +94,9 @@ public final class CacheNode implements Backend {
   }
 
   @Override
-  public void read(Read read, Reply<ReadResult> reply) {
+  public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     activity.onRead(read.call());
-    admit(new ClientSink(read, scheduler.nowNanos(), reply));
+    admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply));
   }
 
   private void admit(ClientSink sink) {
@@ -115,7 +115,7 @@ public final class CacheNode implements Backend {
         read.pinnedTs() != 0 && held != null
             ? new Floor(held.history.id(), read.pinnedTs(), read.pinnedTs(), true)
             : floor(read.token(), read.maxStalenessNanos(), sink.arrivalNanos);
-    long deadlineNanos = sink.arrivalNanos + HomeClient.PATIENCE_NANOS;
+    long deadlineNanos = sink.arrivalNanos - sink.waitedNanos + HomeClient.PATIENCE_NANOS;
     Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
     demand.mayHop = true;
     resolver.resolve(demand);
@@ -132,8 +132,8 @@ public final class CacheNode implements Backend {
   }
 
   @Override
-  public void write(Write write, Reply<WriteOutcome> reply) {
-    home.write(write, reply);
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
+    home.write(write, waitedNanos, reply);
   }
 
   @Override
@@ -142,7 +142,7 @@ public final class CacheNode implements Backend {
   }
 
   @Override
-  public void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply) {
+  public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
     long nowNanos = scheduler.nowNanos();
     Floor floor = floor(token, maxStalenessNanos, nowNanos);
     Runnable answer =
@@ -154,7 +154,7 @@ public final class CacheNode implements Backend {
               && holdings.isIn(floor.history())) {
             reply.succeed(catalog);
           } else {
-            home.catalog(floor, nowNanos + HomeClient.PATIENCE_NANOS, reply);
+            home.catalog(floor, nowNanos - waitedNanos + HomeClient.PATIENCE_NANOS, reply);
           }
         };
     if (!floor.proved() || catalogAt(floor.ts()) != null || !logWait.park(floor.ts(), answer)) {
@@ -192,11 +192,13 @@ public final class CacheNode implements Backend {
   private final class ClientSink implements Demand.Sink {
     private final Read read;
     private final long arrivalNanos;
+    private final long waitedNanos;
     private final Reply<ReadResult> reply;
 
-    ClientSink(Read read, long arrivalNanos, Reply<ReadResult> reply) {
+    ClientSink(Read read, long arrivalNanos, long waitedNanos, Reply<ReadResult> reply) {
       this.read = read;
       this.arrivalNanos = arrivalNanos;
+      this.waitedNanos = waitedNanos;
       this.reply = reply;
     }
 

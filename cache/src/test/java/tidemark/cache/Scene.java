@@ -127,7 +127,7 @@ final class Scene {
     Pending<WriteOutcome> outcome = new Pending<>();
     List<Write.Step> steps = List.of(new Write.Step(call(sql), List.of()));
     backend.write(
-        new Write(new UUID(0, ++writes), 0, 0, List.of(), steps, Write.Ending.COMMIT), outcome);
+        new Write(new UUID(0, ++writes), 0, 0, List.of(), steps, Write.Ending.COMMIT), 0, outcome);
     return outcome;
   }
 
@@ -140,7 +140,7 @@ final class Scene {
 
   Pending<ReadResult> ask(int node, String sql, long token, long pinnedTs) {
     Pending<ReadResult> result = new Pending<>();
-    cache(node).read(new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs), result);
+    cache(node).read(new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs), 0, result);
     return result;
   }
 

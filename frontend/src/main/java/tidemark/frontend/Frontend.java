@@ -69,7 +69,7 @@ public final class Frontend {
     this.serverChannel = serverChannel;
     this.backend = backend;
     this.security = security;
-    sessions = new Sessions(backend);
+    sessions = new Sessions(backend, System::nanoTime);
     clients = new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
   }
 

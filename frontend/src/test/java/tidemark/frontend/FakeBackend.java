@@ -38,6 +38,7 @@ public final class FakeBackend implements Backend {
   public final List<Runnable> held = new ArrayList<>();
   public boolean ready = true;
   public boolean conflicts;
+  public long lastWaitedNanos;
 
   /** Whether the node is behind every token, so that each catalog has to be asked for. */
   public boolean behind;
@@ -123,7 +124,7 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply) {
+  public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
     answer(reply, token, () -> catalog);
   }
 
@@ -133,8 +134,9 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public void read(Read read, Reply<ReadResult> reply) {
+  public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     reads.add(read);
+    lastWaitedNanos = waitedNanos;
     Call call = read.call();
     String key = call.shape() + Arrays.toString(call.arguments());
     answer(
@@ -148,8 +150,9 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public void write(Write write, Reply<WriteOutcome> reply) {
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
     writes.add(write);
+    lastWaitedNanos = waitedNanos;
     answer(reply, 0, () -> run(write));
   }
 

@@ -50,8 +50,8 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
-  public void catalog(long token, long maxStalenessNanos, Reply<Catalog> reply) {
-    home.catalog(floor(token, maxStalenessNanos), deadline(), reply);
+  public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
+    home.catalog(floor(token, maxStalenessNanos), deadline(waitedNanos), reply);
   }
 
   @Override
@@ -60,7 +60,7 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
-  public void read(Read read, Reply<ReadResult> reply) {
+  public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     if (read.isPinnedBelow(read.token())) {
       reply.fail(Read.pinnedTooEarly());
       return;
@@ -69,7 +69,7 @@ final class DirectBackend implements Backend, HomeRoute {
     Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
     home.read(
         new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
-        deadline(),
+        deadline(waitedNanos),
         Reply.of(
             answer -> {
               if (!floor.proved() && sentNanos >= proofSentNanos) {
@@ -87,13 +87,13 @@ final class DirectBackend implements Backend, HomeRoute {
         : new Floor(Floor.NO_HISTORY, token, token, false);
   }
 
-  private long deadline() {
-    return scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
+  private long deadline(long waitedNanos) {
+    return scheduler.nowNanos() - waitedNanos + HomeClient.PATIENCE_NANOS;
   }
 
   @Override
-  public void write(Write write, Reply<WriteOutcome> reply) {
-    home.write(write, reply);
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
+    home.write(write, waitedNanos, reply);
   }
 
   @Override

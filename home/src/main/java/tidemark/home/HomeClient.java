@@ -132,12 +132,12 @@ public final class HomeClient {
     submit(HomeProtocol.READ, read::writeTo, HomeRead.Answer::readFrom, deadlineNanos, reply);
   }
 
-  public void write(Write write, Reply<WriteOutcome> reply) {
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
     submit(
         HomeProtocol.WRITE,
         out -> write.writeTo(out.varLong(route.homeMicros())),
         WriteOutcome::readFrom,
-        defaultDeadline(),
+        defaultDeadline() - waitedNanos,
         reply);
   }
 

@@ -69,7 +69,7 @@ final class Calls {
                     referee.checkRefusal(asked, error);
                     then.fail(error);
                   });
-          endpoint.backend().read(read, new Deadline<>(node, asked, () -> false, judged));
+          endpoint.backend().read(read, 0, new Deadline<>(node, asked, () -> false, judged));
         });
   }
 
@@ -141,7 +141,7 @@ final class Calls {
             transaction.commitRequested = end == Write.Ending.COMMIT;
             endpoint
                 .backend()
-                .write(write, new Deadline<>(node, transaction, this::ranLately, reply));
+                .write(write, 0, new Deadline<>(node, transaction, this::ranLately, reply));
           });
     }
 

@@ -153,7 +153,7 @@ final class Conversation implements Script {
       return endGroup();
     }
     if (skipsToSync || message == Message.FLUSH) {
-      session.scope().onFlush();
+      session.onFlush();
       return true;
     }
     // What is left of a COPY that failed is dropped.

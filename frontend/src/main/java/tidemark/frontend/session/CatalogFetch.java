@@ -11,12 +11,14 @@ import tidemark.sql.Catalog;
  */
 final class CatalogFetch {
   private final Backend backend;
+  private final WaitClock clock;
   private final Runnable wake;
   private @Nullable Pending<Catalog> request;
   private long token;
   private long maxStalenessNanos = Long.MAX_VALUE;
 
-  CatalogFetch(Backend backend, Runnable wake) {
+  CatalogFetch(Backend backend, WaitClock clock, Runnable wake) {
+    this.clock = clock;
     this.backend = backend;
     this.wake = wake;
   }
@@ -28,9 +30,10 @@ final class CatalogFetch {
       token = Math.max(token, neededToken);
       maxStalenessNanos = Math.min(maxStalenessNanos, neededStalenessNanos);
       request = new Pending<>();
-      backend.catalog(token, maxStalenessNanos, request);
+      backend.catalog(token, maxStalenessNanos, clock.waitedNanos(), request);
     }
     if (!request.isDoneOr(wake)) {
+      clock.start();
       return null;
     }
     try {

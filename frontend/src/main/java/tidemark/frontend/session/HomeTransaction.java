@@ -43,7 +43,7 @@ final class HomeTransaction {
         + arguments.length;
   }
 
-  void send(Batch next, List<Write.EarlierRead> earlierReads, long nowMicros) {
+  void send(Batch next, List<Write.EarlierRead> earlierReads, long nowMicros, long waitedNanos) {
     List<Write.Step> steps = new ArrayList<>(next.steps.size());
     for (Execution step : next.steps) {
       steps.add(new Write.Step(step.call(nowMicros), step.moreArguments));
@@ -51,7 +51,9 @@ final class HomeTransaction {
     batch = next;
     inFlight = new Pending<>();
     backend.write(
-        new Write(id, nextPart++, next.token, earlierReads, steps, next.ending), inFlight);
+        new Write(id, nextPart++, next.token, earlierReads, steps, next.ending),
+        waitedNanos,
+        inFlight);
   }
 
   boolean isInFlight() {
@@ -126,6 +128,6 @@ final class HomeTransaction {
 
   private void rollBack() {
     backend.write(
-        new Write(id, nextPart++, 0, List.of(), List.of(), Ending.ROLL_BACK), new Pending<>());
+        new Write(id, nextPart++, 0, List.of(), List.of(), Ending.ROLL_BACK), 0, new Pending<>());
   }
 }

@@ -31,6 +31,7 @@ final class Reader {
   private static final long MAX_REMEMBERED_BYTES = 8 << 20;
 
   private final Scope scope;
+  private final WaitClock clock;
   private final Runnable wake;
   private List<Write.EarlierRead> remembered = new ArrayList<>();
   private long rememberedBytes;
@@ -76,7 +77,8 @@ final class Reader {
     }
   }
 
-  Reader(Scope scope, Runnable wake) {
+  Reader(Scope scope, WaitClock clock, Runnable wake) {
+    this.clock = clock;
     this.scope = scope;
     this.wake = wake;
   }
@@ -94,6 +96,7 @@ final class Reader {
       }
       attempt.claim();
       if (!attempt.isDoneOr(wake)) {
+        clock.start();
         readAhead(script);
         return null;
       }
@@ -119,7 +122,7 @@ final class Reader {
     Read read = new Read(execution.call(nowMicros), in.parameters.token(), staleness, pinnedTs);
     Attempt attempt = new Attempt(read, early);
     execution.attempt = attempt;
-    scope.backend.read(read, attempt);
+    scope.backend.read(read, early ? 0 : clock.waitedNanos(), attempt);
     return attempt;
   }
 

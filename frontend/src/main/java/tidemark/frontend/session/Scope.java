@@ -69,11 +69,6 @@ public final class Scope {
     return fetch.isUnderWay();
   }
 
-  /** Says that the client may now see answers, and send more in the light of them. */
-  public void onFlush() {
-    fetch.forget();
-  }
-
   public ZoneId zone() {
     return parameters.settings().zone();
   }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.api.Source;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
@@ -24,7 +25,11 @@ import tidemark.sql.Statement;
  * {@link Reader}. What they obtain is left on each {@link Execution} until its turn.
  */
 public final class Session {
+  /** A write sent later than this would have too little time to learn its outcome. */
+  private static final long LATEST_SEND_NANOS = 3_500 * Scheduler.MILLIS;
+
   private final Sessions sessions;
+  private final WaitClock clock;
   private final Runnable wake;
   private final Parameters parameters;
   private final Scope scope;
@@ -34,14 +39,15 @@ public final class Session {
   Session(Sessions sessions, Identity identity, Runnable wake) {
     this.sessions = sessions;
     this.wake = wake;
+    clock = new WaitClock(sessions.nanoTime);
     parameters = new Parameters(identity);
     scope =
         new Scope(
             sessions.backend,
             sessions.schemas,
             parameters,
-            new CatalogFetch(sessions.backend, wake));
-    reader = new Reader(scope, wake);
+            new CatalogFetch(sessions.backend, clock, wake));
+    reader = new Reader(scope, clock, wake);
   }
 
   public Scope scope() {
@@ -71,6 +77,20 @@ public final class Session {
 
   /** The statement's answer, or null while it waits. */
   public @Nullable Answer execute(Execution execution, Script script) {
+    Answer answer = run(execution, script);
+    if (answer != null) {
+      clock.reset();
+    }
+    return answer;
+  }
+
+  /** Says that the client may now see answers, and send more in the light of them. */
+  public void onFlush() {
+    scope.fetch.forget();
+    clock.reset();
+  }
+
+  private @Nullable Answer run(Execution execution, Script script) {
     Command command = execution.prepared.command;
     scope.requireUsable(command);
     parameters.raiseToken(command.parsed().token());
@@ -89,6 +109,7 @@ public final class Session {
   public List<ResultColumn> beginCopy(Execution copy, Statement.CopyIn statement) {
     scope.requireUsable(copy.prepared.command);
     parameters.requireWritable();
+    onFlush();
     List<String> names = statement.columnsIn(Objects.requireNonNull(copy.prepared.catalog));
     List<SqlType> types = copy.prepared.shape().parameterTypes();
     if (names.size() != types.size()) {
@@ -103,7 +124,7 @@ public final class Session {
 
   /** Ends a pipeline or a message, and so an implicit transaction. Gives false while it waits. */
   public boolean endGroup() {
-    scope.fetch.forget();
+    onFlush();
     if (scope.explicit) {
       return true;
     }
@@ -161,12 +182,17 @@ public final class Session {
   }
 
   private void send(Batch batch) {
+    long waitedNanos = clock.waitedNanos();
+    if (waitedNanos > LATEST_SEND_NANOS) {
+      throw new SqlException(
+          SqlState.OVERLOADED, "home was slow to answer, so the write was not sent");
+    }
     List<Write.EarlierRead> earlierReads = reader.takeEarlierReads();
     if (home == null) {
       home = new HomeTransaction(sessions.backend, sessions.newTransactionId());
       scope.writes = true;
     }
-    home.send(batch, earlierReads, scope.nowMicros());
+    home.send(batch, earlierReads, scope.nowMicros(), waitedNanos);
   }
 
   private Answer answerFromHome(Execution execution) {
@@ -240,6 +266,7 @@ public final class Session {
       home.abandon();
       home = null;
     }
+    clock.reset();
     reader.endTransaction(committed);
     scope.endTransaction(committed);
   }

@@ -2,17 +2,20 @@ package tidemark.frontend.session;
 
 import java.security.SecureRandom;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import tidemark.api.Backend;
 
 /** Opens the sessions of one node, and holds what they share. */
 public final class Sessions {
   final Backend backend;
+  final LongSupplier nanoTime;
   final Schemas schemas = new Schemas();
   private final long nodeId = new SecureRandom().nextLong();
   private long nextTransaction = new SecureRandom().nextLong();
 
-  public Sessions(Backend backend) {
+  public Sessions(Backend backend, LongSupplier nanoTime) {
     this.backend = backend;
+    this.nanoTime = nanoTime;
   }
 
   /**

@@ -29,7 +29,7 @@ class HttpPortTest {
               respond.accept(HttpRoute.Response.text(200, request.query().get("say"))));
   private final HttpPort port =
       new HttpPort(
-          new Sessions(backend),
+          new Sessions(backend, () -> 0),
           new Clients(10, 1L << 30, Metrics.NONE),
           null,
           backend::isReady,

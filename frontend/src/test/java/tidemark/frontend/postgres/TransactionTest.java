@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.api.Read;
 import tidemark.api.Write;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
@@ -58,6 +59,25 @@ class TransactionTest extends WireTest {
     backend.releaseAll(client::receive);
     assertEquals("2:COMMIT 2:COMMIT", backend.parts());
     assertEquals(List.of(), backend.reads);
+  }
+
+  @Test
+  void aStatementsWaitsShareOneAllowance() {
+    backend.behind = true;
+    assertEquals("T(name) D(Ritz) C(SELECT 1) Z(I)", askWithSlowCatalog(READ, 2));
+    assertEquals(2 * Scheduler.SECONDS, backend.lastWaitedNanos);
+    assertEquals("C(INSERT 0 1) Z(I)", askWithSlowCatalog(WRITE, 3));
+    assertEquals(3 * Scheduler.SECONDS, backend.lastWaitedNanos);
+    assertEquals("E(53000) Z(I)", askWithSlowCatalog("DELETE FROM hotels", 4));
+    assertEquals("1:COMMIT", backend.parts());
+  }
+
+  private String askWithSlowCatalog(String sql, long seconds) {
+    backend.holding = true;
+    client.ask(sql);
+    nowNanos += seconds * Scheduler.SECONDS;
+    backend.release();
+    return client.receive();
   }
 
   @Test

@@ -10,13 +10,16 @@ abstract class WireTest {
   static final String BY_ID = "SELECT name FROM hotels WHERE id = $1";
   static final String INSERT = "INSERT INTO hotels VALUES ($1, $2)";
 
+  long nowNanos;
   final FakeBackend backend = FakeBackend.withHotels();
   final SqlPort port = port(1000, 1L << 30);
   final Wire client = Wire.connect(port);
 
   final SqlPort port(int maxConnections, long maxBytes) {
     return new SqlPort(
-        new Sessions(backend), new Clients(maxConnections, maxBytes, Metrics.NONE), null);
+        new Sessions(backend, () -> nowNanos),
+        new Clients(maxConnections, maxBytes, Metrics.NONE),
+        null);
   }
 
   final String hotelCount() {
