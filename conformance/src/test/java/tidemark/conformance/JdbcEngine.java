@@ -19,8 +19,10 @@ import tidemark.testkit.Postgres;
 /** A pgjdbc connection. Statements with no parameters go by the simple protocol unless binary. */
 final class JdbcEngine implements Engine, AutoCloseable {
   private final Connection connection;
+  private final boolean binary;
 
   JdbcEngine(int port, String database, boolean binary) throws SQLException {
+    this.binary = binary;
     Properties settings = new Properties();
     settings.setProperty("user", "tidemark");
     settings.setProperty("socketTimeout", "30");
@@ -48,7 +50,8 @@ final class JdbcEngine implements Engine, AutoCloseable {
   @Override
   public Outcome run(Step step) {
     try {
-      return step.parameters().isEmpty() ? runPlain(step) : runPrepared(step);
+      // In binary, pgjdbc would name a plain statement too, and not close it with its Statement.
+      return step.parameters().isEmpty() && !binary ? runPlain(step) : runPrepared(step);
     } catch (SQLException e) {
       return new Outcome.Failure(e.getSQLState(), e.getMessage());
     }
