@@ -26,13 +26,17 @@ Values come mostly from a handful for each type, so that keys collide and predic
 |---|---|---|
 | Executor, seeds 0 to 1,199 | 202,631 | 2, from one bug |
 | Executor after the fix, seeds 1,200 to 6,199 | 840,804 | 0 |
-| Cluster with held rows, 120 stories, half in binary | 21,362 | 0 |
+| Cluster with held rows, 420 stories, half in binary | 76,154 | 0 |
 | Cluster, 30,000 rows and bulk writes, 12 stories | 5,004 | 0 |
 | The same with 2 MB for each cache, 4 stories | 1,668 | 0 |
 
 The bug: a `timestamptz` literal with no offset in a `DEFAULT` was read again in each writer's time
 zone. PostgreSQL fixes it in the zone of the `CREATE TABLE`. It took a change of zone between the DDL
 and the insert, and showed first at seed 357, far beyond the seeds that the suite runs.
+
+One long cluster run failed through the harness: forced to binary, pgjdbc names each plain statement
+and leaves it prepared (300 of 300 on PostgreSQL too), which reached Tidemark's limit of 10,000 for a
+connection. The table has the rerun, with the statements closed.
 
 ## Whether it can fail
 
