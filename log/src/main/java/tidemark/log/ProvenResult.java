@@ -77,17 +77,18 @@ public final class ProvenResult {
       throughTs = changes.closedTs();
       return false;
     }
-    List<Scanned> suspects = new ArrayList<>();
+    int[] suspects = new int[directory.length / 2];
+    int count = 0;
     for (int i = 0; i < directory.length; i += 2) {
       if (changes.mayHaveChanged(directory[i], throughTs)) {
-        suspects.add(range(i));
+        suspects[count++] = i;
       }
     }
     long needed = Math.min(neededTs, changes.closedTs());
     throughTs =
-        suspects.isEmpty()
+        count == 0
             ? changes.knownThrough(throughTs)
-            : changes.unchangedThrough(suspects, query.filters(call), throughTs, needed, maxSteps);
+            : changes.unchangedThrough(count, i -> range(suspects[i]), query.filters(call), throughTs, needed, maxSteps);
     closed = throughTs < changes.closedTs();
     return closed;
   }

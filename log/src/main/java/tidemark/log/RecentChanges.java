@@ -1,5 +1,6 @@
 package tidemark.log;
 
+import java.util.function.IntFunction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -149,21 +150,22 @@ public final class RecentChanges {
    * at {@code afterTs} is known to be unchanged. Forgotten history gives {@code afterTs}.
    */
   public long unchangedThrough(List<Scanned> scanned, ScanFilters filters, long afterTs) {
-    return unchangedThrough(scanned, filters, afterTs, 0, Integer.MAX_VALUE);
+    return unchangedThrough(scanned.size(), scanned::get, filters, afterTs, 0, Integer.MAX_VALUE);
   }
 
   /**
    * The same, but it gives up, with {@code afterTs}, once the answer is known to be below {@code
-   * neededTs} or it has looked at {@code maxSteps} changes.
+   * neededTs} or it has looked at {@code maxSteps} changes. It asks only for the ranges that it comes to.
    */
   long unchangedThrough(
-      List<Scanned> scanned, ScanFilters filters, long afterTs, long neededTs, int maxSteps) {
+      int count, IntFunction<Scanned> scanned, ScanFilters filters, long afterTs, long neededTs, int maxSteps) {
     if (afterTs < startTs || afterTs >= closedTs) {
       return afterTs;
     }
     stepsLeft = maxSteps;
     long[] through = {closedTs};
-    for (Scanned one : scanned) {
+    for (int i = 0; i < count; i++) {
+      Scanned one = scanned.apply(i);
       List<IndexBulk> bulks = bulksAfter(one.range().indexId(), afterTs);
       if (bulks == null) {
         return afterTs;

@@ -46,7 +46,10 @@ final class JoinPlan {
     summed.stream().filter(slot -> underCursor(slot) == null).forEach(needed::set);
     used.or(summed);
     used.or(needed);
-    steps.forEach(step -> sources.add(build(step)));
+    for (int i = 0; i < steps.size(); i++) {
+      Step next = i + 1 < steps.size() ? steps.get(i + 1) : null;
+      sources.add(build(steps.get(i), next == null || next.hashed() ? null : next.access()));
+    }
   }
 
   Relation driver() {
@@ -80,8 +83,8 @@ final class JoinPlan {
     return sources.stream().reduce(Source::join).orElseThrow();
   }
 
-  private Source build(Step step) {
-    Source source = step.hashed() ? hashed(step) : read(step, step.conditions());
+  private Source build(Step step, @Nullable Access next) {
+    Source source = step.hashed() ? hashed(step) : read(step, step.conditions(), next);
     if (step.input().leftOn() != null) {
       source = source.orNulls(step.input().relation());
     }
@@ -105,14 +108,14 @@ final class JoinPlan {
     BitSet carried = step.input().relation().slots();
     carried.and(needed);
     return new HashedRows(
-        read(step, local),
+        read(step, local, null),
         keys.toArray(Expr[]::new),
         probes.toArray(Expr[]::new),
         rest.toArray(Expr[]::new),
         SavedSlots.of(carried));
   }
 
-  private Source read(Step step, List<Expr> conditions) {
+  private Source read(Step step, List<Expr> conditions, @Nullable Access next) {
     Relation relation = step.input().relation();
     Access access = step.access();
     if (access == null) {
@@ -123,7 +126,8 @@ final class JoinPlan {
         .filter(Restriction::exact)
         .forEach(settled -> unsettled.remove(settled.condition()));
     int number = compilation.addDependency(dependency(relation, access, conditions));
-    TableScan scan = new TableScan(number, relation, access, step.descending(), unsettled, needed);
+    TableScan scan =
+        new TableScan(number, relation, access, step.descending(), unsettled, needed, next);
     compilation.addScan(scan);
     return scan;
   }

@@ -1,5 +1,7 @@
 package tidemark.sql;
 
+import org.jspecify.annotations.Nullable;
+
 /** Walks encoded rows. The current row's bytes are good until the next call of {@link #next}. */
 public interface RowCursor extends AutoCloseable {
   boolean next();
@@ -9,6 +11,14 @@ public interface RowCursor extends AutoCloseable {
   int offset();
 
   int length();
+
+  /**
+   * A second cursor over the current row and those after it that cost nothing to reach, or null. It
+   * does not count as reading them.
+   */
+  default @Nullable RowCursor preview() {
+    return null;
+  }
 
   @Override
   default void close() {}

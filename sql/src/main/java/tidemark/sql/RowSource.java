@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import java.util.List;
 import tidemark.core.KeyRange;
 
 /** One snapshot of the tables: the database's, or the rows that a cache holds. */
@@ -11,6 +12,14 @@ public interface RowSource {
   default RowCursor lookUp(KeyRange range) {
     return scan(range, false);
   }
+
+  /** Whether {@link #prefetch} is worth calling for an index. */
+  default boolean prefetches(int indexId) {
+    return false;
+  }
+
+  /** A hint that these ranges will probably be scanned next. It does not count as reading them. */
+  default void prefetch(List<KeyRange> ranges) {}
 
   /**
    * Called after every few thousand rows of a statement's work, joins in memory included. It may

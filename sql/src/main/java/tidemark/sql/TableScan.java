@@ -16,12 +16,14 @@ final class TableScan implements Source {
   private final Expr[] conditions;
   private final RowLoader beforeConditions;
   private final RowLoader afterConditions;
+  private final @Nullable Lookahead lookahead;
 
   /**
    * Makes a scan.
    *
    * @param conditions those that the ranges do not settle
    * @param needed the slots that are read once a row has passed
+   * @param next how the next table of a join is read, if it is read again for each row of this one
    */
   TableScan(
       int number,
@@ -29,7 +31,8 @@ final class TableScan implements Source {
       Access access,
       boolean descending,
       List<Expr> conditions,
-      BitSet needed) {
+      BitSet needed,
+      @Nullable Access next) {
     this.number = number;
     this.table = relation.requireTable();
     this.cursorSlot = relation.cursorSlot();
@@ -42,6 +45,9 @@ final class TableScan implements Source {
     rest.andNot(tested);
     beforeConditions = RowLoader.of(relation, tested);
     afterConditions = RowLoader.of(relation, rest);
+    // Rows that a condition discards would be looked ahead for in vain.
+    lookahead =
+        next == null || isLookUp || !conditions.isEmpty() ? null : Lookahead.of(relation, next);
   }
 
   Access access() {
@@ -79,8 +85,12 @@ final class TableScan implements Source {
     try (RowCursor rows =
         isLookUp ? run.source.lookUp(range) : run.source.scan(range, descending)) {
       slots[cursorSlot] = rows;
-      while (rows.next()) {
+      Lookahead ahead = lookahead != null && lookahead.helps(run) ? lookahead : null;
+      for (long count = 0, announced = 0; rows.next(); count++) {
         run.visitRow();
+        if (ahead != null && count == announced) {
+          announced += ahead.announce(rows, count == 0, run);
+        }
         byte[] row = rows.array();
         int offset = rows.offset();
         int length = rows.length();

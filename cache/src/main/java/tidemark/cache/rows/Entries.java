@@ -55,6 +55,12 @@ final class Entries {
     return Arrays.compareUnsigned(data, keyOffset, keyOffset + keyLength, key, 0, key.length);
   }
 
+  /** Whether the key is below another, given that one's prefix after the bytes that they share. */
+  boolean isKeyBelow(byte[] key, long prefix, int shared) {
+    long own = SortedRun.prefix(data, keyOffset + shared, keyLength - shared);
+    return own < prefix || (own == prefix && compareKeyTo(key) < 0);
+  }
+
   byte[] key() {
     return Arrays.copyOfRange(data, keyOffset, keyOffset + keyLength);
   }

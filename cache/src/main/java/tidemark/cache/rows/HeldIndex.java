@@ -44,6 +44,10 @@ public final class HeldIndex {
     return id;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   void clear() {
     pages = new PageDirectory();
     resize(-bytes);
@@ -60,6 +64,10 @@ public final class HeldIndex {
     long taken = uses;
     uses = 0;
     return taken;
+  }
+
+  PageDirectory directory() {
+    return pages;
   }
 
   /** The page that holds a key, brought up to date, or null. */
@@ -86,12 +94,16 @@ public final class HeldIndex {
         : null;
   }
 
-  void addTo(Prefetcher prefetcher, byte[] key) {
-    prefetcher.add(pages, key);
+  /**
+   * Whether a page that held a key, in this same task, still does and is up to date. Within a task
+   * a page is dropped only for a bulk change that it could not apply.
+   */
+  boolean stillHolds(@Nullable Page page, byte[] key) {
+    return page != null && page.bulkTs >= log.lastBulkTs() && page.endsAfter(key);
   }
 
-  void apply(KeyChange change) {
-    Page page = pages.floor(change.key());
+  void apply(KeyChange change, @Nullable Page prefetched) {
+    Page page = stillHolds(prefetched, change.key()) ? prefetched : pages.floor(change.key());
     if (page != null && page.endsAfter(change.key()) && catchUp(page, change.commitTs())) {
       put(page, change.key(), change.after(), change.commitTs());
     }
@@ -137,7 +149,7 @@ public final class HeldIndex {
     }
     for (KeyChange change : since) {
       if (gaps.stream().anyMatch(gap -> gap.contains(change.key()))) {
-        apply(change);
+        apply(change, null);
       }
     }
     return true;
@@ -274,9 +286,10 @@ public final class HeldIndex {
         known = repeat(bulk, page);
       }
     }
-    page.bulkTs = Math.max(page.bulkTs, Math.min(upToTs, log.lastBulkTs()));
     resize(page.weight() - weightBefore);
-    if (!known) {
+    if (known) {
+      page.bulkTs = Math.max(page.bulkTs, Math.min(upToTs, log.lastBulkTs()));
+    } else {
       drop(page);
     }
     return known;

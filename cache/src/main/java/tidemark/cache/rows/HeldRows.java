@@ -18,15 +18,18 @@ public final class HeldRows {
   public static final int UNPLANNED = -1;
 
   private static final int MAX_NOTED_HOLES = 20_000;
+  private static final long LARGE_INDEX_BYTES = 1 << 20;
 
   private final RecentChanges log;
   private final Map<Integer, HeldIndex> indexes = new LinkedHashMap<>();
   private final Set<KeyRange> holes = new LinkedHashSet<>();
-  private final Prefetcher prefetcher = new Prefetcher();
   private long bytes;
   private long users;
   private int work;
   private int clockHand;
+
+  /** Read by nothing: see {@link Prefetcher#fetch}. */
+  int prefetchedSum;
 
   public HeldRows(RecentChanges log) {
     this.log = log;
@@ -58,32 +61,37 @@ public final class HeldRows {
   /** Takes the next row changes of the log, which have no bulk change between them. */
   public void apply(List<KeyChange> changes) {
     for (int from = 0; from < changes.size(); from += Prefetcher.BATCH) {
-      int to = Math.min(from + Prefetcher.BATCH, changes.size());
-      for (int i = from; i < to; i++) {
-        expect(changes.get(i).indexId(), changes.get(i).key());
-      }
-      prefetcher.fetch();
-      for (int i = from; i < to; i++) {
-        HeldIndex index = indexes.get(changes.get(i).indexId());
+      List<KeyChange> batch = changes.subList(from, Math.min(from + Prefetcher.BATCH, changes.size()));
+      Prefetcher prefetcher = new Prefetcher(batch.size());
+      batch.forEach(change -> expect(change.indexId(), change.key(), prefetcher));
+      prefetchedSum += prefetcher.fetch();
+      for (KeyChange change : batch) {
+        HeldIndex index = indexes.get(change.indexId());
         if (index != null) {
-          index.apply(changes.get(i));
+          index.apply(change, prefetcher.take(index, change.key()));
         }
       }
     }
   }
 
-  /** Makes the first of these ranges quicker to find. */
-  void prefetch(List<KeyRange> ranges) {
-    for (int i = 0; i < Math.min(ranges.size(), Prefetcher.BATCH); i++) {
-      expect(ranges.get(i).indexId(), ranges.get(i).low());
-    }
-    prefetcher.fetch();
+  /** Whether too much of an index is held for it to stay in the processor's cache. */
+  boolean isLarge(int indexId) {
+    HeldIndex index = indexes.get(indexId);
+    return index != null && index.bytes() > LARGE_INDEX_BYTES;
   }
 
-  private void expect(int indexId, byte[] key) {
+  /** Finds the pages where these ranges start. */
+  Prefetcher prefetch(List<KeyRange> ranges) {
+    Prefetcher prefetcher = new Prefetcher(ranges.size());
+    ranges.forEach(range -> expect(range.indexId(), range.low(), prefetcher));
+    prefetchedSum += prefetcher.fetch();
+    return prefetcher;
+  }
+
+  private void expect(int indexId, byte[] key, Prefetcher prefetcher) {
     HeldIndex index = indexes.get(indexId);
     if (index != null) {
-      index.addTo(prefetcher, key);
+      prefetcher.add(index, key);
     }
   }
 

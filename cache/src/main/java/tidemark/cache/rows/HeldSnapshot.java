@@ -45,6 +45,7 @@ public final class HeldSnapshot implements RowSource {
   private final boolean stopsAtFirstGap;
   private List<Gap> gaps = List.of();
   private @Nullable HeldIndex lastIndex;
+  private @Nullable Prefetcher prefetched;
   private boolean complete = true;
   private boolean hopeless;
   private long changedTs;
@@ -96,6 +97,16 @@ public final class HeldSnapshot implements RowSource {
     return descending ? new Descending(index, range) : new Ascending(index, range);
   }
 
+  @Override
+  public boolean prefetches(int indexId) {
+    return rows.isLarge(indexId);
+  }
+
+  @Override
+  public void prefetch(List<KeyRange> ranges) {
+    prefetched = rows.prefetch(ranges);
+  }
+
   /** Joins and sorts in memory count against the same allowance as rows read. */
   @Override
   public void checkpoint() {
@@ -124,6 +135,11 @@ public final class HeldSnapshot implements RowSource {
     then.values().removeIf(KeyChange::isAbsent);
     changedTs = ts;
     return new Listed((descending ? then.descendingMap() : then).values());
+  }
+
+  private @Nullable Page pageAt(HeldIndex index, byte[] key) {
+    Page page = prefetched == null ? null : prefetched.take(index, key);
+    return index.stillHolds(page, key) ? page : index.pageAt(key);
   }
 
   private @Nullable Page enter(@Nullable Page page) {
@@ -213,15 +229,18 @@ public final class HeldSnapshot implements RowSource {
   }
 
   private final class Ascending extends Paged {
+    private final long highPrefix;
+
     Ascending(HeldIndex index, KeyRange range) {
       super(index, range);
+      highPrefix = SortedRun.prefix(range.high(), 0);
     }
 
     @Override
     boolean advance() {
       Page current = page;
       if (current == null) {
-        current = enter(index.pageAt(range.low()));
+        current = enter(pageAt(index, range.low()));
         if (current == null) {
           return missing(range, false);
         }
@@ -239,7 +258,14 @@ public final class HeldSnapshot implements RowSource {
         entry.reset(current.data, 0, current.size);
       }
       page = current;
-      return entry.compareKeyTo(range.high()) < 0;
+      return entry.isKeyBelow(range.high(), highPrefix, 0);
+    }
+
+    @Override
+    public @Nullable RowCursor preview() {
+      return page == null
+          ? null
+          : new Preview(Entries.of(page.data, entry.start, page.size), range);
     }
   }
 
@@ -273,6 +299,29 @@ public final class HeldSnapshot implements RowSource {
       }
       entry.reset(entry.data, starts[--left], entry.data.length);
       return entry.next();
+    }
+  }
+
+  /** The entries of one page within a range, up to the first hole. */
+  private record Preview(Entries entry, KeyRange range) implements RowCursor {
+    @Override
+    public boolean next() {
+      return entry.next() && !entry.isHole() && entry.compareKeyTo(range.high()) < 0;
+    }
+
+    @Override
+    public byte[] array() {
+      return entry.data;
+    }
+
+    @Override
+    public int offset() {
+      return entry.rowOffset;
+    }
+
+    @Override
+    public int length() {
+      return entry.rowLength;
     }
   }
 

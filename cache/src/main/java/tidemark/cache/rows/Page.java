@@ -18,7 +18,7 @@ final class Page {
   private static final int SLACK_BYTES = 24;
 
   /** This object, its low key, the headers of its arrays, and its place in the directory. */
-  private static final int OVERHEAD_BYTES = 160;
+  private static final int OVERHEAD_BYTES = 168;
 
   private static final int MARKS = 4;
   private static final int MAX_MARK = 0xFFFF;
@@ -45,6 +45,9 @@ final class Page {
   @Nullable Page previous;
   @Nullable Page next;
 
+  /** Spares most searches a look at {@link #high}. */
+  private long highPrefix;
+
   /** How many leading bytes all its keys share. */
   private final int shared;
 
@@ -56,6 +59,7 @@ final class Page {
   Page(byte[] low, byte[] high, byte[] source, int from, int to, long snapshotTs) {
     this.low = low;
     this.high = high;
+    this.highPrefix = SortedRun.prefix(high, 0);
     this.shared = Math.max(0, Arrays.mismatch(low, high));
     this.changedTs = snapshotTs;
     this.bulkTs = snapshotTs;
@@ -69,7 +73,8 @@ final class Page {
   }
 
   boolean endsAfter(byte[] key) {
-    return Arrays.compareUnsigned(key, high) < 0;
+    long prefix = SortedRun.prefix(key, 0);
+    return prefix < highPrefix || (prefix == highPrefix && Arrays.compareUnsigned(key, high) < 0);
   }
 
   /** Leaves {@code entries} just before the first one at or above a key within the page's range. */
@@ -77,7 +82,7 @@ final class Page {
     long wanted = SortedRun.prefix(key, shared);
     entries.reset(data, markBelow(key, wanted, entries), size);
     boolean more = entries.next();
-    while (more && isBelow(entries, wanted, key)) {
+    while (more && entries.isKeyBelow(key, wanted, shared)) {
       more = entries.next();
     }
     entries.reset(data, entries.start, size);
@@ -92,22 +97,12 @@ final class Page {
     int start = 0;
     for (long rest = marks; rest != 0; rest >>>= Short.SIZE) {
       entry.reset(data, (int) rest & MAX_MARK, size);
-      if (!entry.next() || !isBelow(entry, wanted, key)) {
+      if (!entry.next() || !entry.isKeyBelow(key, wanted, shared)) {
         break;
       }
       start = entry.start;
     }
     return start;
-  }
-
-  private boolean isBelow(Entries entry, long wanted, byte[] key) {
-    long prefix = (long) SortedRun.LONGS.get(data, entry.keyOffset + shared);
-    int length = entry.keyLength - shared;
-    if (length < Long.BYTES) {
-      prefix &= ~(-1L >>> (8 * length));
-    }
-    prefix ^= Long.MIN_VALUE;
-    return prefix < wanted || (prefix == wanted && entry.compareKeyTo(key) < 0);
   }
 
   /** Reads a byte at each mark, for the {@link Prefetcher}. */
@@ -207,6 +202,7 @@ final class Page {
         upper.turns = turns;
         upper.mayHaveHoles = mayHaveHoles;
         high = upper.low;
+        highPrefix = SortedRun.prefix(high, 0);
         size = entry.start;
         data = padded(data, 0, size);
         placeMarks();

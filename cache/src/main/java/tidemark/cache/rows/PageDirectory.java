@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One index's pages, which never overlap, in key order: two levels of runs, and a linked list. */
 final class PageDirectory {
-  private static final int MAX_LEAF = 256;
+  private static final int MAX_LEAF = 128;
 
   /** Each leaf under a key that none of its pages is below. Only the first may be empty. */
   private final SortedRun<SortedRun<Page>> leaves = new SortedRun<>();
@@ -15,13 +15,13 @@ final class PageDirectory {
     leaves.insert(0, new byte[0], new SortedRun<>());
   }
 
-  SortedRun<SortedRun<Page>> leaves() {
-    return leaves;
+  SortedRun<Page> leafOf(byte[] key) {
+    return leaves.value(leaves.floor(key));
   }
 
   /** The last page that starts at or below a key. */
   @Nullable Page floor(byte[] key) {
-    SortedRun<Page> leaf = leaves.value(leaves.floor(key));
+    SortedRun<Page> leaf = leafOf(key);
     int position = leaf.floor(key);
     return position >= 0 ? leaf.value(position) : leaf.size() == 0 ? null : leaf.value(0).previous;
   }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws what some look-ups will read into the processor's cache. It changes nothing.
+ * Finds the pages of several keys together, and draws their rows into the processor's cache.
  *
  * <p>One look-up is a chain of about ten reads from memory, each waiting for the one before. Java
  * has no prefetch instruction, so this takes each step for all the keys in one short loop, where
@@ -13,77 +13,72 @@ import org.jspecify.annotations.Nullable;
 final class Prefetcher {
   static final int BATCH = 32;
 
-  private final byte[][] keys = new byte[BATCH][];
-  private final SortedRun<?>[] runs = new SortedRun<?>[BATCH];
-  private final long[] prefixes = new long[BATCH];
-  private final int[] positions = new int[BATCH];
-  private final int[] lengths = new int[BATCH];
-  private final @Nullable Page[] pages = new Page[BATCH];
+  private final HeldIndex[] indexes;
+  private final byte[][] keys;
+  private final int[] positions;
+  private final @Nullable Page[] pages;
   private int count;
+  private int taken;
 
-  /** The sum of what was read, so that the compiler cannot leave the reads out. */
-  int checksum;
+  Prefetcher(int capacity) {
+    indexes = new HeldIndex[capacity];
+    keys = new byte[capacity][];
+    positions = new int[capacity];
+    pages = new Page[capacity];
+  }
 
-  /** Takes up to {@link #BATCH} keys between calls of {@link #fetch}. */
-  void add(PageDirectory directory, byte[] key) {
-    runs[count] = directory.leaves();
+  void add(HeldIndex index, byte[] key) {
+    indexes[count] = index;
     keys[count++] = key;
   }
 
-  void fetch() {
-    if (count > 1) {
-      search();
-      for (int i = 0; i < count; i++) {
-        runs[i] = (SortedRun<?>) runs[i].value(positions[i]);
-      }
-      search();
-      for (int i = 0; i < count; i++) {
-        pages[i] = runs[i].size() == 0 ? null : (Page) runs[i].value(positions[i]);
-      }
-      readPages();
-    }
-    // These would keep dropped pages alive.
-    Arrays.fill(runs, 0, count, null);
-    Arrays.fill(pages, 0, count, null);
-    count = 0;
-  }
-
-  /** Binary searches in step: each key's last position at or below it in its run, or else 0. */
-  private void search() {
-    int longest = 0;
+  /** Returns a sum of what it read. Keep it, or the compiler may leave the reads out. */
+  int fetch() {
+    SortedRun<?>[] leaves = new SortedRun<?>[count];
     for (int i = 0; i < count; i++) {
-      positions[i] = 0;
-      lengths[i] = runs[i].size();
-      longest = Math.max(longest, lengths[i]);
-      prefixes[i] = runs[i].prefixOf(keys[i]);
+      leaves[i] = indexes[i].directory().leafOf(keys[i]);
     }
-    for (; longest > 1; longest -= longest >>> 1) {
-      for (int i = 0; i < count; i++) {
-        int half = lengths[i] >>> 1;
-        lengths[i] -= half;
-        positions[i] += half & runs[i].maskIfAtOrBelow(positions[i] + half, prefixes[i], keys[i]);
-      }
-    }
-  }
-
-  private void readPages() {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      Page page = pages[i];
-      sum += page == null ? 0 : page.high.length + page.data.length;
+      sum += leaves[i].touch();
     }
+    for (int i = 0; i < count; i++) {
+      positions[i] = leaves[i].floor(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      pages[i] = positions[i] < 0 ? null : (Page) leaves[i].value(positions[i]);
+    }
+    return sum + readPages();
+  }
+
+  private int readPages() {
+    for (int i = 0; i < count; i++) {
+      Page page = pages[i];
+      pages[i] = page != null && page.endsAfter(keys[i]) ? page : null;
+    }
+    int sum = 0;
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
       sum += page == null ? 0 : page.touchMarks();
     }
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
-      positions[i] = page != null && page.endsAfter(keys[i]) ? page.markBelow(keys[i]) : -1;
+      positions[i] = page == null ? 0 : page.markBelow(keys[i]);
     }
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
-      sum += page == null || positions[i] < 0 ? 0 : page.touchFrom(positions[i]);
+      sum += page == null ? 0 : page.touchFrom(positions[i]);
     }
-    checksum += sum;
+    return sum;
   }
+
+  /**
+   * The page that held the next key when it was fetched, if this is that key. Null tells nothing.
+   */
+  @Nullable Page take(HeldIndex index, byte[] key) {
+    return taken < count && indexes[taken].equals(index) && Arrays.equals(keys[taken], key)
+        ? pages[taken++]
+        : null;
+  }
+
 }

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * prefixes, where a tree would miss the processor's cache at every level.
  */
 public final class SortedRun<T> {
-  static final VarHandle LONGS =
+  private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** A shorter stem is not worth the look at it. */
   private static final int MIN_STEM_BYTES = 4;
@@ -28,57 +31,66 @@ public final class SortedRun<T> {
   private @Nullable Object[] values = new Object[4];
   private int size;
 
-  /** Eight bytes of a key from an offset, padded with zeros, as a number that sorts as they do. */
-  static long prefix(byte[] key, int offset) {
-    if (key.length - offset >= Long.BYTES) {
-      return (long) LONGS.get(key, offset) ^ Long.MIN_VALUE;
-    }
+  /**
+   * The first 63 bits of some bytes, padded with zeros. It is not lower for higher bytes, and never
+   * negative, so that the difference of two cannot overflow.
+   */
+  static long prefix(byte[] bytes, int offset, int length) {
     long prefix = 0;
-    for (int i = offset; i < key.length; i++) {
-      prefix |= (key[i] & 0xFFL) << (56 - 8 * (i - offset));
+    if (bytes.length - offset >= Long.BYTES) {
+      prefix = (long) LONGS.get(bytes, offset);
+      prefix &= length < Long.BYTES ? ~(-1L >>> (8 * length)) : -1;
+    } else if (length >= Integer.BYTES) {
+      long last = Integer.toUnsignedLong((int) INTS.get(bytes, offset + length - Integer.BYTES));
+      prefix = (long) (int) INTS.get(bytes, offset) << 32 | last << (64 - 8 * length);
+    } else {
+      for (int i = 0; i < length; i++) {
+        prefix |= (bytes[offset + i] & 0xFFL) << (56 - 8 * i);
+      }
     }
-    return prefix ^ Long.MIN_VALUE;
+    return prefix >>> 1;
   }
 
-  /** A number that is not lower for a higher key. */
-  long prefixOf(byte[] key) {
+  static long prefix(byte[] key, int offset) {
+    return prefix(key, offset, key.length - offset);
+  }
+
+  private long prefixOf(byte[] key) {
     int length = stem.length;
     int order =
         length == 0
             ? 0
             : Arrays.compareUnsigned(key, 0, Math.min(key.length, length), stem, 0, length);
-    return order == 0 ? prefix(key, length) : order < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-  }
-
-  /**
-   * All ones if the key at a position is at or below this one, else zero. It branches only on a
-   * tie, since a wrong guess would throw away the reads that the processor has started since.
-   */
-  int maskIfAtOrBelow(int position, long prefix, byte[] key) {
-    long there = prefixes[position];
-    if (there == prefix && position < size) {
-      return Arrays.compareUnsigned(keys[position], key) <= 0 ? -1 : 0;
-    }
-    long difference = there - prefix;
-    long overflow = (there ^ prefix) & (there ^ difference);
-    return (int) ((difference ^ overflow) >> 63);
+    return order == 0 ? prefix(key, length) : order < 0 ? 0 : Long.MAX_VALUE;
   }
 
   /** The position of the last key at or below this one, or -1. */
   public int floor(byte[] key) {
     long prefix = prefixOf(key);
-    int low = 0;
-    int high = size;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      long there = prefixes[middle];
-      if (there < prefix || (there == prefix && Arrays.compareUnsigned(keys[middle], key) <= 0)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int position = countUpTo(prefix) - 1;
+    if (position < 0 || prefixes[position] != prefix) {
+      return position;
     }
-    return low - 1;
+    boolean tiesAlone = position == 0 || prefixes[position - 1] != prefix;
+    int low = tiesAlone ? position : countUpTo(prefix - 1);
+    int found = Arrays.binarySearch(keys, low, position + 1, key, Arrays::compareUnsigned);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** A binary search without branches, which the processor would guess wrong half the time. */
+  private int countUpTo(long prefix) {
+    long[] sorted = prefixes;
+    int low = 0;
+    for (int length = size; length > 1; length -= length >>> 1) {
+      int half = length >>> 1;
+      low += half & ~(int) ((prefix - sorted[low + half]) >> 63);
+    }
+    return size > 0 && sorted[low] <= prefix ? low + 1 : low;
+  }
+
+  /** Reads the prefixes that a search starts with, for the {@link Prefetcher}. */
+  int touch() {
+    return (int) (prefixes[size / 4] + prefixes[size / 2] + prefixes[size * 3 / 4]) + values.length;
   }
 
   public void insert(int position, byte[] key, T value) {

@@ -59,7 +59,7 @@ class HeldRowsTest {
     for (int step = 0; step < STEPS; step++) {
       int choice = random.nextInt(100);
       if (choice < 50) {
-        changeRow();
+        changeRows();
       } else if (choice < 52) {
         changeInBulk();
       } else if (choice < 70) {
@@ -101,9 +101,19 @@ class HeldRowsTest {
     versions.add(table);
   }
 
-  private void changeRow() {
+  /** Near each other, so that one may split or drop the page that was found for the next. */
+  private void changeRows() {
+    int first = random.nextInt(KEYS);
+    List<KeyChange> changes = new ArrayList<>();
+    for (int count = random.nextInt(20) == 0 ? 40 : 1; count > 0; count--) {
+      changes.add(changeRow((first + random.nextInt(30)) % KEYS));
+    }
+    held.apply(changes);
+    log.appendAll(changes);
+  }
+
+  private KeyChange changeRow(int id) {
     beginCommit();
-    int id = random.nextInt(KEYS);
     byte[] key = key(id);
     byte[] before = table.getOrDefault(key, KeyChange.ABSENT);
     boolean deletes = table.containsKey(key) && random.nextInt(4) == 0;
@@ -114,8 +124,7 @@ class HeldRowsTest {
       withheld.add(change);
       change = new KeyChange(now(), INDEX, key, -1, summarize(before), summarize(after));
     }
-    held.apply(List.of(change));
-    log.append(change);
+    return change;
   }
 
   private static byte[] summarize(byte[] row) {
@@ -181,6 +190,9 @@ class HeldRowsTest {
     boolean descending = random.nextBoolean();
     long ts = random.nextInt(4) == 0 ? Math.max(1, now() - random.nextInt(30)) : now();
     HeldSnapshot snapshot = held.snapshot(ts, random.nextBoolean());
+    if (random.nextBoolean()) {
+      snapshot.prefetch(random.nextBoolean() ? List.of(range, range(80)) : List.of(range(80), range));
+    }
     List<List<Object>> rows = new ArrayList<>();
     try (RowCursor cursor = snapshot.scan(range, descending)) {
       while (cursor.next()) {

@@ -32,7 +32,7 @@ final class Timings {
   private static final int HOTELS_PER_CITY = 100;
   private static final int TICKETS_PER_HOTEL = 50;
   private static final int WRITES_PER_FRAME = 60;
-  private static final int ROUNDS = 400;
+  private static final int ROUNDS = 300;
   private static final long FIRST_NIGHT = 10_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
