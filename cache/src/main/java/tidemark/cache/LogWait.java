@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import tidemark.api.HomeRoute;
 import tidemark.core.Scheduler;
+import tidemark.core.Sweeper;
 
 /** Parks work until the log reaches a timestamp, for as long as that beats a trip home. */
 final class LogWait {
@@ -25,13 +26,14 @@ final class LogWait {
   private final HomeRoute route;
   private final PriorityQueue<Parked> parked =
       new PriorityQueue<>(Comparator.comparingLong(Parked::ts).thenComparingLong(Parked::order));
+  private final Sweeper sweeper;
   private long nextOrder;
   private long frameNanos;
 
   LogWait(Scheduler scheduler, HomeRoute route) {
     this.scheduler = scheduler;
     this.route = route;
-    scheduler.repeat(SWEEP_NANOS, this::releaseOverdue);
+    sweeper = new Sweeper(scheduler, SWEEP_NANOS, this::releaseOverdue, parked::isEmpty);
   }
 
   /**
@@ -47,6 +49,7 @@ final class LogWait {
       return false;
     }
     parked.add(new Parked(ts, nextOrder++, nowNanos + roundTrip + MIN_WAIT_NANOS, resume));
+    sweeper.wake();
     return true;
   }
 
@@ -58,9 +61,6 @@ final class LogWait {
   }
 
   private void releaseOverdue() {
-    if (parked.isEmpty()) {
-      return;
-    }
     long nowNanos = scheduler.nowNanos();
     List<Parked> overdue = parked.stream().filter(one -> one.untilNanos <= nowNanos).toList();
     parked.removeIf(one -> one.untilNanos <= nowNanos);

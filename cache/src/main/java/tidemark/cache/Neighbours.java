@@ -21,6 +21,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.Sweeper;
 
 /**
  * Requests and replies between the caches of a site. A message is its kind, a request id and a
@@ -63,6 +64,7 @@ final class Neighbours implements Network.Receiver {
   private final Placement placement;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
+  private final Sweeper sweeper;
   private long nextId;
 
   Neighbours(Scheduler scheduler, Network network, Placement placement, RandomGenerator random) {
@@ -72,7 +74,12 @@ final class Neighbours implements Network.Receiver {
     // A restarted node must not take a reply that was meant for its former self.
     this.nextId = random.nextLong();
     network.listen(Service.SITE, this);
-    scheduler.repeat(SWEEP_NANOS, () -> abandon(one -> one.deadlineNanos <= scheduler.nowNanos()));
+    sweeper =
+        new Sweeper(
+            scheduler,
+            SWEEP_NANOS,
+            () -> abandon(one -> one.deadlineNanos <= scheduler.nowNanos()),
+            pending::isEmpty);
   }
 
   /** How a node that has not yet joined the log declines. Its asker sees {@link #NO_ANSWER}. */
@@ -98,6 +105,7 @@ final class Neighbours implements Network.Receiver {
     }
     long id = nextId++;
     pending.put(id, new Pending<>(peer, scheduler.nowNanos() + timeoutNanos, decoder, reply));
+    sweeper.wake();
     send(peer, code(ask), id, body);
   }
 

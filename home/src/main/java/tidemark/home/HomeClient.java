@@ -26,6 +26,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.Sweeper;
 import tidemark.sql.Catalog;
 
 /**
@@ -82,6 +83,7 @@ public final class HomeClient {
   private final IntSupplier siteSize;
   private final Map<Long, Request<?>> pending = new LinkedHashMap<>();
   private final Allowance ration = new Allowance();
+  private final Sweeper sweeper;
   private long pendingBytes;
   private long nextId;
   private long siteBudget;
@@ -113,7 +115,7 @@ public final class HomeClient {
             hurry(peer);
           }
         });
-    scheduler.repeat(SWEEP_NANOS, this::sweep);
+    sweeper = new Sweeper(scheduler, SWEEP_NANOS, this::sweep, pending::isEmpty);
   }
 
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
@@ -208,7 +210,11 @@ public final class HomeClient {
       // One try tells whether the link has come back.
       request.deadlineNanos = Math.min(deadlineNanos, scheduler.nowNanos() + resendDelay(request));
     }
+    if (pending.isEmpty()) {
+      lastLeader = route.leader().name();
+    }
     pending.put(id, request);
+    sweeper.wake();
     maybeSend(request, route.leader());
   }
 
