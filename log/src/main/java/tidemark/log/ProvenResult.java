@@ -88,7 +88,8 @@ public final class ProvenResult {
     throughTs =
         count == 0
             ? changes.knownThrough(throughTs)
-            : changes.unchangedThrough(count, i -> range(suspects[i]), query.filters(call), throughTs, needed, maxSteps);
+            : changes.unchangedThrough(
+                count, i -> range(suspects[i]), query.filters(call), throughTs, needed, maxSteps);
     closed = throughTs < changes.closedTs();
     return closed;
   }

@@ -1,6 +1,5 @@
 package tidemark.log;
 
-import java.util.function.IntFunction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
@@ -155,10 +155,16 @@ public final class RecentChanges {
 
   /**
    * The same, but it gives up, with {@code afterTs}, once the answer is known to be below {@code
-   * neededTs} or it has looked at {@code maxSteps} changes. It asks only for the ranges that it comes to.
+   * neededTs} or it has looked at {@code maxSteps} changes. It asks only for the ranges that it
+   * comes to.
    */
   long unchangedThrough(
-      int count, IntFunction<Scanned> scanned, ScanFilters filters, long afterTs, long neededTs, int maxSteps) {
+      int count,
+      IntFunction<Scanned> scanned,
+      ScanFilters filters,
+      long afterTs,
+      long neededTs,
+      int maxSteps) {
     if (afterTs < startTs || afterTs >= closedTs) {
       return afterTs;
     }

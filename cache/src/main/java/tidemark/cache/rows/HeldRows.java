@@ -61,7 +61,8 @@ public final class HeldRows {
   /** Takes the next row changes of the log, which have no bulk change between them. */
   public void apply(List<KeyChange> changes) {
     for (int from = 0; from < changes.size(); from += Prefetcher.BATCH) {
-      List<KeyChange> batch = changes.subList(from, Math.min(from + Prefetcher.BATCH, changes.size()));
+      List<KeyChange> batch =
+          changes.subList(from, Math.min(from + Prefetcher.BATCH, changes.size()));
       Prefetcher prefetcher = new Prefetcher(batch.size());
       batch.forEach(change -> expect(change.indexId(), change.key(), prefetcher));
       prefetchedSum += prefetcher.fetch();

@@ -80,5 +80,4 @@ final class Prefetcher {
         ? pages[taken++]
         : null;
   }
-
 }

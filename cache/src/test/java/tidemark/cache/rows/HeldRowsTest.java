@@ -191,7 +191,8 @@ class HeldRowsTest {
     long ts = random.nextInt(4) == 0 ? Math.max(1, now() - random.nextInt(30)) : now();
     HeldSnapshot snapshot = held.snapshot(ts, random.nextBoolean());
     if (random.nextBoolean()) {
-      snapshot.prefetch(random.nextBoolean() ? List.of(range, range(80)) : List.of(range(80), range));
+      snapshot.prefetch(
+          random.nextBoolean() ? List.of(range, range(80)) : List.of(range(80), range));
     }
     List<List<Object>> rows = new ArrayList<>();
     try (RowCursor cursor = snapshot.scan(range, descending)) {

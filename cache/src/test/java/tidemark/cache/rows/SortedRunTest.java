@@ -39,7 +39,8 @@ class SortedRunTest {
     int shared = random.nextInt(30) == 0 ? random.nextInt(stemBytes + 1) : stemBytes;
     byte[] key = new byte[shared + random.nextInt(11)];
     for (int i = 0; i < key.length; i++) {
-      key[i] = i < shared ? 1 : ALPHABET[random.nextInt(random.nextBoolean() ? 2 : ALPHABET.length)];
+      key[i] =
+          i < shared ? 1 : ALPHABET[random.nextInt(random.nextBoolean() ? 2 : ALPHABET.length)];
     }
     return key;
   }
