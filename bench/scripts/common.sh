@@ -25,6 +25,17 @@ start_cluster() {
   done
 }
 
+start_standard_cluster() {
+  local dev_flags
+  read -ra dev_flags <<<"${DEV_FLAGS:-}"
+  start_cluster --sites "${SITES:-eu=80,ap=250}" --nodes "${NODES:-3}" --loss 1 \
+    --memory "${MEMORY:-2g}" --db-memory "${DB_MEMORY:-4g}" "${dev_flags[@]}"
+}
+
+run_standard_bench() {
+  "$tidemark" bench --dir "$cluster" --launcher "$servers" --scale "${SCALE:-0.1}" "$@"
+}
+
 stop_cluster() {
   if [[ -n $dev_pid ]]; then
     kill "$dev_pid"
