@@ -41,6 +41,15 @@ trip, each of them costly in a virtual machine. At 30,000 a second p99 was 11 to
 RocksDB runs without its own log. Its column families flush together and each entry's index is stored
 with its edits, so after a crash the Raft log is replayed from wherever the flush ended.
 
+## Against PostgreSQL
+
+`bench/scripts/compare commits`, on four cores of the same busy machine, gave 13,100 and 13,200
+commits/s against PostgreSQL's 10,500 and 11,100: 1.2 times, where the aim is 2. The store was not the
+limit. With `pgbench` on the replica's own SQL port, the node's one event loop was 78% busy, half of
+that in `sendto` for one reply to each client, while the sequencer was 16% busy and the process used
+1.7 of its 4 cores. More would take a second event loop for that port, or clients that come through
+caches, whose messages to home share one connection.
+
 ## Checking reads made at a cache
 
 The plan was to run such a read again at its label, which needs an undo of the log. It is run on the
