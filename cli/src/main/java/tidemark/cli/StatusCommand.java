@@ -11,7 +11,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ import tools.jackson.core.JacksonException;
     })
 final class StatusCommand implements Callable<Integer> {
   private static final int TIMEOUT_MILLIS = 4_000;
+  private static final int RECENT_MILLIS = 1_500;
   private static final String LINE = "%-14s %-10s %-9s %-10s %8s %9s %9s %9s %9s%n";
 
   @Option(
@@ -96,31 +99,52 @@ final class StatusCommand implements Callable<Integer> {
     return overview.nodes().stream().map(StatusCommand::line).toList();
   }
 
-  /** Asks each node itself, and so sees those that are cut off from home. */
+  /** Asks home, and then each node that home has not heard from, which may only be cut off. */
   private List<String> devLines() throws IOException {
     List<ClusterFile.Entry> nodes = ClusterFile.read(dir).nodes();
+    Map<String, NodeState> heard = new HashMap<>();
+    nodes.stream()
+        .filter(StatusCommand::isRunning)
+        .findFirst()
+        .ifPresent(
+            first -> ask(first, "/v1/cluster").forEach(node -> heard.put(node.name(), node)));
     try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-      return nodes.stream()
-          .map(node -> CompletableFuture.supplyAsync(() -> devLine(node), askers))
-          .toList()
-          .stream()
-          .map(CompletableFuture::join)
-          .toList();
+      List<CompletableFuture<String>> lines =
+          nodes.stream()
+              .map(
+                  node ->
+                      CompletableFuture.supplyAsync(
+                          () -> devLine(node, heard.get(node.name())), askers))
+              .toList();
+      return lines.stream().map(CompletableFuture::join).toList();
     }
   }
 
-  private String devLine(ClusterFile.Entry node) {
-    String state = node.isPaused() ? "paused" : "dead";
-    if (!node.isPaused() && ProcessHandle.of(node.pid()).isPresent()) {
-      try {
-        return line(
-            fetch(URI.create("http://127.0.0.1:" + node.httpPort() + "/v1/node"))
-                .nodes()
-                .getFirst());
-      } catch (IOException _) {
-        state = "silent";
-      }
+  private String devLine(ClusterFile.Entry node, @Nullable NodeState heard) {
+    if (!isRunning(node)) {
+      return blankLine(node, node.isPaused() ? "paused" : "dead");
     }
+    if (heard != null && heard.heardMillisAgo() < RECENT_MILLIS) {
+      return line(heard);
+    }
+    List<NodeState> own = ask(node, "/v1/node");
+    return own.isEmpty() ? blankLine(node, "silent") : line(own.getFirst());
+  }
+
+  private static boolean isRunning(ClusterFile.Entry node) {
+    return !node.isPaused() && ProcessHandle.of(node.pid()).isPresent();
+  }
+
+  /** Nothing, if the node does not answer. */
+  private List<NodeState> ask(ClusterFile.Entry node, String path) {
+    try {
+      return fetch(URI.create("http://127.0.0.1:" + node.httpPort() + path)).nodes();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  private static String blankLine(ClusterFile.Entry node, String state) {
     return LINE.formatted(node.name(), node.site(), node.role(), state, "-", "-", "-", "-", "-");
   }
 

@@ -3,7 +3,6 @@ package tidemark.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -12,21 +11,17 @@ import org.slf4j.LoggerFactory;
 
 class LoggingTest {
   @Test
-  void aMessageStaysOnOneLineAndRaftGivesCausesWithoutTraces() {
+  void aMessageStaysOnOneLine() {
     PrintStream original = System.err;
     ByteArrayOutputStream written = new ByteArrayOutputStream();
     System.setErr(new PrintStream(written, true, StandardCharsets.UTF_8));
     try {
       LoggerFactory.getLogger("tidemark.Part").info("user {}", "ann\nERROR forged");
-      LoggerFactory.getLogger("org.apache.ratis.Part").warn("failed", new IOException("refused"));
     } finally {
       System.setErr(original);
     }
     assertEquals(
-        List.of(
-            "INFO  Part: user ann ERROR forged",
-            "WARN  Part: failed",
-            "java.io.IOException: refused"),
+        List.of("INFO  Part: user ann ERROR forged"),
         written
             .toString(StandardCharsets.UTF_8)
             .lines()

@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.Keys;
@@ -41,9 +39,11 @@ class DevClusterTest {
       cluster.fault("start", "home-1");
       assertNotEquals(firstPid, cluster.node("home-1").pid());
       cluster.fault("pause", "home-1");
-      assertTrue(
-          status(cluster)
-              .matches("(?s).*db-1 +home +leader +ready.*home-1 +home +cache +paused.*"));
+      Eventually.expect(
+          "status to show both nodes",
+          () ->
+              status(cluster)
+                  .matches("(?s).*db-1 +home +leader +ready.*home-1 +home +cache +paused.*"));
       assertTrue(
           Programs.run(Programs.tidemark("dev", "--dir=" + dir))
               .output()
@@ -93,17 +93,15 @@ class DevClusterTest {
             DevCluster.start(dir, "--sites=eu=80", "--nodes=1", "--db-nodes=3", "--empty");
         Session eu = cluster.session("eu-1")) {
       eu.write("CREATE TABLE note (id int PRIMARY KEY)");
-      Matcher leader = Pattern.compile("(db-\\d) +home +leader").matcher(status(cluster));
-      assertTrue(leader.find());
+      String leader = leader(cluster);
       cluster.fault("lag", "eu", "" + Keys.partition(Keys.of(1L)));
-      cluster.fault("cut", leader.group(1));
+      cluster.fault("cut", leader);
 
       Eventually.expect(
           "a new leader", () -> eu.write("INSERT INTO note VALUES (1) ON CONFLICT DO NOTHING") > 0);
       assertEquals("1", eu.read("SELECT id FROM note"));
       Eventually.expect(
-          "the old leader to give up",
-          () -> cluster.get(leader.group(1), "/readyz").statusCode() == 503);
+          "the old leader to give up", () -> cluster.get(leader, "/readyz").statusCode() == 503);
       assertTrue(cluster.metric("eu-1", "tidemark_watermark") < (double) eu.token());
 
       cluster.fault("heal");
@@ -151,6 +149,15 @@ class DevClusterTest {
                 .getSQLState());
       }
     }
+  }
+
+  private static String leader(DevCluster cluster) throws Exception {
+    for (String replica : List.of("db-1", "db-2", "db-3")) {
+      if (cluster.metric(replica, "tidemark_db_leader") == 1) {
+        return replica;
+      }
+    }
+    throw new AssertionError("no replica leads");
   }
 
   private static String status(DevCluster cluster) throws Exception {
