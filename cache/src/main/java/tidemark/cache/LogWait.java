@@ -45,10 +45,17 @@ final class LogWait {
     long roundTrip = route.roundTripNanos();
     // A lost frame is repaired in one round trip. A stream that is silent for longer has stalled.
     boolean stalled = nowNanos - frameNanos > roundTrip * 3 / 2 + IDLE_GAP_NANOS;
-    if (stalled || ts > route.homeMicros() + FAR_FUTURE_MICROS || parked.size() >= MAX_PARKED) {
+    return !stalled
+        && ts <= route.homeMicros() + FAR_FUTURE_MICROS
+        && parkFor(roundTrip + MIN_WAIT_NANOS, ts, resume);
+  }
+
+  /** Likewise, but for a given time, however the log is faring. */
+  boolean parkFor(long waitNanos, long ts, Runnable resume) {
+    if (parked.size() >= MAX_PARKED) {
       return false;
     }
-    parked.add(new Parked(ts, nextOrder++, nowNanos + roundTrip + MIN_WAIT_NANOS, resume));
+    parked.add(new Parked(ts, nextOrder++, scheduler.nowNanos() + waitNanos, resume));
     sweeper.wake();
     return true;
   }

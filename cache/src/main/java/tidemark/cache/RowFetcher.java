@@ -19,6 +19,8 @@ import tidemark.home.LogView;
 final class RowFetcher {
   private static final long NEIGHBOUR_TIMEOUT_NANOS = 400 * Scheduler.MILLIS;
 
+  private static final long PLANNED_WAIT_NANOS = 10 * Scheduler.SECONDS;
+
   /** Bounds the time that one request takes from the readers of either node. */
   private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
 
@@ -79,11 +81,18 @@ final class RowFetcher {
           }
           long ts = fetched.slices().stream().mapToLong(Slice::snapshotTs).max().orElse(0);
           Runnable install = () -> done.accept(install(fetched.slices(), round));
-          if (ts <= log.provenTs() || !parts.logWait().park(ts, install)) {
+          if (ts <= log.provenTs() || !awaitLog(ts, round, install)) {
             install.run();
           }
         },
         _ -> done.accept(List.of()));
+  }
+
+  /** Nobody waits for planned rows, and dropping them would keep a node that is behind cold. */
+  private boolean awaitLog(long ts, int round, Runnable install) {
+    return round == HeldRows.UNPLANNED
+        ? parts.logWait().park(ts, install)
+        : parts.logWait().parkFor(PLANNED_WAIT_NANOS, ts, install);
   }
 
   private List<Slice> install(List<Slice> slices, int round) {
