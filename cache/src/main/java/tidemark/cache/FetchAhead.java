@@ -23,6 +23,7 @@ import tidemark.core.Scheduler;
 final class FetchAhead {
   private static final int BUSY_WORK = 400;
   private static final int IDLE_WORK = 200;
+  private static final int MAX_STRIDE = 32;
   private static final int MAX_NEIGHBOUR_REQUESTS = 8;
 
   /** Blocks asked of neighbours in one step. */
@@ -33,7 +34,7 @@ final class FetchAhead {
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
-  private static final int MAX_QUEUED = 64;
+  private static final int MAX_QUEUED = 128;
   private static final long BACK_OFF_NANOS = 200 * Scheduler.MILLIS;
 
   private final CacheParts parts;
@@ -53,6 +54,7 @@ final class FetchAhead {
   private int planVersion;
   private int neighbourRequests;
   private int homeRequests;
+  private int stride = 1;
   private int copiesLeft;
   private int workLeft;
   private long pausedUntilNanos;
@@ -79,13 +81,20 @@ final class FetchAhead {
     busyThroughRound = round + 1;
   }
 
-  void step() {
+  /**
+   * Takes one step, a larger one for being late. An overloaded thread comes round seldom, and only
+   * getting the rows will end its overload.
+   *
+   * @param periods how many steps were due since the last
+   */
+  void step(long periods) {
+    stride = Math.clamp(periods, 1, MAX_STRIDE);
     if (planVersion != plan.version()) {
       planVersion = plan.version();
       wake();
     }
-    copiesLeft = MAX_COPIES_PER_STEP;
-    workLeft = isBusy() ? BUSY_WORK : IDLE_WORK;
+    copiesLeft = stride * MAX_COPIES_PER_STEP;
+    workLeft = isBusy() ? stride * BUSY_WORK : IDLE_WORK;
     advance();
     sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
   }
@@ -94,7 +103,7 @@ final class FetchAhead {
     rows.takeWork();
     while (workLeft > 0
         && copiesLeft > 0
-        && neighbourRequests < MAX_NEIGHBOUR_REQUESTS
+        && neighbourRequests < stride * MAX_NEIGHBOUR_REQUESTS
         && forHome.size() < MAX_QUEUED) {
       if (position >= route.size()) {
         route = plan.planned();

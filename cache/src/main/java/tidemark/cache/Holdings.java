@@ -43,6 +43,7 @@ final class Holdings {
   private final FetchAhead fetchAhead;
   private final HoleRefresh holeRefresh;
   private final PlanGossip gossip;
+  private long stepDueNanos;
   private long plannedNanos;
   private long holesRefreshedNanos;
   private boolean retired;
@@ -132,11 +133,13 @@ final class Holdings {
       holeRefresh.step();
     }
     gossip.maybeAsk();
-    fetchAhead.step();
+    fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     results.setBudget(settings.resultBytes(rows.bytes()));
     boolean busy = fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
-    parts.scheduler().schedule(busy ? BUSY_STEP_NANOS : IDLE_STEP_NANOS, this::upkeep);
+    long delayNanos = busy ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
+    stepDueNanos = nowNanos + delayNanos;
+    parts.scheduler().schedule(delayNanos, this::upkeep);
   }
 }

@@ -52,7 +52,7 @@ final class RowFetcher {
             peer,
             Neighbours.Ask.ROWS,
             out -> out.bool(round == HeldRows.UNPLANNED).list(ranges, KeyRange::writeTo),
-            NEIGHBOUR_TIMEOUT_NANOS,
+            round == HeldRows.UNPLANNED ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS,
             Fetched::readFrom,
             installing(round, done));
   }
