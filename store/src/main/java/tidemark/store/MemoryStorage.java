@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Storage on the heap, for tests and simulations. One thread at a time may use it. */
 public final class MemoryStorage implements Storage {
+  private static final int EDITS_PER_PRUNING = 31;
+
   private static final class Version {
     final long sequence;
     final byte @Nullable [] value;
@@ -113,16 +115,18 @@ public final class MemoryStorage implements Storage {
   }
 
   private void set(Space space, byte[] key, byte @Nullable [] value) {
-    Version older = keys(space).get(key);
-    // A version that no snapshot can see need not be kept.
-    if (older != null && snapshots.ceilingKey(older.sequence) == null) {
-      older = older.older;
-    }
-    Version newest = new Version(sequence, value, older);
+    Version newest = new Version(sequence, value, keys(space).get(key));
     keys(space).put(key, newest);
-    Version oldestSeen = visible(newest, snapshots.isEmpty() ? sequence : snapshots.firstKey());
-    if (oldestSeen != null) {
-      oldestSeen.older = null;
+    if (sequence % EDITS_PER_PRUNING == 0) {
+      prune(newest);
+    }
+  }
+
+  /** Unlinks the versions that no open snapshot sees. */
+  private void prune(Version newest) {
+    for (Version kept = newest; kept != null; kept = kept.older) {
+      Long reader = snapshots.lowerKey(kept.sequence);
+      kept.older = reader == null ? null : visible(kept.older, reader);
     }
   }
 
