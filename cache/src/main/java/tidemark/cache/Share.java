@@ -21,12 +21,6 @@ record Share(int copies, double fraction) {
   private static final double SMALL_PART = 0.02;
 
   /**
-   * With room for less of an index than this, blocks chosen blindly do worse than the ranges that
-   * reads ask for, so those get the memory, and nothing of less worth is planned.
-   */
-  private static final double MIN_FRACTION = 0.5;
-
-  /**
    * Divides a node's memory between indexes. If all fit whole, no read needs a second node. If not,
    * the site first gets one copy of each, then a second, so that a node can die unnoticed.
    *
@@ -39,18 +33,13 @@ record Share(int copies, double fraction) {
     double room = budgetBytes * (1 - ON_DEMAND_PART);
     double small = room * SMALL_PART;
     List<Share> shares = new ArrayList<>();
-    boolean crowded = false;
     for (long size : sizes) {
-      double fraction = Math.min(1, room * nodes / size);
-      crowded |= fraction < MIN_FRACTION;
+      Share share =
+          size <= Math.min(small, room) ? ALL : new Share(1, Math.min(1, room * nodes / size));
       // Coarse steps keep the choice of blocks steady while sizes drift.
-      Share part = crowded ? NONE : new Share(1, Math.floor(fraction * 16) / 16);
-      Share share = size <= Math.min(small, room) ? ALL : part;
-      room -= share.bytesOf(size, nodes);
-      shares.add(share);
-    }
-    if (crowded) {
-      return shares;
+      share = new Share(share.copies, Math.floor(share.fraction * 16) / 16);
+      room = Math.max(0, room - share.bytesOf(size, nodes));
+      shares.add(share.fraction == 0 ? NONE : share);
     }
     for (Share larger : List.of(new Share(2, 1), ALL)) {
       for (int i = 0; i < sizes.size(); i++) {

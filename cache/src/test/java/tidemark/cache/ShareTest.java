@@ -21,14 +21,7 @@ class ShareTest {
   @Test
   void whatRepaysLeastGetsWhatIsLeft() {
     assertEquals(
-        List.of(new Share(1, 1), new Share(1, 0.75), Share.NONE),
-        Share.divide(List.of(1_500L, 1_000L, 3_000L), 1_000, 3));
-  }
-
-  @Test
-  void anIndexThatMostlyDoesNotFitLeavesTheMemoryToReads() {
-    assertEquals(
-        List.of(Share.NONE, Share.NONE, Share.ALL),
-        Share.divide(List.of(6_000L, 900L, 10L), 1_000, 3));
+        List.of(new Share(1, 1), new Share(1, 0.25), Share.NONE),
+        Share.divide(List.of(1_500L, 3_000L, 3_000L), 1_000, 3));
   }
 }
