@@ -1,6 +1,7 @@
 package tidemark.feed;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import tidemark.api.History;
 import tidemark.api.Network;
@@ -50,6 +51,12 @@ final class FeedCodec {
   private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 200;
   private static final Reason[] REASONS = Reason.values();
+
+  // Making a context takes several times as long as using it on a frame.
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private FeedCodec() {}
 
@@ -106,7 +113,7 @@ final class FeedCodec {
     if (plain.length < MIN_COMPRESSED_BYTES) {
       return plain;
     }
-    byte[] packed = Zstd.compress(plain, ZSTD_LEVEL);
+    byte[] packed = COMPRESSOR.get().compress(plain);
     return new ByteWriter(packed.length + 24)
         .int8(COMPRESSED)
         .varLong(plain.length)
@@ -148,7 +155,7 @@ final class FeedCodec {
       throw ByteReader.malformed();
     }
     try {
-      return Zstd.decompress(in.raw(in.remaining()), length);
+      return DECOMPRESSOR.get().decompress(in.raw(in.remaining()), length);
     } catch (ZstdException _) {
       throw ByteReader.malformed();
     }

@@ -2,6 +2,7 @@ package tidemark.feed;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.SECONDS;
 
@@ -36,5 +37,15 @@ class FeedCodecTest {
       }
     }
     assertTrue(rejected > messages.size() / 2);
+  }
+
+  @Test
+  void aDamagedCompressedMessageDoesNotSpoilTheNext() {
+    FeedMessage message = new FeedMessage.Discover("db-1 ".repeat(200));
+    byte[] whole = FeedCodec.encodeCompressed(message);
+    assertTrue(whole.length < 100);
+    byte[] cut = Arrays.copyOf(whole, whole.length - 3);
+    assertThrows(SqlException.class, () -> FeedCodec.decode(cut));
+    assertEquals(message, FeedCodec.decode(whole));
   }
 }

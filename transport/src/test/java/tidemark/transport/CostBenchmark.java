@@ -138,7 +138,7 @@ final class CostBenchmark {
       db.listen(
           Service.HOME, (from, body) -> db.network.send(from, Service.HOME, Lane.REQUEST, body));
       awaitFreshAnswer(cache, replica);
-      for (int cutMillis : new int[] {2000, 10_000, 10_080, 10_160, 10_240}) {
+      for (int cutMillis : new int[] {4000, 10_000, 10_080, 10_160, 10_240}) {
         Thread.sleep(Duration.ofSeconds(1));
         cache.unreachable.clear();
         long cutNanos = System.nanoTime();
