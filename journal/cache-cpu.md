@@ -62,7 +62,7 @@ Each thread now keeps its own. Only the leader and relays gain, since frames tra
   seven different 4 KB pages of memory, so the limit may be the walking of page tables. G1 with huge
   pages ran the same search in 119 (97) µs beside ZGC's 234 (123), which fits but does not prove it.
 - Decoding records into objects looked costly. It is 7% of a logged write, so it stays.
-- The first batched search advanced all 32 binary searches in step. It was still a third of the
+- The first batched search advanced all 32 binary searches in step. It was still 40% of the
   prefetching, and a plain branch-free search for each key replaced it.
 
 Not tried: a table from first-column hash to page, which would skip the directory for a hotel's
