@@ -60,6 +60,7 @@ public final class HomeClient {
     byte[] encoded = new byte[0];
     @Nullable Peer target;
     int attempts;
+    String lastObjection = "";
     long deadlineNanos;
     long resendNanos;
 
@@ -273,6 +274,7 @@ public final class HomeClient {
   private void onFailure(long id, Request<?> request, SqlException error) {
     // This attempt did nothing, but another copy of it may yet commit. Only an outcome settles it.
     if (request.kind == HomeProtocol.WRITE && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+      request.lastObjection = " (its last answer: " + error.getMessage() + ")";
       request.resendNanos = scheduler.nowNanos() + SWEEP_NANOS * Math.min(request.attempts, 10);
       return;
     }
@@ -344,7 +346,8 @@ public final class HomeClient {
     return request.attempts == 0
         ? new SqlException(SqlState.OVERLOADED, "home is out of reach, so the write was not sent")
         : new SqlException(
-            SqlState.OUTCOME_UNKNOWN, "home did not answer in time; the write may have committed");
+            SqlState.OUTCOME_UNKNOWN,
+            "home did not answer in time; the write may have committed" + request.lastObjection);
   }
 
   private static SqlException overBudget() {

@@ -28,6 +28,10 @@ import tidemark.store.LogEntry.Opening;
 final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
+
+  /** Recording a refusal takes room too, of which a full disk has only what the ballast left. */
+  private static final int MAX_RECORDED_REFUSALS = 100_000;
+
   private static final long MAX_OUTCOME_BYTES = 256 << 20;
 
   private final Executor thread;
@@ -44,6 +48,7 @@ final class Sequencer {
 
   private long openedNanos;
   private @Nullable SqlException refusal;
+  private int recordedRefusals;
 
   Sequencer(Environment given, StoreLimits limits, Metrics metrics) {
     this.thread = given.sequencer();
@@ -89,9 +94,10 @@ final class Sequencer {
     maybeOpen();
   }
 
-  /** While there is a refusal, new writes get it. */
+  /** While there is a refusal, new writes get it. Only as a recorded outcome does it settle one. */
   void refuseWrites(@Nullable SqlException error) {
     refusal = error;
+    recordedRefusals = 0;
   }
 
   void onApplied(LogEntry entry, View view) {
@@ -159,12 +165,13 @@ final class Sequencer {
     }
     if (recorded != null) {
       reply.succeed(recorded);
-    } else if (refusal != null) {
+    } else if (refusal != null && recordedRefusals >= MAX_RECORDED_REFUSALS) {
       reply.fail(refusal);
     } else if (outcomes.bytes() > MAX_OUTCOME_BYTES) {
       reply.fail(StoreErrors.overloaded("results of recent writes to remember"));
     } else {
-      tenure.submit(request, reply);
+      recordedRefusals += refusal == null ? 0 : 1;
+      tenure.submit(request, refusal, reply);
     }
   }
 

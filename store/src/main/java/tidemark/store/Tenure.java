@@ -72,8 +72,8 @@ final class Tenure {
     return first != null && first.replies.add(reply);
   }
 
-  /** Takes a write that is not under way and has no recorded outcome. */
-  void submit(Request request, Reply<WriteOutcome> reply) {
+  /** Takes a write that is not under way and has no recorded outcome. It runs it, or refuses it. */
+  void submit(Request request, @Nullable SqlException refusal, Reply<WriteOutcome> reply) {
     long ageMicros = pipeline.timestamps().now() - request.issuedTs;
     OpenTransaction known = open.get(request.write.transaction());
     if (ageMicros > Database.WRITE_LIFETIME_MICROS || predatesRestore(request)) {
@@ -89,7 +89,11 @@ final class Tenure {
     } else {
       request.replies.add(reply);
       running.put(request.id(), request);
-      run(request);
+      if (refusal == null) {
+        run(request);
+      } else {
+        abort(request, List.of(), refusal);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.api.Database;
+import tidemark.api.Write;
 import tidemark.core.SqlException;
 
 /** One real replica. */
@@ -73,29 +74,24 @@ class DiskDatabaseTest {
     cluster.run("CREATE TABLE t (id serial PRIMARY KEY)");
     cluster.usableBytes = _ -> 1 << 20;
     int[] confirmed = {0};
+    // It must be an outcome: after a mere failure the sender cannot rule out a commit.
     SqlException refusal =
-        assertThrows(
-            SqlException.class,
-            () ->
-                DiskCluster.eventually(
-                    () -> {
-                      cluster.run("INSERT INTO t VALUES (DEFAULT)");
-                      confirmed[0]++;
-                      return null;
-                    }));
+        DiskCluster.eventually(
+            () -> {
+              SqlException error = cluster.write(insert()).error();
+              confirmed[0] += error == null ? 1 : 0;
+              return error;
+            });
     assertEquals(
         "53000: the database's disk is full", refusal.state() + ": " + refusal.getMessage());
     long provedTs = cluster.ask("db-1", Database::prove);
     assertEquals(
         String.valueOf(confirmed[0]), cluster.select("db-1", provedTs, "SELECT count(*) FROM t"));
     cluster.usableBytes = _ -> 1 << 30;
-    DiskCluster.eventually(
-        () -> {
-          try {
-            return cluster.run("INSERT INTO t VALUES (DEFAULT)");
-          } catch (SqlException stillFull) {
-            return null;
-          }
-        });
+    DiskCluster.eventually(() -> cluster.write(insert()).error() == null ? true : null);
+  }
+
+  private static Write insert() {
+    return Sql.whole(Sql.step("INSERT INTO t VALUES (DEFAULT)"));
   }
 }

@@ -2,7 +2,6 @@ package tidemark.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -88,10 +87,13 @@ class FullDiskTest {
     int id = next++;
     Write write = Sql.whole(Sql.step("INSERT INTO t VALUES ($1, $2)", id, "x".repeat(bytes)));
     try {
-      assertNull(
+      SqlException refusal =
           cluster
               .<WriteOutcome>ask("db-1", (db, reply) -> db.write(write, db.closedTs(), reply))
-              .error());
+              .error();
+      if (refusal != null) {
+        throw refusal;
+      }
       confirmed.add(id);
     } catch (SqlException e) {
       refusals.add(e.getMessage());
