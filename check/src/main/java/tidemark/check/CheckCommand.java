@@ -102,6 +102,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean overlaps;
 
   @Option(
+      names = "--reread",
+      description =
+          "Give each cache one more client, which repeats a few queries. For caches that hold no rows: the other clients repeat too little for those to serve most reads.")
+  private boolean hasRereaders;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Where to record. Default: history.jsonl, in --dir if given.")
@@ -169,7 +175,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<Endpoint> endpoints = dev == null ? givenEndpoints() : dev.endpoints();
     Login login = new Login(user, System.getenv().getOrDefault("PGPASSWORD", ""), authority);
     try (Recorder recorder = new Recorder(history, seed);
-        Load load = new Load(login, recorder, seed, speed)) {
+        Load load = new Load(login, recorder, seed, speed, hasRereaders)) {
       load.start(endpoints);
       out.printf(
           "Running clients at %d nodes for %d s, with seed %d.%n", endpoints.size(), seconds, seed);

@@ -54,7 +54,7 @@ final class Service {
           case Read read -> error.equals("40001") && read.pinnedTs() > 0;
           case Write write ->
               switch (error) {
-                case "08007", "53100" -> true;
+                case "08007" -> true;
                 case "40001" -> !write.whole();
                 case "23505" ->
                     write.steps().stream().anyMatch(step -> step.statement().form().canBreakKey());

@@ -165,14 +165,14 @@ public final class Summary {
     long lastUs = fault.beganUs();
     for (Request request : requests) {
       if (lastUs > fault.overUs() + AFTERMATH_US) {
-        break;
+        return longestUs;
       }
       if (request.answeredUs() > lastUs && isSuccess.test(request)) {
         longestUs = Math.max(longestUs, request.answeredUs() - lastUs);
         lastUs = request.answeredUs();
       }
     }
-    return longestUs;
+    return Math.max(longestUs, requests.getLast().answeredUs() - lastUs);
   }
 
   private Stream<Request> during(Fault fault) {

@@ -30,6 +30,7 @@ public final class Load implements AutoCloseable {
   private final Login login;
   private final Recorder recorder;
   private final double speed;
+  private final boolean hasRereaders;
   private final SplittableRandom random;
   private final Monitor monitor;
   private final Grapevine grapevine = new Grapevine();
@@ -40,10 +41,12 @@ public final class Load implements AutoCloseable {
   private volatile boolean isRunning = true;
 
   /** {@code speed} divides the clients' pauses. */
-  public Load(Login login, Recorder recorder, long seed, double speed) throws IOException {
+  public Load(Login login, Recorder recorder, long seed, double speed, boolean hasRereaders)
+      throws IOException {
     this.login = login;
     this.recorder = recorder;
     this.speed = speed;
+    this.hasRereaders = hasRereaders;
     random = new SplittableRandom(seed);
     monitor = new Monitor(login);
   }
@@ -79,6 +82,10 @@ public final class Load implements AutoCloseable {
     }
     if (isCache) {
       run(node, false, 3, new Reader(random.split(), grapevine, false));
+      if (hasRereaders) {
+        // Not drawn from the run's generator, so that the other clients' draws stay as they are.
+        run(node, false, 3, new Rereader());
+      }
       tasks.add(threads.submit(() -> watchWatermark(node)));
     } else {
       run(node, true, 40, new Auditor(grapevine, recorder));
