@@ -35,7 +35,7 @@ import tidemark.sql.Catalog;
  */
 public final class HomeClient {
   /** How long a statement may wait, leaving a margin within the promised five seconds. */
-  public static final long PATIENCE_NANOS = 4_500 * Scheduler.MILLIS;
+  public static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
   private static final long SWEEP_NANOS = 20 * Scheduler.MILLIS;
   private static final long RESEND_MARGIN_NANOS = 400 * Scheduler.MILLIS;
