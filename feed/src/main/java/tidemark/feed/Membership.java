@@ -55,8 +55,6 @@ final class Membership {
   /** When home comes back, the relay gets this long to hear from it too. */
   private static final int RELAY_HEAD_START_TICKS = 4;
 
-  private static final int FAN_OUT = 12;
-
   /** What membership needs from its node, besides what a relay does. */
   interface Host {
     HomeRoute route();
@@ -310,8 +308,7 @@ final class Membership {
     }
     view = next;
     place = found;
-    int firstChild = Math.min(FAN_OUT * place + 1, peers.size());
-    children = peers.subList(firstChild, Math.min(firstChild + FAN_OUT, peers.size()));
+    children = FanOut.children(peers, peers.get(place));
     List<Peer> sorted = peers.stream().sorted(Comparator.comparing(Peer::name)).toList();
     if (!sorted.equals(members)) {
       members = sorted;
