@@ -14,9 +14,9 @@ import tidemark.api.Slice;
 import tidemark.cache.HoldingPlan.IndexPlan;
 import tidemark.cache.rows.HeldRows;
 import tidemark.cache.rows.HeldSnapshot.Gap;
+import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
-import tidemark.home.Allowance;
 
 /**
  * Fetches the ranges that a read found missing: from neighbours at once, or from home for later.

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import tidemark.api.Peer;
 import tidemark.cache.rows.HeldRows;
+import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
-import tidemark.home.Allowance;
 
 /**
  * Fetches the rows whose changes arrived only as summaries, because their partition lags. The owner

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Feed;
+import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Behind;
 import tidemark.feed.FeedMessage.Fetch;
@@ -70,6 +71,13 @@ final class JoinedLog {
     }
   }
 
+  /**
+   * Catch-up that a node gives its neighbours. When a whole site falls behind they all ask at once,
+   * and answering them all would silence the relay. What one gets, it passes down the tree.
+   */
+  private static final double SERVED_BYTES_PER_SECOND = 16 << 20;
+
+  private final Allowance served = new Allowance();
   private final Scheduler scheduler;
   private final Host host;
   private final Feed.Listener listener;
@@ -176,9 +184,12 @@ final class JoinedLog {
   /** The reply to a neighbour's fetch. */
   FeedMessage serve(Fetch fetch) {
     Reason reason = Reason.TRY_LATER;
-    if (track(fetch.history(), fetch.partition()) == log && fetch.afterTs() < positionTs()) {
+    if (track(fetch.history(), fetch.partition()) == log
+        && fetch.afterTs() < positionTs()
+        && served.isOpen(SERVED_BYTES_PER_SECOND, scheduler.nowNanos())) {
       Frame frame = backlog.read(fetch.afterTs(), fetch.throughTs(), limits.pieceBytes());
       if (frame != null) {
+        served.take(frame.encoded().length);
         return new Piece(history, WHOLE_LOG, fetch.requestId(), frame);
       }
       reason = skipped && fetch.afterTs() < joinedTs ? Reason.LOST : Reason.ASK_HOME;

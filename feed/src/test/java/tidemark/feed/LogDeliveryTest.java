@@ -8,6 +8,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import static tidemark.feed.Scene.SITE;
 
 import org.junit.jupiter.api.Test;
+import tidemark.api.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
@@ -32,6 +33,32 @@ class LogDeliveryTest {
   @Test
   void theLogCrossesOnceHoweverLargeTheSite() {
     assertEquals(1, liveBytesPerSecond(Scene.of(30)) / liveBytesPerSecond(Scene.of(1)), 0.2);
+  }
+
+  @Test
+  void aSiteThatFallsBehindAtOnceDoesNotSwampItsRelay() {
+    Scene scene = Scene.of(100);
+    Peer relay = scene.relay().node.self();
+    scene.home.writesPerMilli = 30;
+    Runnable heal =
+        scene.world.links().cut((from, to) -> from.equals(relay) && to.site().equals(SITE));
+    scene.world.runFor(300 * MILLIS);
+    heal.run();
+    long[] served = {0};
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, _, _, _, message) -> {
+              if (from.equals(relay)
+                  && FeedCodec.decode(message) instanceof FeedMessage.Piece piece
+                  && piece.requestId() != FeedMessage.PUSHED) {
+                served[0] += piece.frame().encoded().length;
+              }
+            });
+    scene.world.runFor(100 * MILLIS);
+    assertTrue(served[0] > 0 && served[0] < 20 << 20, "served " + served[0]);
+    scene.assertKeepServing(scene.caches, SECONDS);
   }
 
   @Test

@@ -20,6 +20,7 @@ import tidemark.api.Network.Service;
 import tidemark.api.Peer;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
+import tidemark.core.Allowance;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;

@@ -1,6 +1,4 @@
-package tidemark.home;
-
-import tidemark.core.Scheduler;
+package tidemark.core;
 
 /** A token bucket that holds one second's worth. It may be overdrawn by the last thing taken. */
 public final class Allowance {
