@@ -132,6 +132,9 @@ public sealed interface Event {
     }
   }
 
+  /** A client repeats this query without a token, which makes it easy to serve. */
+  record Repeated(Statement query) implements Event {}
+
   /** A cache reported a new recovered watermark. */
   record Watermark(String node, long seenUs, long ts) implements Event {}
 }

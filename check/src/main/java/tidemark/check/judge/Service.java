@@ -6,10 +6,12 @@ import java.util.stream.Collectors;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Node;
 import tidemark.check.history.Event.Read;
+import tidemark.check.history.Event.Repeated;
 import tidemark.check.history.Event.Request;
 import tidemark.check.history.Event.Write;
 import tidemark.check.history.History;
 import tidemark.check.model.Form;
+import tidemark.check.model.Statement;
 
 /** Checks that the cluster was of use, since refusing everything keeps all the other promises. */
 final class Service {
@@ -92,19 +94,34 @@ final class Service {
     Set<String> caches = history.nodes(Node::cache);
     List<Read> reads =
         history.all(Read.class).stream().filter(read -> caches.contains(read.node())).toList();
-    long inSite = reads.stream().filter(Read::answeredInSite).count();
-    findings.check(
-        Promise.SERVICE,
-        inSite * 2 > reads.size(),
-        () ->
-            "only %d of %d reads at caches were answered in their site"
-                .formatted(inSite, reads.size()));
+    requireInSite(reads, 50, findings);
+    Set<Statement> repeated =
+        history.all(Repeated.class).stream().map(Repeated::query).collect(Collectors.toSet());
+    if (!repeated.isEmpty()) {
+      // Repeats could make up the half by themselves.
+      requireInSite(
+          reads.stream()
+              .filter(read -> read.token() > 0 || !repeated.contains(read.statement()))
+              .toList(),
+          20,
+          findings);
+    }
     int writes = history.all(Write.class).size();
     int commits = history.commits().size();
     findings.check(
         Promise.SERVICE,
         commits * 2 > writes,
         () -> "only %d of %d writes committed".formatted(commits, writes));
+  }
+
+  private static void requireInSite(List<Read> reads, int percent, Findings findings) {
+    long inSite = reads.stream().filter(Read::answeredInSite).count();
+    findings.check(
+        Promise.SERVICE,
+        inSite * 100 > (long) reads.size() * percent,
+        () ->
+            "only %d of %d reads at caches were answered in their site, not over %d%%"
+                .formatted(inSite, reads.size(), percent));
   }
 
   /** A run ends with every node showing all the receipts, without which a lost write could hide. */

@@ -84,7 +84,7 @@ public final class Load implements AutoCloseable {
       run(node, false, 3, new Reader(random.split(), grapevine, false));
       if (hasRereaders) {
         // Not drawn from the run's generator, so that the other clients' draws stay as they are.
-        run(node, false, 3, new Rereader());
+        run(node, false, 3, new Rereader(recorder));
       }
       tasks.add(threads.submit(() -> watchWatermark(node)));
     } else {

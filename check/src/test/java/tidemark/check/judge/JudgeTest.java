@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Outcome;
+import tidemark.check.history.Event.Repeated;
 import tidemark.check.history.Event.Step;
 import tidemark.check.history.Event.Watermark;
 import tidemark.check.model.Form;
@@ -192,6 +193,20 @@ class JudgeTest {
             .read(CACHE, 10, 0, 0, "home", amountIs(37)),
         Promise.SERVICE);
     assertBreaks(new Story().write(Outcome.FAILED, "53000", 0, true), Promise.SERVICE);
+  }
+
+  @Test
+  void repeatedQueriesDoNotHideThatAllOthersAreForwarded() {
+    assertBreaks(withHalfForwarded());
+    assertBreaks(withHalfForwarded().add(new Repeated(amountIs(37).statement())), Promise.SERVICE);
+  }
+
+  private static Story withHalfForwarded() {
+    Story story = new Story();
+    for (int i = 0; i < 20; i++) {
+      story.read(10, amountIs(37)).read(CACHE, 10, 10, 0, "home", amountIs(37));
+    }
+    return story;
   }
 
   @Test
