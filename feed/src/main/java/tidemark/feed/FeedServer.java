@@ -50,7 +50,7 @@ public final class FeedServer {
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
     live = new LiveStream(scheduler, outbox, leases, this::fault, metrics);
-    log = new LogServer(database, outbox, this::fault, metrics, limits);
+    log = new LogServer(scheduler, database, outbox, this::fault, metrics, limits);
     metrics.gauge(
         "tidemark_log_relays",
         "Relays to which this replica streams the log.",

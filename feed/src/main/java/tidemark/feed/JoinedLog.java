@@ -30,6 +30,12 @@ final class JoinedLog {
   /** After this much of a catch-up, other work gets a turn. */
   private static final int TURN_BYTES = 1 << 20;
 
+  /**
+   * How long a repair that the relay has may take to come down the tree. Only home can supply one
+   * that is missing, so a whole site must not ask just because the tree is busy.
+   */
+  private static final long REPAIR_PATIENCE_NANOS = Scheduler.SECONDS;
+
   /** What a joined log needs from its node. */
   interface Host {
     /** Sends a fetch, and returns its id. */
@@ -149,11 +155,17 @@ final class JoinedLog {
   }
 
   /** The node upstream has got this far, so anything less here is a gap. */
-  void expect(Progress upstream) {
-    if (upstream.history().equals(history)) {
-      log.filler.expect(upstream.positionTs());
-      for (Track track : behind) {
-        track.filler.expect(Math.min(track.withheldThroughTs, upstream.watermark(track.partition)));
+  void expect(Progress upstream, boolean isHome) {
+    if (!upstream.history().equals(history)) {
+      return;
+    }
+    log.filler.expect(upstream.positionTs());
+    for (Track track : behind) {
+      long ts = Math.min(track.withheldThroughTs, upstream.watermark(track.partition));
+      if (isHome) {
+        track.filler.expect(ts);
+      } else {
+        scheduler.schedule(REPAIR_PATIENCE_NANOS, () -> track.filler.expect(ts));
       }
     }
   }

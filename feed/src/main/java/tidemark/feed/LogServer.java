@@ -2,15 +2,19 @@ package tidemark.feed;
 
 import static tidemark.feed.FeedMessage.WHOLE_LOG;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Database;
 import tidemark.api.Peer;
+import tidemark.core.Allowance;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlState;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.NoPiece;
@@ -26,6 +30,14 @@ final class LogServer {
   /** A repair keeps one partition of 64, so it may read further for a reply that is still small. */
   static final int REPAIR_READ_FACTOR = 4;
 
+  /**
+   * Log that is cut and compressed for one site each second. That is done on the thread which
+   * confirms writes, and they must not wait for a site that is catching up.
+   */
+  private static final double SITE_BYTES_PER_SECOND = 32 << 20;
+
+  private final Map<String, Allowance> allowances = new HashMap<>();
+  private final Scheduler scheduler;
   private final Database database;
   private final Outbox outbox;
   private final Function<String, FeedFault> faults;
@@ -37,11 +49,13 @@ final class LogServer {
   private int readsUnderWay;
 
   LogServer(
+      Scheduler scheduler,
       Database database,
       Outbox outbox,
       Function<String, FeedFault> faults,
       Metrics metrics,
       FeedLimits limits) {
+    this.scheduler = scheduler;
     this.database = database;
     this.outbox = outbox;
     this.faults = faults;
@@ -74,19 +88,23 @@ final class LogServer {
   }
 
   void serve(Peer to, Fetch fetch, UUID history) {
+    Allowance allowance = allowances.computeIfAbsent(to.site(), _ -> new Allowance());
     if (!fetch.history().equals(history)
         || fetch.afterTs() >= database.closedTs()
-        || faults.apply(to.site()).blocks(fetch.partition())) {
+        || faults.apply(to.site()).blocks(fetch.partition())
+        || !allowance.isOpen(SITE_BYTES_PER_SECOND, scheduler.nowNanos())) {
       refuse(to, fetch, Reason.TRY_LATER);
       return;
     }
     int maxBytes = fetch.partition() == WHOLE_LOG ? pieceBytes : REPAIR_READ_FACTOR * pieceBytes;
     Frame recent = recent(history, fetch.afterTs(), fetch.throughTs(), maxBytes);
     if (recent != null) {
+      allowance.take(recent.encoded().length);
       send(to, fetch, recent);
     } else if (readsUnderWay == MAX_READS_UNDER_WAY) {
       refuse(to, fetch, Reason.TRY_LATER);
     } else {
+      allowance.take(maxBytes);
       readStored(to, fetch, maxBytes);
     }
   }

@@ -207,9 +207,9 @@ public final class SiteFeed implements Feed {
       return;
     }
     if (message instanceof Status status) {
-      log.expect(status.progress());
+      log.expect(status.progress(), /* isHome= */ false);
     } else if (message instanceof Answer answer && isRelay()) {
-      log.expect(new Progress(answer.history(), answer.closedTs(), List.of()));
+      log.expect(new Progress(answer.history(), answer.closedTs(), List.of()), /* isHome= */ true);
     }
   }
 
