@@ -86,6 +86,19 @@ class KeptResultsTest {
   }
 
   @Test
+  void aSilentLinkGetsOnlyATrickleOfReads() {
+    scene.world.links().cutSite(Scene.SITE);
+    scene.pass(3_000);
+    int sent = 0;
+    for (int i = 0; i < 5_000; i++) {
+      SqlException error = scene.ask(0, price(i % 100, i / 100), 0, 0).error;
+      sent += error == null ? 1 : 0;
+      assertTrue(error == null || error.state().equals("72000"));
+    }
+    assertTrue(sent > 0 && sent <= 1_001, "sent " + sent);
+  }
+
+  @Test
   void aWriteWhoseAnswerIsLostIsRunOnce() {
     Runnable heal = scene.world.links().cut((from, _) -> from.site().equals("home"));
     Pending<WriteOutcome> write =
@@ -128,6 +141,15 @@ class KeptResultsTest {
     reads.stream()
         .filter(read -> read.value == null)
         .forEach(read -> assertEquals("53000", read.error.state()));
+    int sent = 0;
+    for (int i = 0; i < 1_000; i++) {
+      Pending<ReadResult> read = tight.ask(0, price(i % 100, 1 + i / 100), 0, 0);
+      boolean refusedAtOnce = read.error != null;
+      tight.pass(10);
+
+      sent += refusedAtOnce ? 0 : 1;
+    }
+    assertTrue(sent <= 11 * 20 + 1, "sent " + sent);
   }
 
   private static void assertState(String state, Executable action) {

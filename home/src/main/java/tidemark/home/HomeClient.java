@@ -44,7 +44,10 @@ public final class HomeClient {
   /** A link that has been silent for this long, beyond its round trip, is taken to be down. */
   private static final long LINK_DOWN_NANOS = 2 * Scheduler.SECONDS;
 
-  /** After home sheds a read, this node keeps to its share of the budget for this long. */
+  /** What a site sends while it hears no proofs. More could keep a choked link from clearing. */
+  private static final double READS_PER_SECOND_ON_A_SILENT_LINK = 1_000;
+
+  /** After a read is shed, this node keeps to its share of the budget for this long. */
   private static final long RATION_NANOS = 2 * Scheduler.SECONDS;
 
   /** A large message is allowed time to cross at 2 MB/s. */
@@ -126,9 +129,13 @@ public final class HomeClient {
       reply.fail(refusal());
       return;
     }
-    if (nowNanos < rationedUntilNanos) {
-      if (!ration.isOpen((double) siteBudget / siteSize.getAsInt(), nowNanos)) {
-        reply.fail(overBudget());
+    boolean linkLost = isLinkDown() && route.roundTripNanos() > 0;
+    if (linkLost || nowNanos < rationedUntilNanos) {
+      double siteRate = linkLost ? READS_PER_SECOND_ON_A_SILENT_LINK : (double) siteBudget;
+      if (!ration.isOpen(siteRate / siteSize.getAsInt(), nowNanos)) {
+        // Lifting a ration that still binds would let a flood through every few seconds.
+        rationedUntilNanos = linkLost ? rationedUntilNanos : nowNanos + RATION_NANOS;
+        reply.fail(linkLost ? refusal() : overBudget());
         return;
       }
       ration.take(1);
