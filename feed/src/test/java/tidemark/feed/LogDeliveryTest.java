@@ -7,6 +7,8 @@ import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 import static tidemark.feed.Scene.SITE;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.api.Peer;
 import tidemark.testkit.Links;
@@ -228,6 +230,33 @@ class LogDeliveryTest {
     scene.world.runFor(2 * SECONDS);
     scene.assertSettled();
     scene.assertNobodyRejoined();
+  }
+
+  @Test
+  void onlyTheRelayAsksHomeForARepairThatIsSlowToComeDownTheTree() {
+    Scene scene = Scene.of(30);
+    Peer relay = scene.relay().node.self();
+    scene.home.writesPerMilli = 3;
+    scene.home.setFault(SITE, new FeedFault(0, 1, false));
+    scene.world.runFor(5 * SECONDS);
+    // Frames that are joined in a catch-up may leave a cache a short tail of its own to ask for.
+    long healedTs = scene.home.closedTs;
+    Set<Peer> askers = new HashSet<>();
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, _, _, _, message) -> {
+              if (FeedCodec.decode(message) instanceof FeedMessage.Fetch fetch
+                  && fetch.partition() == 0
+                  && fetch.afterTs() < healedTs) {
+                askers.add(from);
+              }
+            });
+    scene.world.links().setWeather(new Weather(0, 0, 0, 150 * MILLIS), Weather.CALM);
+    scene.home.setFault(SITE, FeedFault.NONE);
+    scene.world.runFor(3 * SECONDS);
+    assertEquals(Set.of(relay), askers);
   }
 
   @Test
