@@ -36,3 +36,7 @@ that a cut-off site gives the certain answer.
   that token. Errors are now shared only between reads that could have met them.
 - *Every cache asked for its own layouts.* With 40 caches on separate machines that was 35% of the
   leader's samples. A layout is now made once and reused for fifty times as long as it took.
+- *A ration lapsed two seconds after home last shed a read.* A node that keeps to its ration is not
+  shed, so an overloaded site let a flood through every few seconds. A ration now lasts for as long as
+  it binds, and a site that hears no proofs sends only a trickle. [Scale](scale.md) has the run that
+  showed it.

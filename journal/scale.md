@@ -1,0 +1,57 @@
+# Growing to 150 nodes a site
+
+The simulator had run 753 caches without trouble. It gives work no cost and links no limit, and every
+failure below was a matter of cost. All were found on virtual machines, with the full data set
+(133 million rows), three replicas, 30,000 writes a second and one far site at 250 ms with 1% loss.
+No run gave a wrong answer. The last run's figures are in [docs/performance.md](../docs/performance.md).
+
+## The machines set the size
+
+Each machine's traffic went through a tunnel on one of its own cores. That tunnel, not Tidemark, was
+the first limit: it was full at about 15,000 reads a second for a machine of caches and 30,000 for a
+generator, and a bare round trip inside a site took 2.6 ms at the median and 4.0 ms at p99. A read that
+hops makes two, so a p99 of 5 ms was out of reach before any of our code ran. The full load would have
+needed about 210 machines. Requests for 44 and for 25 at once were refused, and two smaller ones were
+met in part, so we ran one site of 150 processes on 22 machines, at a fifth of its read rate.
+
+## Five runs
+
+| run | what happened | cause | change |
+|---|---|---|---|
+| 40 caches, cold, 60,000 reads/s | p99 of seconds; a third of the leader's samples were in layouts | tunnels full; each cache asked for each layout | layouts are shared |
+| 150 caches on 13 four-core machines, cold, 40,000 reads/s | next to nothing held after 70 s | no spare CPU, so the log lagged, so fetched blocks were dropped | blocks wait for the log; sites are warmed at a low rate |
+| The same, warm, 20,000 reads/s | two seconds after writes began the relay went silent; 128 changes of relay; six processes ran out of memory | see below | the tree follows machines; catch-up from a relay is bounded |
+| 150 on 22 machines, 48,000 reads/s, all three failures and a machine killed | steady through all of them; then the lagging partition **healed**, home stopped confirming writes for some seconds, and the site had not recovered 100 s later | see below | caches wait for repairs; home bounds catch-up; rations hold |
+| The same run again | in the performance page | | |
+
+**The relay.** The tree's inner nodes were simply the first thirteen to join, wherever they ran, and
+each sent the whole log to twelve others over the network. We believe, though we did not trace it, that
+this filled some tunnels. Subtrees fell behind, each of their nodes asked the relay for the gap, and
+the relay queued every answer: its queues were bounded for each peer, which with 149 peers is no bound.
+In the simulator 100 caches that miss 300 ms of log drew 67 MB from the relay in a tenth of a second.
+Now the log enters each machine once, and a relay serves 16 MB a second. The machines changed between
+that run and the next as well, so we cannot say how much each change did.
+
+**The healing.** The relay fetched the missing minute of one partition and passed it down the tree. But
+its status messages go to each node directly, and said that the repair was there before the tree had
+delivered it. After 20 ms of patience every node asked for it, and since nobody in a site keeps
+repairs, they asked home. Each request made the leader decode up to 8 MB of log on the thread that
+confirms writes. We worked this out from the code and the timing, and a simulated test now shows the
+asking. Without proofs the site then sent its reads home in bursts, which filled the leader's tunnel,
+which kept the proofs late. Three changes: a node gives the tree a second; home cuts 32 MB of log a
+second for a site; and a site that hears nothing sends 1,000 reads a second.
+
+## What we had guessed wrong
+
+- That the failures in the brief were the dangerous moments. With summaries, lazy bulk updates and
+  local refills they passed almost unseen. The danger was in recovery, when every node does the same
+  thing at once.
+- That "two relays only cost a second stream" made relay changes free. Each change makes the site
+  forget its requests and ask again.
+- That more memory is always better. With room to spare, 40 nodes each copied whole tables from their
+  neighbours, about 12 GB in all, through the tunnels that the reads needed.
+
+## Still open
+
+A site's budget at home is a fixed number, which the operator must fit to the link; it does not shrink
+when the link fills. A node with more reads than CPU queues them rather than shedding them.
