@@ -193,12 +193,18 @@ public final class FakeBackend implements Backend {
   private static WriteOutcome.StepResult run(Write.Step step, Tables view) {
     Call call = step.call();
     List<ResultColumn> columns = view.plan(call.shape()).columns();
-    Mutation.Effect first = view.run(call);
-    long count = first.rowCount();
-    for (byte[] arguments : step.moreArguments()) {
-      count += view.run(new Call(call.shape(), arguments, call.timeZone(), 0)).rowCount();
+    int argumentRow = 0;
+    try {
+      Mutation.Effect first = view.run(call);
+      long count = first.rowCount();
+      for (byte[] arguments : step.moreArguments()) {
+        argumentRow++;
+        count += view.run(new Call(call.shape(), arguments, call.timeZone(), 0)).rowCount();
+      }
+      return new WriteOutcome.StepResult(count, columns, first.returned());
+    } catch (SqlException error) {
+      throw error.inArgumentRow(argumentRow);
     }
-    return new WriteOutcome.StepResult(count, columns, first.returned());
   }
 
   private void install(Tables changed) {

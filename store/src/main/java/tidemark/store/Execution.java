@@ -163,7 +163,7 @@ final class Execution implements Workspace {
           }
           case Mutation mutation -> {
             replayable = call;
-            Mutation.Effect effect = mutation.execute(call, this, scanned);
+            Mutation.Effect effect = mutate(mutation, call, 0, scanned);
             yield new StepResult(effect.rowCount(), plan.columns(), effect.returned());
           }
           case Definition definition -> {
@@ -185,19 +185,29 @@ final class Execution implements Workspace {
                 List.of(transaction.changes().rows()), observer::onRow, observer::onCheckpoint)) {
       Vacancies vacancies = new Vacancies(snapshot);
       sources = range -> vacancies.isVacant(range) ? written : rows;
-      long count = mutation.execute(first, this, scanned).rowCount();
+      long count = mutate(mutation, first, 0, scanned).rowCount();
+      int argumentRow = 1;
       for (byte[] arguments : step.moreArguments()) {
         if (scanned.size() >= RANGES_PER_READING) {
           report(new Reading(null, first, scanned));
           scanned = new ArrayList<>();
         }
         Call call = new Call(first.shape(), arguments, first.timeZone(), first.nowMicros());
-        count += mutation.execute(call, this, scanned).rowCount();
+        count += mutate(mutation, call, argumentRow++, scanned).rowCount();
       }
       report(new Reading(null, first, scanned));
       return rowless(count);
     } finally {
       sources = null;
+    }
+  }
+
+  private Mutation.Effect mutate(
+      Mutation mutation, Call call, int argumentRow, List<Scanned> scanned) {
+    try {
+      return mutation.execute(call, this, scanned);
+    } catch (SqlException e) {
+      throw e.inArgumentRow(argumentRow);
     }
   }
 

@@ -12,15 +12,21 @@ import static tidemark.store.Sql.step;
 import static tidemark.store.Sql.whole;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.api.Database;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlState;
 import tidemark.log.Frame;
@@ -48,6 +54,20 @@ class TransactionsTest {
     assertEquals("1000", db.select("SELECT n FROM t WHERE id = 1"));
     assertTrue(frames.size() < 5);
     assertEquals(1_002, db.leader.metrics.value("tidemark_db_commits_total"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3 4 3 5, 2", "3 4 2, 2", "2 3, 0"})
+  void aLoadThatFailsSaysInWhichRow(String ids, int failing) {
+    List<Object[]> rows =
+        Arrays.stream(ids.split(" ", -1)).map(key -> new Object[] {Long.valueOf(key)}).toList();
+    WriteOutcome outcome =
+        db.await(db.send(whole(Sql.copy("INSERT INTO t (id) VALUES ($1)", rows)))).value;
+    ByteWriter sent = new ByteWriter();
+    outcome.writeTo(sent);
+    WriteOutcome received = WriteOutcome.readFrom(new ByteReader(sent.toBytes()));
+    assertEquals("23505", state(received));
+    assertEquals(OptionalInt.of(failing), received.error().argumentRow());
   }
 
   @Test

@@ -72,12 +72,23 @@ public final class LineReader {
     return (long) splitter.heldBytes() + field.array().length + row.array().length;
   }
 
+  /** The line on which the row that is being read starts. */
+  public long lineNumber() {
+    return splitter.lineNumber();
+  }
+
+  /** Names a line in an error that its row met after it was read. */
+  public SqlException located(SqlException error, long line) {
+    return located(error, line, "");
+  }
+
   private SqlException located(SqlException error) {
-    String column = failingColumn == null ? "" : ", column " + failingColumn;
+    return located(error, lineNumber(), failingColumn == null ? "" : ", column " + failingColumn);
+  }
+
+  private SqlException located(SqlException error, long line, String column) {
     return new SqlException(
-        error.state(),
-        "COPY %s, line %d%s: %s"
-            .formatted(table, splitter.lineNumber(), column, error.getMessage()));
+        error.state(), "COPY %s, line %d%s: %s".formatted(table, line, column, error.getMessage()));
   }
 
   private void onLine(byte[] line, int length) {

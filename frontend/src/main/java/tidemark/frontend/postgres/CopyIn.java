@@ -2,6 +2,7 @@ package tidemark.frontend.postgres;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.copy.LineReader;
@@ -19,8 +20,11 @@ import tidemark.sql.Statement;
 final class CopyIn implements Transfer {
   private static final int PART_BYTES = 2 << 20;
 
-  /** What an array and its place in a list add to a row. */
-  private static final int ROW_OVERHEAD_BYTES = 24;
+  /** What an array, a line number and their places in lists add to a row. */
+  private static final int ROW_OVERHEAD_BYTES = 48;
+
+  /** The classes of errors that a row can cause: bad data, a broken constraint, a limit. */
+  private static final Set<String> ROW_ERRORS = Set.of("22", "23", "54");
 
   private final Session session;
   private final Execution insert;
@@ -29,6 +33,7 @@ final class CopyIn implements Transfer {
   private final LineReader lines;
 
   private List<byte[]> rows = new ArrayList<>();
+  private List<Long> lineNumbers = new ArrayList<>();
   private long rowBytes;
 
   /** No less than the input from which the rows in hand were read. */
@@ -37,6 +42,7 @@ final class CopyIn implements Transfer {
   private long rowCount;
   private boolean ended;
   private @Nullable Execution inFlight;
+  private List<Long> linesInFlight = List.of();
 
   CopyIn(
       Session session,
@@ -57,6 +63,7 @@ final class CopyIn implements Transfer {
 
   private void add(byte[] row) {
     rows.add(row);
+    lineNumbers.add(lines.lineNumber());
     rowBytes += row.length;
     rowCount++;
     Arguments.requireModestGrowth(dataBytes, rowBytes);
@@ -66,9 +73,9 @@ final class CopyIn implements Transfer {
   public Progress proceed(Output out) {
     while (true) {
       boolean isLastPart = ended && rows.isEmpty();
-      if (inFlight != null
-          && session.execute(inFlight, isLastPart ? conversation : Script.UNKNOWN) != null) {
+      if (inFlight != null && isLoaded(inFlight, isLastPart ? conversation : Script.UNKNOWN)) {
         inFlight = null;
+        linesInFlight = List.of();
       }
       if (isLastPart && inFlight == null) {
         conversation.reportChanges();
@@ -90,6 +97,17 @@ final class CopyIn implements Transfer {
     }
   }
 
+  private boolean isLoaded(Execution part, Script script) {
+    try {
+      return session.execute(part, script) != null;
+    } catch (SqlException error) {
+      if (error.argumentRow().isEmpty() || !ROW_ERRORS.contains(error.state().substring(0, 2))) {
+        throw error;
+      }
+      throw lines.located(error, linesInFlight.get(error.argumentRow().getAsInt()));
+    }
+  }
+
   /** The last part waits for the Sync that follows CopyDone, so that it can carry the commit. */
   private boolean mayEndTransaction() {
     return conversation.isInSimpleQuery() || inbox.holdsWholeGroup();
@@ -99,10 +117,13 @@ final class CopyIn implements Transfer {
   private void cutPart() {
     List<byte[]> part = rows;
     rows = new ArrayList<>();
+    linesInFlight = lineNumbers;
+    lineNumbers = new ArrayList<>();
     rowBytes = 0;
     dataBytes = lines.heldBytes();
     if (!ended) {
       rows.add(part.removeLast());
+      lineNumbers.add(linesInFlight.removeLast());
     }
     inFlight = insert.forEach(part);
   }
@@ -135,7 +156,7 @@ final class CopyIn implements Transfer {
 
   @Override
   public long heldBytes() {
-    long building = rowBytes + (long) ROW_OVERHEAD_BYTES * rows.size();
+    long building = rowBytes + (long) ROW_OVERHEAD_BYTES * (rows.size() + linesInFlight.size());
     return building + (inFlight == null ? 0 : 2L * PART_BYTES) + lines.heldBytes();
   }
 }

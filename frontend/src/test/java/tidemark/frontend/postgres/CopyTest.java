@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ByteWriter;
 
 class CopyTest extends WireTest {
@@ -54,6 +57,40 @@ class CopyTest extends WireTest {
         "E(22P02) Z(I)", client.copyData("oops,x\n").copyData("300,y\n").copyDone().send());
     assertTrue(client.lastError.startsWith("COPY hotels, line 101, column id: "), client.lastError);
     assertTrue(backend.parts().endsWith("0:ROLL_BACK"), backend.parts());
+    assertEquals("3", hotelCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,b,1 | 23505 | duplicate key
+          2,,1 | 23502 | null value in column "code"
+          2,b,-1 | 23514 | violates check constraint
+          2,long,1 | 22001 | value too long
+          """)
+  void aBrokenConstraintNamesItsLine(String line, String state, String cause) {
+    client.ask(
+        "CREATE TABLE c (id int PRIMARY KEY, code varchar(3) NOT NULL, n int CHECK (n > 0))");
+    client.query("COPY c FROM STDIN CSV HEADER");
+    client.copyData("id,code,n\n1,\"a\nb\",1\n" + line + "\n3,c,1\n").copyDone();
+    assertEquals("G E(" + state + ") Z(I)", client.send());
+    assertTrue(client.lastError.startsWith("COPY c, line 4: "), client.lastError);
+    assertTrue(client.lastError.contains(cause), client.lastError);
+  }
+
+  /** A part ends after 41 or 42 of these lines. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 41, 42, 43, 100})
+  void aDuplicateIsNamedInWhicheverPartItTravels(int duplicate) {
+    client.ask(COPY);
+    for (int line = 1; line <= 100; line++) {
+      client.copyData((line == duplicate ? 1 : 100 + line) + "," + "x".repeat(50_000) + "\n");
+    }
+    assertEquals("E(23505) Z(I)", client.copyDone().send());
+    assertTrue(
+        client.lastError.startsWith("COPY hotels, line " + duplicate + ": "), client.lastError);
     assertEquals("3", hotelCount());
   }
 
