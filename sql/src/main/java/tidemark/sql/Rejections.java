@@ -1,8 +1,11 @@
 package tidemark.sql;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
@@ -22,13 +25,25 @@ final class Rejections {
 
   private static final Set<String> OBJECTS =
       words(
-          "AGGREGATE CAST COLLATION DATABASE DEFAULT DOMAIN EXTENSION FOREIGN FUNCTION GLOBAL"
-              + " GROUP INDEX LOCAL MATERIALIZED OPERATOR OR POLICY PROCEDURE PUBLICATION"
-              + " RECURSIVE ROLE RULE SCHEMA SEQUENCE SERVER STATISTICS SUBSCRIPTION SYSTEM"
-              + " TABLESPACE TEMP TEMPORARY TRIGGER TYPE UNLOGGED USER VIEW");
+          "AGGREGATE CAST COLLATION DATABASE DOMAIN EXTENSION FUNCTION GROUP INDEX LANGUAGE"
+              + " OPERATOR OWNED POLICY PROCEDURE PUBLICATION ROLE ROUTINE RULE SCHEMA SEQUENCE"
+              + " SERVER STATISTICS SUBSCRIPTION SYSTEM TABLESPACE TRIGGER TYPE USER VIEW");
+
+  /** Words that only begin the name of a kind of object, as in {@code MATERIALIZED VIEW}. */
+  private static final Set<String> QUALIFIERS =
+      words(
+          "CONSTRAINT DEFAULT EVENT FOREIGN GLOBAL LOCAL MATERIALIZED OR RECURSIVE REPLACE TEMP"
+              + " TEMPORARY TEXT UNLOGGED");
 
   private static final Set<String> ALTERATIONS =
-      words("ALTER ATTACH CLUSTER DETACH DISABLE DROP ENABLE OWNER RENAME REPLICA SET VALIDATE");
+      words(
+          "ALTER ATTACH CLUSTER DETACH DISABLE DROP ENABLE FORCE INHERIT OWNER RENAME REPLICA RESET"
+              + " SET VALIDATE");
+
+  private static final Set<String> INTERVAL_FIELDS = words("YEAR MONTH DAY HOUR MINUTE SECOND");
+
+  private static final Set<Integer> ENDS_OF_VALUES =
+      Set.of(SqlGrammar.NAME, SqlGrammar.QUOTED_NAME, SqlGrammar.STRING, SqlGrammar.CLOSE);
 
   private static final Set<String> KEYWORD_FUNCTIONS =
       words("EXTRACT OVERLAY POSITION SUBSTRING TRIM");
@@ -40,7 +55,7 @@ final class Rejections {
               + " OVERLAPS PARTITION PROGRAM SNAPSHOT SYMMETRIC TABLESAMPLE TABLESPACE UNION"
               + " VARIADIC VERBOSE WINDOW");
 
-  /** By the words that end at the token, or just before it. */
+  /** By the words that end at the token or just before it, or by the two that begin at it. */
   private static final Map<String, String> PHRASES =
       Map.ofEntries(
           Map.entry("ALWAYS AS (", "a generated column"),
@@ -48,17 +63,34 @@ final class Rejections {
           Map.entry("AND NO", "AND NO CHAIN"),
           Map.entry("ARRAY (", "ARRAY of a subquery"),
           Map.entry("AT TIME", "AT TIME ZONE"),
+          Map.entry("BIT VARYING", "type bit varying"),
           Map.entry("COMMIT PREPARED", "a prepared transaction"),
+          Map.entry("COPY ( DELETE", "COPY of a write"),
+          Map.entry("COPY ( INSERT", "COPY of a write"),
+          Map.entry("COPY ( UPDATE", "COPY of a write"),
+          Map.entry("CURRENT OF", "WHERE CURRENT OF"),
+          Map.entry("CURRENT_TIMESTAMP (", "current_timestamp with a precision"),
           Map.entry("DISTINCT ON", "DISTINCT ON"),
           Map.entry("EXCLUDE USING", "an exclusion constraint"),
           Map.entry("EXPLAIN (", "EXPLAIN with options"),
+          Map.entry("EXPLAIN WITH", "WITH"),
           Map.entry("FILTER (", "FILTER"),
           Map.entry("FOREIGN", "a foreign key"),
           Map.entry("FROM ONLY", "ONLY"),
           Map.entry("FULL", "FULL JOIN"),
+          Map.entry("BY ( )", "an empty grouping set"),
           Map.entry("GROUPING SETS", "GROUPING SETS"),
           Map.entry("IDENTITY (", "an identity column with options"),
+          Map.entry("ILIKE ALL", "ILIKE ALL"),
+          Map.entry("ILIKE ANY", "ILIKE ANY"),
+          Map.entry("IS JSON", "IS JSON"),
+          Map.entry("IS NOT JSON", "IS JSON"),
+          Map.entry("LIKE ALL", "LIKE ALL"),
+          Map.entry("LIKE ANY", "LIKE ANY"),
+          Map.entry("LOCALTIMESTAMP (", "localtimestamp with a precision"),
           Map.entry("NATURAL", "NATURAL JOIN"),
+          Map.entry("NOT VALID", "NOT VALID"),
+          Map.entry("OPERATOR (", "OPERATOR()"),
           Map.entry("OVER", "a window function"),
           Map.entry("OVERRIDING USER", "OVERRIDING USER VALUE"),
           Map.entry("REFERENCES", "a foreign key"),
@@ -66,13 +98,22 @@ final class Rejections {
           Map.entry("LEFT (", "left()"),
           Map.entry("ROLLBACK TO", "SAVEPOINT"),
           Map.entry("SET (", "assignment to a list of columns"),
+          Map.entry("SET NAMES", "SET NAMES"),
           Map.entry("SET ROLE", "SET ROLE"),
+          Map.entry("SET SCHEMA", "SET SCHEMA"),
           Map.entry("SIMILAR", "SIMILAR TO"),
           Map.entry("SKIP", "SKIP LOCKED"),
+          Map.entry("TRUNCATE ONLY", "ONLY"),
           Map.entry("UNIQUE NULLS", "NULLS DISTINCT"),
+          Map.entry("UPDATE ONLY", "ONLY"),
+          Map.entry("USING INDEX", "USING INDEX"),
+          Map.entry("WITH ORDINALITY", "WITH ORDINALITY"),
           Map.entry("WITHIN GROUP", "WITHIN GROUP"),
+          Map.entry("ZONE INTERVAL", "an interval as a time zone"),
+          Map.entry(": =", "a named argument"),
+          Map.entry("=>", "a named argument"),
+          Map.entry(") .", "a field of a composite value"),
           Map.entry("( LIKE", "CREATE TABLE LIKE"),
-          Map.entry("( VALUES", "VALUES as a table"),
           Map.entry("( WITH", "WITH"),
           Map.entry("ROW WITH", "WITH TIES"),
           Map.entry("ROWS WITH", "WITH TIES"),
@@ -119,16 +160,16 @@ final class Rejections {
       return first.equals("(") ? "a statement in parentheses" : namedIf(COMMANDS, first, first);
     }
     if (at == 1 && Set.of("CREATE", "ALTER", "DROP").contains(first)) {
-      return namedIf(OBJECTS, here, first + " " + here);
+      return otherObject();
     }
     if (first.equals("ALTER") && (ALTERATIONS.contains(here) || word(at - 1).equals("DROP"))) {
       return "ALTER TABLE " + (ALTERATIONS.contains(here) ? here : "DROP COLUMN");
     }
     int type = tokens.get(at).getType();
     if (type == SqlGrammar.OPEN_BRACKET) {
-      return "an array subscript";
+      return word(at - 1).equals("[") ? "an array of arrays" : "an array subscript";
     }
-    if (type == SqlGrammar.OTHER_SYMBOL && "~!@#^&|<>-".indexOf(here.charAt(0)) >= 0) {
+    if (type == SqlGrammar.OTHER_SYMBOL && isOperator(here)) {
       return "operator " + here;
     }
     for (int last = at; last >= at - 1; last--) {
@@ -137,6 +178,10 @@ final class Rejections {
         return phrase;
       }
     }
+    String phraseAhead = PHRASES.get(here + " " + word(at + 1));
+    if (phraseAhead != null) {
+      return phraseAhead;
+    }
     String function = enclosingFunction();
     if (KEYWORD_FUNCTIONS.contains(function)) {
       return function;
@@ -144,7 +189,51 @@ final class Rejections {
     if (here.equals("ORDER") && word(at + 1).equals("BY") && !function.isEmpty()) {
       return "ORDER BY in an aggregate";
     }
-    return WITHIN_COMMAND.get(first + " " + here);
+    if (here.equals("(") && function.equals("CONFLICT")) {
+      return "a conflict target with an expression";
+    }
+    if (followsValuesAsTable()) {
+      return "VALUES as a table";
+    }
+    String inDefinition = first.equals("CREATE") || first.equals("ALTER") ? inDefinition() : null;
+    return inDefinition != null ? inDefinition : WITHIN_COMMAND.get(first + " " + here);
+  }
+
+  private @Nullable String otherObject() {
+    int last = at;
+    while (last < at + 3 && QUALIFIERS.contains(word(last))) {
+      last++;
+    }
+    if (last == at && !OBJECTS.contains(word(at))) {
+      return null;
+    }
+    return IntStream.rangeClosed(0, last).mapToObj(this::word).collect(joining(" ")).strip();
+  }
+
+  /** A question mark that follows no value is more likely a driver's placeholder. */
+  private boolean isOperator(String symbol) {
+    return symbol.startsWith("?")
+        ? ENDS_OF_VALUES.contains(tokens.get(at - 1).getType())
+        : "~!@#^&|<>-".indexOf(symbol.charAt(0)) >= 0;
+  }
+
+  /** The grammar reads {@code (VALUES (1))} as a call of a function, and stops some way on. */
+  private boolean followsValuesAsTable() {
+    return IntStream.range(0, at - 1)
+        .anyMatch(
+            i -> word(i).equals("(") && word(i + 1).equals("VALUES") && word(i + 2).equals("("));
+  }
+
+  private @Nullable String inDefinition() {
+    String here = word(at);
+    String before = word(at - 1);
+    if (here.equals("ARRAY") || before.equals("[")) {
+      return "an array column";
+    }
+    if (before.equals("INTERVAL") && INTERVAL_FIELDS.contains(here)) {
+      return "type interval";
+    }
+    return here.endsWith("_OPS") ? "an operator class" : null;
   }
 
   private @Nullable String phraseEndingAt(int last) {
@@ -164,7 +253,8 @@ final class Rejections {
       int type = tokens.get(i).getType();
       depth += type == SqlGrammar.CLOSE ? 1 : type == SqlGrammar.OPEN ? -1 : 0;
       if (depth < 0) {
-        return tokens.get(i - 1).getType() == SqlGrammar.NAME ? word(i - 1) : "";
+        int before = tokens.get(i - 1).getType();
+        return before == SqlGrammar.NAME || before == SqlGrammar.CONFLICT ? word(i - 1) : "";
       }
     }
     return "";

@@ -118,6 +118,42 @@ class StatementsTest {
           ALTER TABLE t DROP COLUMN a | ALTER TABLE DROP
           EXPLAIN ANALYZE SELECT 1 | ANALYZE
           COPY t TO STDOUT (FORMAT binary) | BINARY
+          SELECT a ? 'b' FROM t | operator ?
+          SELECT a IS NOT JSON FROM t | IS JSON
+          SELECT ARRAY[[1], [2]] | an array of arrays
+          SELECT * FROM unnest(a) WITH ORDINALITY | WITH ORDINALITY
+          SELECT * FROM (VALUES (1)) x | VALUES as a table
+          SELECT * FROM (VALUES (1), (2)) AS x (a) | VALUES as a table
+          SELECT 1 FROM t GROUP BY () | an empty grouping set
+          SELECT make_interval(days => 1) | a named argument
+          SELECT make_interval(days := 1) | a named argument
+          SELECT (t).a FROM t | a field of a composite value
+          SELECT a LIKE ANY (b) FROM t | LIKE ANY
+          SELECT 1 OPERATOR(pg_catalog.+) 2 | OPERATOR()
+          SELECT current_timestamp(3) | current_timestamp with a precision
+          INSERT INTO t VALUES (1) ON CONFLICT (lower(b)) DO NOTHING | a conflict target with an expression
+          UPDATE ONLY t SET a = 1 | ONLY
+          TRUNCATE ONLY t | ONLY
+          DELETE FROM t WHERE CURRENT OF c | WHERE CURRENT OF
+          MERGE INTO t USING u ON true WHEN MATCHED THEN DELETE | MERGE
+          CREATE OR REPLACE FUNCTION f() RETURNS int | CREATE OR REPLACE FUNCTION is
+          CREATE MATERIALIZED VIEW v AS SELECT 1 | CREATE MATERIALIZED VIEW is
+          CREATE TEMP TABLE t (a int) | CREATE TEMP TABLE is
+          CREATE EVENT TRIGGER g ON sql_drop | CREATE EVENT TRIGGER is
+          DROP OWNED BY a | DROP OWNED
+          CREATE TABLE t (a int[3]) | an array column
+          CREATE TABLE t (a int ARRAY) | an array column
+          CREATE TABLE t (a interval day to second) | type interval
+          CREATE TABLE t (a bit varying(3)) | type bit varying
+          CREATE INDEX ON t (a text_pattern_ops) | an operator class
+          ALTER TABLE t ADD CHECK (a > 0) NOT VALID | NOT VALID
+          ALTER TABLE t ADD UNIQUE USING INDEX i | USING INDEX
+          ALTER TABLE t RESET (fillfactor) | ALTER TABLE RESET
+          SET NAMES 'UTF8' | SET NAMES
+          SET SCHEMA 'public' | SET SCHEMA
+          SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE | an interval as a time zone
+          EXPLAIN WITH a AS (SELECT 1) SELECT 1 | WITH
+          COPY (DELETE FROM t RETURNING a) TO STDOUT | COPY of a write
           """)
   void sqlOutsideTheSubsetIsRefusedByName(String sql, String construct) {
     SqlException error = assertThrows(SqlException.class, () -> Statements.simple(sql));
@@ -133,6 +169,8 @@ class StatementsTest {
           """
           SELEC 1 | 42601 | syntax error at or near "SELEC"
           SELECT 1 2 | 42601 | syntax error at or near "2"
+          SELECT 1 WHERE a = ? | 42601 | syntax error at or near "?"
+          CREATE TABEL t (a int) | 42601 | syntax error at or near "TABEL"
           SELECT 1 FROM | 42601 | syntax error at end of input
           SELECT 1 < 2 < 3 | 42601 | syntax error at or near "<"
           SELECT 'a | 42601 | unterminated quoted string at or near "'a"
