@@ -8,11 +8,16 @@ import java.math.RoundingMode;
  * is the result's too, except that a date is added to, or has subtracted, a number of days.
  */
 public final class Arithmetic {
-  static final int MAX_WHOLE_DIGITS = 131_072;
-  static final int MAX_SCALE = 16_383;
+  /**
+   * PostgreSQL allows 131,072 digits before the point and 16,383 after, so that the eight bytes of
+   * {@code 1e131071} make a number of 54 KB. These bounds keep every numeric small and quick to
+   * work on, however it was made, and still hold any double.
+   */
+  static final int MAX_WHOLE_DIGITS = 400;
+
+  static final int MAX_SCALE = 1000;
 
   private static final int QUOTIENT_DIGITS = 16;
-  private static final int MAX_QUOTIENT_SCALE = 1000;
   private static final int MAX_ROUNDING_SCALE = 2000;
 
   private Arithmetic() {}
@@ -53,10 +58,7 @@ public final class Arithmetic {
         checkUnderflow(a * b == 0 && a != 0 && b != 0);
         yield checkOverflow(a * b, left, right);
       }
-      case NUMERIC -> {
-        BigDecimal product = ((BigDecimal) left).multiply((BigDecimal) right);
-        yield checked(product.setScale(Math.min(product.scale(), MAX_SCALE), RoundingMode.HALF_UP));
-      }
+      case NUMERIC -> checked(((BigDecimal) left).multiply((BigDecimal) right));
       default -> {
         long a = (Long) left;
         long b = (Long) right;
@@ -168,8 +170,7 @@ public final class Arithmetic {
       weight--;
     }
     int scale = Math.max(QUOTIENT_DIGITS - 4 * weight, Math.max(dividend.scale(), divisor.scale()));
-    return checked(
-        dividend.divide(divisor, Math.clamp(scale, 0, MAX_QUOTIENT_SCALE), RoundingMode.HALF_UP));
+    return checked(dividend.divide(divisor, Math.clamp(scale, 0, MAX_SCALE), RoundingMode.HALF_UP));
   }
 
   private static int firstDigit(BigDecimal value) {

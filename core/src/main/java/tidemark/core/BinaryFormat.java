@@ -82,16 +82,18 @@ public final class BinaryFormat {
     if (sign >= NUMERIC_NOT_FINITE) {
       throw ValueErrors.nonFiniteNumeric();
     }
-    require(
-        (sign == 0 || sign == NUMERIC_NEGATIVE) && scale <= Arithmetic.MAX_SCALE, SqlType.NUMERIC);
+    require(sign == 0 || sign == NUMERIC_NEGATIVE, SqlType.NUMERIC);
+    if (scale > Arithmetic.MAX_SCALE || 4 * count > NumberText.MAX_NUMERIC_CHARS) {
+      throw ValueErrors.numericOverflow();
+    }
     StringBuilder digits = new StringBuilder(sign == 0 ? "0" : "-0");
     for (int i = 0; i < count; i++) {
       int digit = in.getChar();
       require(digit < 10_000, SqlType.NUMERIC);
       digits.append(Integer.toString(10_000 + digit), 1, 5);
     }
-    return new BigDecimal(new BigInteger(digits.toString()), 4 * (count - 1 - weight))
-        .setScale(scale, RoundingMode.DOWN);
+    BigDecimal value = new BigDecimal(new BigInteger(digits.toString()), 4 * (count - 1 - weight));
+    return Arithmetic.checked(value).setScale(scale, RoundingMode.DOWN);
   }
 
   private static void writeNumeric(ByteWriter out, BigDecimal value) {

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The text of integers, numerics and doubles. */
 final class NumberText {
-  private static final int MAX_NUMERIC_CHARS =
-      Arithmetic.MAX_WHOLE_DIGITS + Arithmetic.MAX_SCALE + 16;
+  static final int MAX_NUMERIC_CHARS = Arithmetic.MAX_WHOLE_DIGITS + Arithmetic.MAX_SCALE + 16;
 
   private NumberText() {}
 

@@ -32,7 +32,10 @@ final class ValueErrors {
   }
 
   static SqlException numericOverflow() {
-    return new SqlException("22003", "value overflows numeric format");
+    return new SqlException(
+        "22003",
+        "value overflows numeric format, which holds %d digits before the point and %d after"
+            .formatted(Arithmetic.MAX_WHOLE_DIGITS, Arithmetic.MAX_SCALE));
   }
 
   static SqlException nonFiniteNumeric() {

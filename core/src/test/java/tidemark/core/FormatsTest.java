@@ -16,6 +16,7 @@ import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormatsTest {
   private static final ZoneId BERLIN = TimeZones.parse("europe/berlin");
@@ -71,6 +72,23 @@ class FormatsTest {
           """)
   void textIsReadAsClientsSendIt(SqlType type, String input, String output) {
     assertEquals(output, TextFormat.format(type, TextFormat.parse(type, input, BERLIN), BERLIN));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9e399", "-1e-1000", "1.7976931348623157e308", "4.9e-324"})
+  void numericsAtTheBoundsRoundTrip(String text) {
+    assertRoundTrips(SqlType.NUMERIC, TextFormat.parse(SqlType.NUMERIC, text, BERLIN));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "32767, 0", "-32768, 0", "0, 1001"})
+  void aShortBinaryNumericCannotStandForAHugeOne(int weight, int scale) {
+    ByteWriter one = new ByteWriter().bigEndian(1, 2).bigEndian(weight, 2).bigEndian(0, 2);
+    byte[] bytes = one.bigEndian(scale, 2).bigEndian(1, 2).toBytes();
+    SqlException error =
+        assertThrows(
+            SqlException.class, () -> BinaryFormat.parse(SqlType.NUMERIC, bytes, 0, bytes.length));
+    assertEquals("22003", error.state());
   }
 
   @Test

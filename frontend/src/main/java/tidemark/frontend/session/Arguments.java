@@ -3,9 +3,7 @@ package tidemark.frontend.session;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
-/**
- * Bounds what a client's values grow to: {@code 1e131071} is 8 bytes of text and 54 KB of number.
- */
+/** Bounds what a client's values grow to: {@code 1e399} is 5 bytes of text and 166 of number. */
 public final class Arguments {
   private static final int GROWTH = 8;
   private static final int ALLOWANCE_BYTES = 256 << 10;

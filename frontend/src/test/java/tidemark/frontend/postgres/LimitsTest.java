@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.frontend.clients.Clients;
 
 class LimitsTest extends WireTest {
@@ -21,13 +23,31 @@ class LimitsTest extends WireTest {
 
   @Test
   void shortValuesCannotGrowWithoutBound() {
-    String huge = "1e131071";
+    String huge = "1e399";
     client.ask("CREATE TABLE n (id serial PRIMARY KEY, value numeric)");
-    client.parse("s", "INSERT INTO n (value) VALUES ($1), ($2), ($3), ($4), ($5), ($6)");
-    assertEquals(
-        "1 E(54000) Z(I)", client.call("s", huge, huge, huge, huge, huge, huge).sync().send());
-    client.query("COPY n (value) FROM STDIN").copyData((huge + "\n").repeat(1000)).copyDone();
+    client.parse("s", "SELECT id FROM n WHERE value = ANY($1)");
+    String array = "{" + (huge + ",").repeat(10_000) + "0}";
+    assertEquals("1 E(54000) Z(I)", client.call("s", array).sync().send());
+    client.query("COPY n (value) FROM STDIN").copyData((huge + "\n").repeat(10_000)).copyDone();
     assertEquals("G E(54000) Z(I)", client.send());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1e400",
+        "1e131071",
+        "1e-1001",
+        "'1e131071'::numeric",
+        "'{1,1e131071}'::numeric[]",
+        "('1e' || '131071')::numeric",
+        "1e399 * 10",
+        "1e-1000 * 0.1",
+        "round(1.5, 1001)"
+      })
+  void aNumericIsBoundedHoweverItIsMade(String expression) {
+    assertTrue(client.ask("SELECT " + expression).endsWith("E(22003) Z(I)"));
+    assertTrue(client.lastError.contains("400 digits before the point"), client.lastError);
   }
 
   @Test
