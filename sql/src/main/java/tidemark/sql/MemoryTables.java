@@ -78,29 +78,10 @@ public final class MemoryTables implements Workspace {
   }
 
   static RowCursor cursor(Iterator<byte[]> rows) {
-    return new RowCursor() {
-      private byte[] row = new byte[0];
-
+    return new WholeRowCursor() {
       @Override
-      public boolean next() {
-        boolean more = rows.hasNext();
-        row = more ? rows.next() : row;
-        return more;
-      }
-
-      @Override
-      public byte[] array() {
-        return row;
-      }
-
-      @Override
-      public int offset() {
-        return 0;
-      }
-
-      @Override
-      public int length() {
-        return row.length;
+      protected byte @Nullable [] nextRow() {
+        return rows.hasNext() ? rows.next() : null;
       }
     };
   }

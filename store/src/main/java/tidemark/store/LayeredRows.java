@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowSource;
+import tidemark.sql.WholeRowCursor;
 
 /**
  * The tables as a stack of layers shows them. The storage is at the bottom. Its cursors are costly
@@ -88,13 +89,11 @@ final class LayeredRows implements RowSource, AutoCloseable {
   @Override
   public RowCursor scan(KeyRange range, boolean descending) {
     Cursor cursor = entries(range, descending);
-    return new OneRow(Layer.DELETED) {
+    return new WholeRowCursor() {
       @Override
-      public boolean next() {
+      protected byte @Nullable [] nextRow() {
         onRow.run();
-        boolean found = cursor.next();
-        row = found ? cursor.value() : Layer.DELETED;
-        return found;
+        return cursor.next() ? cursor.value() : null;
       }
 
       @Override
@@ -111,10 +110,10 @@ final class LayeredRows implements RowSource, AutoCloseable {
     for (Layer layer : layers) {
       byte[] row = layer.get(key);
       if (row != null) {
-        return new OneRow(row);
+        return WholeRowCursor.of(Layer.isDeleted(row) ? null : row);
       }
     }
-    return new OneRow(Layer.DELETED);
+    return WholeRowCursor.of(null);
   }
 
   @Override
@@ -126,36 +125,5 @@ final class LayeredRows implements RowSource, AutoCloseable {
   public void close() {
     opened.forEach(Cursor::close);
     opened.clear();
-  }
-
-  private static class OneRow implements RowCursor {
-    byte[] row;
-    private boolean given;
-
-    OneRow(byte[] row) {
-      this.row = row;
-    }
-
-    @Override
-    public boolean next() {
-      boolean first = !given;
-      given = true;
-      return first && !Layer.isDeleted(row);
-    }
-
-    @Override
-    public byte[] array() {
-      return row;
-    }
-
-    @Override
-    public int offset() {
-      return 0;
-    }
-
-    @Override
-    public int length() {
-      return row.length;
-    }
   }
 }

@@ -6,7 +6,7 @@ import tidemark.core.SqlException;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
 import tidemark.sql.Definition;
-import tidemark.sql.RowCursor;
+import tidemark.sql.WholeRowCursor;
 
 /**
  * The DDL of an open transaction, newest first. Replaying it on the node's catalog lets later
@@ -48,32 +48,11 @@ final class Definitions {
   private Schema apply(Schema before) {
     try {
       Definition definition = (Definition) before.plan(call.shape()).plan;
-      Catalog after = definition.apply(call, before.catalog(), (range, descending) -> new NoRows());
+      Catalog after =
+          definition.apply(call, before.catalog(), (range, descending) -> WholeRowCursor.of(null));
       return new Schema(after.withVersion(UNCOMMITTED));
     } catch (SqlException forHomeToReport) {
       return before;
-    }
-  }
-
-  private static final class NoRows implements RowCursor {
-    @Override
-    public boolean next() {
-      return false;
-    }
-
-    @Override
-    public byte[] array() {
-      return new byte[0];
-    }
-
-    @Override
-    public int offset() {
-      return 0;
-    }
-
-    @Override
-    public int length() {
-      return 0;
     }
   }
 }
