@@ -35,3 +35,19 @@ encoding, so a `bigint` parameter probes an `integer` key with no cast.
 they are refused with `0A000`. So are the inputs `now` and `today`, which would freeze one moment
 into a cached result. Month names were left out at first, and added when they proved to be the only
 other thing in a set of CSV files that PostgreSQL loaded and Tidemark did not.
+
+## Numerics are smaller than PostgreSQL's
+
+They first had PostgreSQL's range, in which the eight bytes of `1e131071` make a number of 54 KB. The
+frontend guarded against that by comparing decoded and sent sizes, but it saw only parameters and
+`COPY` rows, and an array only once all of it was decoded. Literals, casts from text and products
+went past it. The options, reasoned and not measured:
+
+| Option | |
+|---|---|
+| Carry a budget to every place that makes a numeric | Many places, and one that is missed reopens the gap |
+| Keep the exponent unexpanded | All other code relies on a scale that is not negative, and one addition expands it anyway |
+| Narrow the range in `Arithmetic.checked` | Chosen: text, binary and arithmetic all end there |
+
+The range is 400 digits before the point and 1,000 after: room for any double, and for the longest
+scale that division gives. The frontend's check stays, since `1e399` still grows thirtyfold.
