@@ -23,6 +23,7 @@ final class ArrayText {
     in.require(in.take('{'));
     if (!in.take('}')) {
       do {
+        ValueErrors.checkArrayLength(values.size() + 1);
         String item = in.item();
         values.add(item == null ? null : TextFormat.parse(element, item, zone));
       } while (in.take(','));

@@ -134,6 +134,7 @@ public final class BinaryFormat {
     }
     int count = in.getInt();
     require(count >= 0, type);
+    ValueErrors.checkArrayLength(count);
     in.getInt(); // The lower bound means nothing to ANY and ALL.
     for (int i = 0; i < count; i++) {
       int length = in.getInt();

@@ -3,6 +3,7 @@ package tidemark.core;
 /** The errors that values cause, with PostgreSQL's codes. */
 final class ValueErrors {
   private static final int MAX_QUOTED_CHARS = 200;
+  private static final int MAX_ARRAY_ELEMENTS = 100_000;
 
   private ValueErrors() {}
 
@@ -36,6 +37,15 @@ final class ValueErrors {
         "22003",
         "value overflows numeric format, which holds %d digits before the point and %d after"
             .formatted(Arithmetic.MAX_WHOLE_DIGITS, Arithmetic.MAX_SCALE));
+  }
+
+  /** Decoded elements are many times the size of their text, so a message's size is no bound. */
+  static void checkArrayLength(int elements) {
+    if (elements > MAX_ARRAY_ELEMENTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an array may have " + MAX_ARRAY_ELEMENTS + " elements at most");
+    }
   }
 
   static SqlException nonFiniteNumeric() {

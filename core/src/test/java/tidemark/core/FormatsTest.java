@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import net.jqwik.api.Arbitraries;
@@ -37,6 +38,26 @@ class FormatsTest {
     List<Object> array = new ArrayList<>(typed.values());
     array.add(null);
     assertRoundTrips(typed.type().array(), array);
+  }
+
+  @Test
+  void anArrayHasAtMostAHundredThousandElements() {
+    SqlType type = SqlType.INTEGER.array();
+    List<Object> most = Collections.nCopies(100_000, 1L);
+    assertEquals(most, TextFormat.parse(type, TextFormat.format(type, most, BERLIN), BERLIN));
+    List<Object> tooMany = Collections.nCopies(100_001, 1L);
+    String text = TextFormat.format(type, tooMany, BERLIN);
+    assertEquals(
+        "54000",
+        assertThrows(SqlException.class, () -> TextFormat.parse(type, text, BERLIN)).state());
+    ByteWriter binary = new ByteWriter();
+    BinaryFormat.write(binary, type, tooMany);
+    assertEquals(
+        "54000",
+        assertThrows(
+                SqlException.class,
+                () -> BinaryFormat.parse(type, binary.array(), 0, binary.size()))
+            .state());
   }
 
   @Property(tries = 5000)
