@@ -22,7 +22,7 @@ met in part, so we ran one site of 150 processes on 22 machines, at a fifth of i
 | 150 caches on 13 four-core machines, cold, 40,000 reads/s | next to nothing held after 70 s | no spare CPU, so the log lagged, so fetched blocks were dropped | blocks wait for the log; sites are warmed at a low rate |
 | The same, warm, 20,000 reads/s | two seconds after writes began the relay went silent; 128 changes of relay; six processes ran out of memory | see below | the tree follows machines; catch-up from a relay is bounded |
 | 150 on 22 machines, 48,000 reads/s, all three failures and a machine killed | steady through all of them; then the lagging partition **healed**, home stopped confirming writes for some seconds, and the site had not recovered 100 s later | see below | caches wait for repairs; home bounds catch-up; rations hold |
-| The same run again | in the performance page | | |
+| The same run again | the healing passed unseen, and the relay never changed; the figures are in the performance page | | |
 
 **The relay.** The tree's inner nodes were simply the first thirteen to join, wherever they ran, and
 each sent the whole log to twelve others over the network. We believe, though we did not trace it, that
