@@ -46,6 +46,11 @@ cache now claims its whole heap at the start. G1 spends less CPU on a read and w
 the memory, but its pauses put local reads over 5 ms when results churn, and the p99 matters most
 here. ZGC stays the default.
 
+Tried again on the finished cache (`bbe5c39`, seed 21, a 5 ms pause goal, one run of 40 s), G1 gave a
+p99 of 2.1-2.2 ms with 0.22-0.26% of reads over 5 ms, on 1.86 cores a site. ZGC gave 1.7-1.8 ms and
+0.10-0.12%, on 1.96. So G1 saves 5% of the CPU at this load and doubles the slow reads. The two were
+not compared flat out.
+
 ## A wrong turn in measuring
 
 To save time, scenarios were run two clusters at once on one machine. All four such runs were void:
