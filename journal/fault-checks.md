@@ -4,7 +4,7 @@
 
 The simulator does not run Ratis, RocksDB, QUIC, TLS or the PostgreSQL protocol, and it reads the
 order of commits from the durable log. A check of real processes has only what clients see. It was
-written from the brief and the manual, apart from the product, and shares no code with it.
+written from the stated promises and the manual, apart from the product, and shares no code with it.
 
 ## Replay at the labels, not a search for cycles
 

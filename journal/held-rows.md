@@ -67,8 +67,8 @@ Every one of these made a cold, overloaded site stay cold, and none showed in th
 work takes no time.
 
 - **Asking first was the bottleneck.** Each block was asked of a neighbour before home, three at a
-  time. Busy neighbours took 50 ms to say no, so a site fetched 13 blocks a second and needed 97 s for
-  what later took under 30. A neighbour that keeps lacking is now asked one time in sixteen.
+  time, so the pace was set by how soon a busy neighbour could say no. A site got 13 replies a second
+  from home, and needed 97 s to warm at scale 0.03. A neighbour that keeps lacking is now asked one time in sixteen.
 - **One step for each turn of the event loop** is a share that shrinks as the backlog grows. Steps now
   grow with their lateness.
 - **Blocks that arrived ahead of a lagging log were dropped** after a round trip's wait, like reads.

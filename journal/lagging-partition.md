@@ -31,8 +31,8 @@ Our first estimate was that holes could be left until the partition came back. T
 otherwise. A city has 100 hotels, 1.6 of them in any partition; after a minute at the standard write
 rate about half of all searches would cross a hole, which is 5 points of local share against an
 allowance of 3. So the owner of a hole fetches that row, and its other holders get it from the owner.
-That is one database read for each write to the partition, 2 per 1,000 of the site's reads, and a
-hole lasts one round trip.
+A hole then lasts one round trip. We expected 2 database reads per 1,000 of the site's reads, one for
+each write to the partition, and measured 4.8 with the reads that meet a hole and go home.
 
 A fetched row fills its hole only if the recent log shows nothing on that key since the fetch's
 snapshot. Rows that arrive late by repair go through the same test, so the two cannot race.

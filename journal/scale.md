@@ -43,7 +43,7 @@ second for a site; and a site that hears nothing sends 1,000 reads a second.
 
 ## What we had guessed wrong
 
-- That the failures in the brief were the dangerous moments. With summaries, lazy bulk updates and
+- That a lagging partition, a bulk update and a hot query were the dangerous moments. With summaries, lazy bulk updates and
   local refills they passed almost unseen. The danger was in recovery, when every node does the same
   thing at once.
 - That "two relays only cost a second stream" made relay changes free. Each change makes the site
