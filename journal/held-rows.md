@@ -34,9 +34,9 @@ about a million objects, where a tree of rows would be forty million.
 
 ## How much each node holds
 
-If everything in use fits, every node holds everything, and no read hops. We had not planned this,
-and it turned out to matter most: in the ten-node site, where 48% of reads hop to an owner, p99 was
-5.7 ms against 2 to 3 ms with three nodes that hold everything. Otherwise the site holds one copy, and
+If everything in use fits, every node holds everything, and no read hops. We had not planned this.
+In the ten-node site, where 48% of reads hop to an owner, p99 was 2.8 ms, against 1.75 ms with three
+nodes that hold everything. Otherwise the site holds one copy, and
 then a second.
 
 **A second holder, or warming from neighbours?** They are not alternatives: a neighbour can warm a
@@ -60,6 +60,10 @@ We expected the third to win, since only the next two months of each hotel are r
 chosen blindly hold the whole year. It lost on availability (40% home against 17%) and on searches
 (53% against 22%). Our reading is that fetching on demand brings a hotel's whole year too, and is paced
 so that it cannot churn the memory, so it converges slowly. We kept the second.
+
+It has a cost that we have not explained. At the standard size with a quarter of the memory, the p99 of
+reads answered in the site was 51 ms, against the baseline's 5.4. One profile, on a busy machine, showed
+the thread 60% used with no single culprit: recomputing took a fifth of it.
 
 ## What went wrong
 
