@@ -161,17 +161,20 @@ final class FetchAhead {
         installed -> {
           neighbourRequests--;
           odds.record(!installed.isEmpty());
-          KeyRange rest = installed.isEmpty() ? gap : remainder(gap, installed.getFirst().range());
-          if (!installed.isEmpty()) {
-
-            wake();
+          if (installed.isEmpty()) {
+            if (owned) {
+              forHome.addLast(gap);
+            } else {
+              underWay.remove(end(gap));
+            }
+            return;
           }
-          if (rest != null && !installed.isEmpty()) {
-            askNeighbour(neighbour, rest, owned, odds);
-          } else if (rest != null && owned) {
-            forHome.addLast(rest);
-          } else {
+          wake();
+          KeyRange rest = remainder(gap, installed.getFirst().range());
+          if (rest == null) {
             underWay.remove(end(gap));
+          } else {
+            askNeighbour(neighbour, rest, owned, odds);
           }
         });
   }

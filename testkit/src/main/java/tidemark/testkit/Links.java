@@ -69,11 +69,6 @@ public final class Links {
     return cut((from, to) -> from.site().equals(site) != to.site().equals(site));
   }
 
-  /** Cuts a node off from all others, both ways, until the result is run. */
-  public Runnable cutNode(String name) {
-    return cut((from, to) -> from.name().equals(name) != to.name().equals(name));
-  }
-
   /** Ends every cut. */
   public void heal() {
     cuts.clear();
