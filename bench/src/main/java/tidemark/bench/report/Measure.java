@@ -8,11 +8,12 @@ public record Measure(String node, String site, boolean database, Name name, dou
   public enum Name {
     CPU_SECONDS,
     DATABASE_READS,
+    FORWARDED_READS,
     RESIDENT_BYTES,
     WATERMARK_LAG_SECONDS;
 
     public boolean isCounter() {
-      return this == CPU_SECONDS || this == DATABASE_READS;
+      return this == CPU_SECONDS || this == DATABASE_READS || this == FORWARDED_READS;
     }
   }
 }

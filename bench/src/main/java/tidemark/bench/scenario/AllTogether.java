@@ -15,7 +15,7 @@ import tidemark.bench.workload.Workload;
  */
 record AllTogether(String site, int bulkRows) implements Scenario {
   private BulkUpdate bulk() {
-    return new BulkUpdate(site, bulkRows);
+    return new BulkUpdate(site, bulkRows, /* updates= */ true);
   }
 
   @Override

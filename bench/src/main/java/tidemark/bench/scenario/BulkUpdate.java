@@ -19,14 +19,17 @@ import tidemark.bench.workload.Workload;
  * A site first caches one result for each of many rows. Then one UPDATE changes all of those rows,
  * every 10 s for two minutes, while the results go on being read and small writes hit the same
  * rows.
+ *
+ * @param updates false gives the same reads with no update, to compare with where memory is short
  */
-record BulkUpdate(String site, int rows) implements Scenario {
+record BulkUpdate(String site, int rows, boolean updates) implements Scenario {
   private static final String AFFECTED = "affected";
   private static final String CACHING = "caching";
   private static final int CACHING_PER_SECOND = 20_000;
   private static final int AFFECTED_PER_SECOND = 2000;
   private static final int PERIOD_SECONDS = 10;
   private static final int ROUNDS = 12;
+  private static final int RECOVERY_SECONDS = 5;
 
   @Override
   public int seconds() {
@@ -75,7 +78,7 @@ record BulkUpdate(String site, int rows) implements Scenario {
           Long.MAX_VALUE,
           () -> result(fernway, ThreadLocalRandom.current().nextInt(rows)).withKind(AFFECTED));
     }
-    if (second >= firstRound() && (second - firstRound()) % PERIOD_SECONDS == 0) {
+    if (updates && second >= firstRound() && (second - firstRound()) % PERIOD_SECONDS == 0) {
       generator.write(fernway.raisePrices(hotels()));
     }
   }
@@ -109,13 +112,30 @@ record BulkUpdate(String site, int rows) implements Scenario {
             5),
         Target.note("p99 of affected reads, ms", affected.millis(99)),
         Target.note("local share of affected reads, %", affected.percentLocal()),
+        Target.note("p99 of reads answered in the site, ms", during.reads(site).local().millis(99)),
+        Target.note(
+            "the same in the worst second, ms",
+            during.peak(second -> second.reads(site).local().millis(99))),
+        Target.note(
+            "local share from 5 s into each round, %",
+            lateInRounds(during).reads(site).percentLocal()),
         new Target(
             "p99 of other commits at home, ms",
             during.writes(Cluster.HOME).where(series -> !series.kind().equals("bulk")).millis(99),
             50),
         Target.none("failed reads", during.reads().errors()),
         new Target(
-            "longest time in a round with the local share down, s", longestDip(before, during), 5));
+            "longest time in a round with the local share down, s",
+            longestDip(before, during),
+            RECOVERY_SECONDS));
+  }
+
+  private static Window lateInRounds(Window during) {
+    return new Window(
+        IntStream.range(0, during.length())
+            .filter(second -> second % PERIOD_SECONDS >= RECOVERY_SECONDS)
+            .mapToObj(during.seconds()::get)
+            .toList());
   }
 
   private double longestDip(Window before, Window during) {

@@ -25,6 +25,9 @@ record LaggingPartition(String site) implements Outage {
             before.reads(site).percentLocal() - during.reads(site).percentLocal(),
             3),
         Target.note("p99 during the lag, ms", during.reads(site).millis(99)),
+        Target.note(
+            "p99 of reads answered in the site before, ms", before.reads(site).local().millis(99)),
+        Target.note("the same during the lag, ms", during.reads(site).local().millis(99)),
         new Target(
             "extra database reads per 1,000 of the site's reads",
             1000 * extraDatabaseReads / during.reads(site).count(),

@@ -34,7 +34,8 @@ public interface Scenario {
       case "lag" -> new LaggingPartition(site);
       case "stall" -> new StalledLog(site);
       case "cut" -> new SiteCutOff(site);
-      case "bulk" -> new BulkUpdate(site, choice.bulkRows());
+      case "bulk" -> new BulkUpdate(site, choice.bulkRows(), /* updates= */ true);
+      case "bulk-reads" -> new BulkUpdate(site, choice.bulkRows(), /* updates= */ false);
       case "hot" -> new HotQuery();
       case "kill" -> new NodeKilled(site);
       case "restart" -> new SiteRestarted(site);

@@ -1,7 +1,10 @@
 package tidemark.bench.scenario;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import tidemark.bench.cluster.Cluster;
+import tidemark.bench.pg.Reply;
+import tidemark.bench.report.Operations;
 import tidemark.bench.report.Result;
 import tidemark.bench.report.Target;
 import tidemark.bench.report.Window;
@@ -27,6 +30,8 @@ record SiteRestarted(String site) implements Scenario {
   public List<Target> targets(Result result) {
     Window before = result.timed().part(0, CALM_SECONDS);
     Window after = result.timed().part(CALM_SECONDS + 3, seconds());
+    Window serving = after.part(secondsUntilServing(after), after.length());
+    Operations reads = serving.reads(site);
     return List.of(
         new Target(
             "extra database reads in the busiest second",
@@ -36,8 +41,30 @@ record SiteRestarted(String site) implements Scenario {
         Target.note("commit p99 at home after, ms", after.writes(Cluster.HOME).millis(99)),
         Target.none(
             "failed reads at other sites", after.reads().errors() - after.reads(site).errors()),
+        Target.note("seconds until the site answers again", secondsUntilServing(after)),
         Target.note(
-            "seconds from the start until the local share is back",
-            Outage.secondsToRecover(before, after, site)));
+            "seconds from then until the local share is back",
+            Outage.secondsToRecover(before, serving, site)),
+        Target.note(
+            "p99 of its answers in the worst second, ms",
+            serving.peak(second -> second.reads(site).millis(99))),
+        Target.note("seconds in which that was over 1,000 ms", secondsOver(serving, 1000)),
+        Target.note(
+            "reads refused since", reads.errors() - reads.outcome(Reply.Failed.UNSENT).count()),
+        Target.note(
+            "reads that found no connection since", reads.outcome(Reply.Failed.UNSENT).count()));
+  }
+
+  /** Up to the last second that began with no node to connect to. */
+  private int secondsUntilServing(Window after) {
+    double firstAnswer =
+        after.secondsUntil(second -> second.reads(site).count() > second.reads(site).errors());
+    return (int) Math.min(firstAnswer + 1, after.length());
+  }
+
+  private long secondsOver(Window window, double millis) {
+    return IntStream.range(0, window.length())
+        .filter(second -> window.second(second).reads(site).millis(99) > millis)
+        .count();
   }
 }

@@ -16,6 +16,9 @@ record SlowPartition(String site) implements Outage {
     return List.of(
         Target.note("reads over 5 ms before, %", before.reads(site).percentSlow()),
         new Target("reads over 5 ms during the minute, %", during.reads(site).percentSlow(), 1),
+        Target.note(
+            "fall in the local share, points",
+            before.reads(site).percentLocal() - during.reads(site).percentLocal()),
         new Target(
             "rise in the worst watermark lag, sampled each second, ms",
             during.worstWatermarkLagMillis(site::equals)

@@ -22,9 +22,11 @@ record StalledLog(String site) implements Outage {
             "reads answered by home, a second",
             (double) during.reads(site).outcome("home").count() / during.length(),
             HOME_BUDGET),
+        Target.note("database reads a second", during.databaseReads() / during.length()),
         Target.note("database reads in the busiest second", during.peak(Window::databaseReads)),
         Target.note("reads refused, %", 100.0 * refused.count() / during.reads(site).count()),
         Target.note("p99 time to a refusal, ms", refused.millisWithFailures(99)),
+        Target.note("p99 of reads answered, ms", during.reads(site).millis(99)),
         new Target(
             "commit p99 at home, ms (at most double)",
             during.writes(Cluster.HOME).millis(99),
