@@ -69,7 +69,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--scenario",
-      description = "steady (the default), slow, lag, stall, cut, bulk, hot, kill, restart or all.")
+      description =
+          "steady (the default), slow, lag, stall, cut, bulk, bulk-reads, hot, kill, restart or all.")
   private String scenarioName = "steady";
 
   @Option(

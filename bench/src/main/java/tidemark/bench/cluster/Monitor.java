@@ -116,6 +116,8 @@ public final class Monitor implements AutoCloseable {
               switch (line.split("[ {]", 2)[0]) {
                 case "tidemark_db_reads_total" ->
                     values.merge(Measure.Name.DATABASE_READS, valueOf(line), Double::sum);
+                case "tidemark_home_requests_total", "tidemark_home_shed_total" ->
+                    values.merge(Measure.Name.FORWARDED_READS, valueOf(line), Double::sum);
                 case "tidemark_watermark" -> {
                   if (valueOf(line) > 0) {
                     values.put(

@@ -55,7 +55,7 @@ record SiteRestarted(String site) implements Scenario {
             "reads that found no connection since", reads.outcome(Reply.Failed.UNSENT).count()));
   }
 
-  /** Up to the last second that began with no node to connect to. */
+  /** Through the second of the first answer, which began with no node to connect to. */
   private int secondsUntilServing(Window after) {
     double firstAnswer =
         after.secondsUntil(second -> second.reads(site).count() > second.reads(site).errors());

@@ -2,6 +2,7 @@ package tidemark.bench.scenario;
 
 import java.util.List;
 import tidemark.bench.cluster.Cluster;
+import tidemark.bench.report.Measure;
 import tidemark.bench.report.Operations;
 import tidemark.bench.report.Series;
 import tidemark.bench.report.Target;
@@ -19,9 +20,13 @@ record StalledLog(String site) implements Outage {
     Operations refused = during.reads(site).where(Series::failed);
     return List.of(
         new Target(
-            "reads answered by home, a second",
-            (double) during.reads(site).outcome("home").count() / during.length(),
+            "reads forwarded to home, a second",
+            during.measures(Measure.Name.FORWARDED_READS).mapToDouble(Measure::value).sum()
+                / during.length(),
             HOME_BUDGET),
+        Target.note(
+            "reads that those answered, a second",
+            (double) during.reads(site).outcome("home").count() / during.length()),
         Target.note("database reads a second", during.databaseReads() / during.length()),
         Target.note("database reads in the busiest second", during.peak(Window::databaseReads)),
         Target.note("reads refused, %", 100.0 * refused.count() / during.reads(site).count()),
