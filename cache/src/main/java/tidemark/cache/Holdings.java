@@ -95,7 +95,7 @@ final class Holdings {
 
   /** Runs a query over the held rows only to see what it reads and what is missing. */
   HeldSnapshot dryRun(Query query, Call call, List<Scanned> scanned) {
-    HeldSnapshot snapshot = rows.snapshot(log.provenTs(), /* stopsAtFirstGap= */ false);
+    HeldSnapshot snapshot = rows.snapshot(log.provenTs(), /* wantsGaps= */ () -> true);
     try {
       query.execute(call, snapshot, scanned);
     } catch (SqlException ignored) {

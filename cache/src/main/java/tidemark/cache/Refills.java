@@ -56,7 +56,16 @@ final class Refills {
     return running.containsKey(key);
   }
 
-  void refill(Holdings held, Query query, ResultKey key, Demand demand) {
+  /** Whether a refill for this read would start by gathering the rows that are missing here. */
+  boolean wouldGather(Holdings held, Query query, ResultKey key, Demand demand) {
+    Refill refill = running.get(key);
+    return demand.pinnedTs == 0
+        && (refill == null || !refill.mayServe(demand))
+        && (!demand.mayHop || owner(held, query, demand.call) == null);
+  }
+
+  /** The gaps are those that a run over held rows has just met. */
+  void refill(Holdings held, Query query, ResultKey key, Demand demand, List<Gap> gaps) {
     if (timeLeft(demand) <= 0) {
       demand.sink.fail(HomeClient.refusal());
       return;
@@ -67,8 +76,7 @@ final class Refills {
     }
     boolean shareable = demand.pinnedTs == 0 && !query.isVolatile();
     Refill refill = shareable ? running.get(key) : null;
-    // A read that a neighbour sent must not wait for that neighbour, whose view may differ.
-    if (refill != null && (demand.mayHop || refill.owner == null) && refill.endsInTimeFor(demand)) {
+    if (refill != null && refill.mayServe(demand)) {
       refill.add(demand);
       return;
     }
@@ -82,7 +90,7 @@ final class Refills {
     if (owner != null) {
       forwarder.toOwner(owner, demand, keeps, refill);
     } else {
-      refill.gatherOrGoHome(demand);
+      refill.gatherOrGoHome(demand, gaps);
     }
   }
 
@@ -122,18 +130,16 @@ final class Refills {
       waiterCount++;
     }
 
-    /** A read on its second try may be older than the sender, and cannot wait as long. */
-    boolean endsInTimeFor(Demand demand) {
-      return waiters.getFirst().deadlineNanos - demand.deadlineNanos < 300 * Scheduler.MILLIS;
+    /**
+     * A read that a neighbour sent must not wait for that neighbour, whose view may differ. One on
+     * its second try may be older than the sender, and cannot wait as long.
+     */
+    boolean mayServe(Demand demand) {
+      return (demand.mayHop || owner == null)
+          && waiters.getFirst().deadlineNanos - demand.deadlineNanos < 300 * Scheduler.MILLIS;
     }
 
-    void gatherOrGoHome(Demand sender) {
-      boolean rowsWouldDo =
-          parts.settings().holdRows()
-              && sender.pinnedTs == 0
-              && sender.floor.ts() <= held.log.provenTs();
-      List<Gap> gaps =
-          rowsWouldDo ? held.dryRun(query, sender.call, new ArrayList<>()).gaps() : List.of();
+    void gatherOrGoHome(Demand sender, List<Gap> gaps) {
       Consumer<Boolean> onGathered =
           hadAll -> {
             if (hadAll) {

@@ -1,19 +1,15 @@
 package tidemark.cache;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
-import tidemark.cache.rows.HeldSnapshot;
+import tidemark.cache.rows.HeldSnapshot.Gap;
 import tidemark.core.Metrics;
-import tidemark.core.SqlException;
 import tidemark.home.LogView;
 import tidemark.home.ResultKey;
 import tidemark.log.ProvenResult;
 import tidemark.log.RecentChanges;
 import tidemark.sql.Query;
-import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
 
 /**
@@ -22,19 +18,12 @@ import tidemark.sql.Scanned;
  * while it is refilled; by a refill.
  */
 final class Resolver {
-  /** Sightings after which even a query that is cheap to run again has its result kept. */
-  private static final int HOT = 4;
-
-  /** A run that reads this many rows costs more than keeping its result. */
-  private static final int COSTLY_ROWS = 32;
-
   private final LogWait logWait;
   private final Forwarder forwarder;
   private final Activity activity;
   private final Refills refills;
   private final boolean holdsRows;
-  private final Popularity popularity = new Popularity();
-  private final LongAdder recomputes;
+  private final LocalRuns localRuns;
   private @Nullable Holdings holdings;
 
   Resolver(CacheParts parts, Activity activity, Metrics metrics) {
@@ -43,7 +32,7 @@ final class Resolver {
     this.activity = activity;
     this.refills = new Refills(parts, forwarder, this::resolve);
     this.holdsRows = parts.settings().holdRows();
-    this.recomputes = metrics.counter("tidemark_recomputes_total", "Queries run over held rows");
+    this.localRuns = new LocalRuns(refills, metrics);
   }
 
   void onJoin(Holdings fresh) {
@@ -77,16 +66,18 @@ final class Resolver {
       forwarder.toHome(demand, demand.sink);
       return;
     }
-    if (holdsRows && !logIsBehind && recompute(held, query, key, demand, kept != null)) {
+    List<Gap> gaps =
+        holdsRows && !logIsBehind ? localRuns.answer(held, query, key, demand, kept) : List.of();
+    if (gaps == null) {
       return;
     }
     if (kept != null && acceptable) {
       if (!refills.isRunning(key)) {
-        refills.refill(held, query, key, demand.refillAfter(kept.throughTs()));
+        refills.refill(held, query, key, demand.refillAfter(kept.throughTs()), gaps);
       }
       deliver(demand, log, kept);
     } else {
-      refills.refill(held, query, key, demand);
+      refills.refill(held, query, key, demand, gaps);
     }
   }
 
@@ -101,44 +92,6 @@ final class Resolver {
       }
     }
     return kept;
-  }
-
-  /**
-   * Runs the query over held rows. Returns false, with the read unanswered, if some are missing.
-   */
-  private boolean recompute(
-      Holdings held, Query query, ResultKey key, Demand demand, boolean wasKept) {
-    long ts = demand.pinnedTs != 0 ? demand.pinnedTs : held.log.provenTs();
-    long catalogVersion = held.log.catalog().version();
-    if (ts < catalogVersion) {
-      return false;
-    }
-    HeldSnapshot snapshot = held.rows.snapshot(ts, /* stopsAtFirstGap= */ true);
-    List<Scanned> scanned = new ArrayList<>();
-    ResultRows rows;
-    try {
-      rows = query.execute(demand.call, snapshot, scanned);
-    } catch (SqlException error) {
-      if (snapshot.isComplete()) {
-        demand.sink.fail(error);
-      }
-      return snapshot.isComplete();
-    }
-    if (!snapshot.isComplete()) {
-      return false;
-    }
-    recomputes.increment();
-    long fromTs = Math.max(snapshot.changedTs(), catalogVersion);
-    if (!query.isVolatile()
-        && (wasKept || snapshot.cost() >= COSTLY_ROWS || popularity.sight(key.hashCode()) >= HOT)) {
-      // Checking the log is worth no more steps than running the query again takes.
-      int checkSteps = COSTLY_ROWS + snapshot.cost();
-      held.results.put(
-          key, new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps));
-    }
-    demand.deliver(
-        new Fill(rows, demand.wantsProof ? scanned : List.of(), catalogVersion, fromTs, ts));
-    return true;
   }
 
   private static void deliver(Demand demand, LogView log, ProvenResult result) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import tidemark.api.Slice;
 import tidemark.core.KeyRange;
@@ -53,9 +54,14 @@ public final class HeldRows {
     return bytes;
   }
 
-  /** The rows as they were at a timestamp that the log has reached, for one query. */
-  public HeldSnapshot snapshot(long ts, boolean stopsAtFirstGap) {
-    return new HeldSnapshot(this, log, ts, ++users, stopsAtFirstGap);
+  /**
+   * The rows as they were at a timestamp that the log has reached, for one query.
+   *
+   * @param wantsGaps asked at the first missing rows: whether to go on and note all that are
+   *     missing
+   */
+  public HeldSnapshot snapshot(long ts, BooleanSupplier wantsGaps) {
+    return new HeldSnapshot(this, log, ts, ++users, wantsGaps);
   }
 
   /** Takes the next row changes of the log, which have no bulk change between them. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Slice;
 import tidemark.core.KeyRange;
@@ -42,7 +43,7 @@ public final class HeldSnapshot implements RowSource {
   private final RecentChanges log;
   private final long ts;
   private final long user;
-  private final boolean stopsAtFirstGap;
+  private final BooleanSupplier wantsGaps;
   private List<Gap> gaps = List.of();
   private @Nullable HeldIndex lastIndex;
   private @Nullable Prefetcher prefetched;
@@ -52,12 +53,12 @@ public final class HeldSnapshot implements RowSource {
   private int rowsRead;
   private int checkpoints;
 
-  HeldSnapshot(HeldRows rows, RecentChanges log, long ts, long user, boolean stopsAtFirstGap) {
+  HeldSnapshot(HeldRows rows, RecentChanges log, long ts, long user, BooleanSupplier wantsGaps) {
     this.rows = rows;
     this.log = log;
     this.ts = ts;
     this.user = user;
-    this.stopsAtFirstGap = stopsAtFirstGap;
+    this.wantsGaps = wantsGaps;
   }
 
   /** Whether every scan got all that it asked for. */
@@ -172,11 +173,14 @@ public final class HeldSnapshot implements RowSource {
 
   private boolean missing(KeyRange range, boolean descending) {
     if (complete) {
+      if (!wantsGaps.getAsBoolean()) {
+        throw giveUp();
+      }
       complete = false;
       gaps = new ArrayList<>();
     }
     gaps.add(new Gap(range, descending));
-    if (stopsAtFirstGap || gaps.size() >= MAX_GAPS) {
+    if (gaps.size() >= MAX_GAPS) {
       throw stop();
     }
     return false;

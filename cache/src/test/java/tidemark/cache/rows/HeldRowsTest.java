@@ -189,7 +189,7 @@ class HeldRowsTest {
     KeyRange range = range(80);
     boolean descending = random.nextBoolean();
     long ts = random.nextInt(4) == 0 ? Math.max(1, now() - random.nextInt(30)) : now();
-    HeldSnapshot snapshot = held.snapshot(ts, random.nextBoolean());
+    HeldSnapshot snapshot = held.snapshot(ts, random::nextBoolean);
     if (random.nextBoolean()) {
       snapshot.prefetch(
           random.nextBoolean() ? List.of(range, range(80)) : List.of(range(80), range));

@@ -59,7 +59,7 @@ class PrefetchedJoinTest {
     hold(KeyRange.all(index("nights", 0)));
     List<Scanned> expected = new ArrayList<>();
     List<Scanned> actual = new ArrayList<>();
-    HeldSnapshot snapshot = held.snapshot(1, true);
+    HeldSnapshot snapshot = held.snapshot(1, () -> false);
     assertEquals(run(sql, TABLES, expected), run(sql, snapshot, actual));
     assertEquals(expected, actual);
     assertTrue(snapshot.isComplete());
@@ -70,7 +70,8 @@ class PrefetchedJoinTest {
     hold(KeyRange.all(index("nights", 0)));
     SqlException error =
         assertThrows(
-            SqlException.class, () -> run(DIVIDING, held.snapshot(1, true), new ArrayList<>()));
+            SqlException.class,
+            () -> run(DIVIDING, held.snapshot(1, () -> false), new ArrayList<>()));
     assertEquals("22012", error.state());
   }
 
@@ -79,10 +80,10 @@ class PrefetchedJoinTest {
     hold(new KeyRange(index("nights", 0), new byte[0], Keys.of(900L)));
     String sql =
         "SELECT n.price FROM hotels h JOIN nights n ON n.hotel = h.id WHERE h.id > 897 ORDER BY h.id LIMIT ";
-    HeldSnapshot within = held.snapshot(1, false);
+    HeldSnapshot within = held.snapshot(1, () -> true);
     assertEquals(TABLES.execute(sql + 24), run(sql + 24, within, new ArrayList<>()));
     assertTrue(within.isComplete());
-    HeldSnapshot beyond = held.snapshot(1, false);
+    HeldSnapshot beyond = held.snapshot(1, () -> true);
     run(sql + 25, beyond, new ArrayList<>());
     assertFalse(beyond.isComplete());
   }

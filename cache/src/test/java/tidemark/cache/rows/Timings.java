@@ -181,7 +181,7 @@ final class Timings {
     Call call = tables.call(sql, arguments);
     Query query = (Query) tables.plan(call.shape());
     return () -> {
-      HeldSnapshot snapshot = all.snapshot(log.provenTs(), true);
+      HeldSnapshot snapshot = all.snapshot(log.provenTs(), () -> false);
       if (query.execute(call, snapshot, new ArrayList<>()).count() == 0) {
         throw new IllegalStateException("no rows for " + sql);
       }
