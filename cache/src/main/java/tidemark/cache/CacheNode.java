@@ -174,7 +174,7 @@ public final class CacheNode implements Backend {
     if (held == null || query == null) {
       return List.of("Runs at home.");
     }
-    return Explanation.of(query, call, held, placement);
+    return Explanation.of(query, call, held);
   }
 
   @Override

@@ -36,6 +36,9 @@ final class DemandFetch {
   /** So few that asking for them costs next to nothing, even in vain. */
   private static final int FEW_GAPS = 4;
 
+  /** The nearest holder may have only just taken a block over from a dead node. */
+  private static final int MAX_HOLDERS_ASKED = 2;
+
   /** Misses after which a range is worth holding: one read once is better kept as a result. */
   private static final int WORTH_HOLDING = 2;
 
@@ -67,39 +70,58 @@ final class DemandFetch {
     if (first == null || (many && !first.gathered.isWorthTrying())) {
       return false;
     }
-    Map<Peer, List<KeyRange>> byHolder = new LinkedHashMap<>();
+    return askHolders(
+        gaps,
+        0,
+        hadAll -> {
+          if (many) {
+            first.gathered.record(hadAll);
+          }
+          done.accept(hadAll);
+        });
+  }
+
+  /** Asks each gap's holder of the given choice, and then the next one for what those lacked. */
+  private boolean askHolders(List<Gap> gaps, int choice, Consumer<Boolean> done) {
+    Map<Peer, Map<KeyRange, Gap>> byHolder = new LinkedHashMap<>();
     for (Gap gap : gaps) {
       IndexPlan index = plan.of(gap.range().indexId());
       if (index == null || index.blocks == null) {
         return false;
       }
       KeyRange range = index.blocks.clip(gap.range(), gap.descending());
-      long hash = index.blocks.hash(index.blocks.blockOf(range.low()));
-      Peer holder = parts.placement().bestNeighbour(hash);
-      boolean onlyCopyIsMine = index.share.copies() < 2 && parts.placement().rank(hash) == 0;
-      if (holder == null || onlyCopyIsMine || !index.share.hasRoomFor(hash)) {
+      List<Peer> holders =
+          plan.holders(index, index.blocks.hash(index.blocks.blockOf(range.low())));
+      if (choice >= Math.min(holders.size(), MAX_HOLDERS_ASKED)) {
         return false;
       }
-      byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(range);
+      byHolder.computeIfAbsent(holders.get(choice), _ -> new LinkedHashMap<>()).put(range, gap);
     }
     int[] repliesLeft = {byHolder.size()};
-    int[] rangesLeft = {gaps.size()};
+    List<Gap> lacking = new ArrayList<>();
     byHolder.forEach(
-        (holder, ranges) ->
+        (holder, asked) ->
             fetcher.fromNeighbour(
                 holder,
-                ranges,
+                List.copyOf(asked.keySet()),
                 HeldRows.UNPLANNED,
                 installed -> {
-                  rangesLeft[0] -= installed.size();
-                  if (--repliesLeft[0] == 0) {
-                    if (many) {
-                      first.gathered.record(rangesLeft[0] == 0);
-                    }
-                    done.accept(rangesLeft[0] == 0);
+                  if (installed.size() < asked.size()) {
+                    asked.keySet().removeIf(range -> isStartedBy(installed, range));
+                    lacking.addAll(asked.values());
+                  }
+                  if (--repliesLeft[0] == 0
+                      && (lacking.isEmpty() || !askHolders(lacking, choice + 1, done))) {
+                    done.accept(lacking.isEmpty());
                   }
                 }));
     return true;
+  }
+
+  private static boolean isStartedBy(List<Slice> slices, KeyRange range) {
+    return slices.stream()
+        .map(Slice::range)
+        .anyMatch(got -> got.indexId() == range.indexId() && got.contains(range.low()));
   }
 
   /** Fetches from home those gaps that keep being missed and that nothing else will bring. */

@@ -26,7 +26,7 @@ final class Explanation {
 
   private Explanation() {}
 
-  static List<String> of(Query query, Call call, Holdings held, Placement placement) {
+  static List<String> of(Query query, Call call, Holdings held) {
     Catalog catalog = held.log.catalog();
     List<Scanned> scanned = new ArrayList<>();
     HeldSnapshot run = held.dryRun(query, call, scanned);
@@ -36,7 +36,7 @@ final class Explanation {
     List<String> lines = new ArrayList<>();
     byScan.values().forEach(ranges -> describe(ranges, catalog, lines));
     KeyRange first = query.firstRange(call);
-    Peer owner = first == null ? null : placement.owner(held.plan.placementHash(first));
+    Peer owner = first == null ? null : held.plan.runner(first);
     lines.add("Owner: " + (owner == null ? "this node" : owner.name()));
     lines.add("Result: " + keeping(query, call, held));
     lines.add("Refill: " + refill(run));

@@ -23,6 +23,10 @@ import tidemark.core.Scheduler;
 final class FetchAhead {
   private static final int BUSY_WORK = 400;
   private static final int IDLE_WORK = 200;
+
+  /** After a whole round with nothing missing. What is known to make gaps calls {@link #wake}. */
+  private static final int SETTLED_WORK = 10;
+
   private static final int MAX_STRIDE = 32;
   private static final int MAX_NEIGHBOUR_REQUESTS = 8;
 
@@ -51,6 +55,7 @@ final class FetchAhead {
   private int block;
   private int round = 1;
   private int busyThroughRound;
+  private int gapsSeenInRound;
   private int planVersion;
   private int neighbourRequests;
   private int homeRequests;
@@ -94,7 +99,8 @@ final class FetchAhead {
       wake();
     }
     copiesLeft = stride * MAX_COPIES_PER_STEP;
-    workLeft = isBusy() ? stride * BUSY_WORK : IDLE_WORK;
+    int idleWork = gapsSeenInRound >= round - 1 ? IDLE_WORK : SETTLED_WORK;
+    workLeft = isBusy() ? stride * BUSY_WORK : idleWork;
     advance();
     sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
   }
@@ -126,26 +132,28 @@ final class FetchAhead {
 
   private void visit(IndexPlan index, Blocks blocks, int number) {
     long hash = blocks.hash(number);
-    int rank = parts.placement().rank(hash);
-    if (rank >= index.share.copies() || !index.share.hasRoomFor(hash)) {
+    if (!index.share.hasRoomFor(hash)
+        || !parts.placement().ranksWithin(index.share.copies(), hash)) {
       return;
     }
     List<KeyRange> gaps = index.held.gaps(blocks.range(number), round);
     if (gaps.isEmpty() || rows.bytes() >= parts.settings().crowdedRowBytes()) {
       return;
     }
+    gapsSeenInRound = round;
     // One range over all the gaps: a block is small, and each range is a read of the database.
     KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
     if (underWay.contains(end(gap))) {
       return;
     }
     // In a cold site nobody has anything, and waiting to hear so would hold up every block.
-    Odds odds = rank == 0 ? index.backedUp : index.atOwners;
+    boolean owned = parts.placement().owner(hash) == null;
+    Odds odds = owned ? index.backedUp : index.atOwners;
     Peer neighbour = parts.placement().bestNeighbour(hash);
     if (neighbour != null && odds.isWorthTrying()) {
       underWay.add(end(gap));
-      askNeighbour(neighbour, gap, rank == 0, odds);
-    } else if (rank == 0) {
+      askNeighbour(neighbour, gap, owned, odds);
+    } else if (owned) {
       underWay.add(end(gap));
       forHome.addLast(gap);
     }

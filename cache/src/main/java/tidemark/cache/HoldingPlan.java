@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Layout;
+import tidemark.api.Peer;
 import tidemark.cache.rows.HeldIndex;
 import tidemark.cache.rows.HeldRows;
 import tidemark.core.KeyRange;
@@ -84,6 +86,7 @@ final class HoldingPlan {
   private List<IndexPlan> planned = List.of();
   private long updatedNanos;
   private int version;
+  private boolean machineSuffices;
 
   HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
     this.scheduler = parts.scheduler();
@@ -118,6 +121,27 @@ final class HoldingPlan {
     return plan != null && plan.blocks != null && plan.share.fraction() > 0
         ? plan.blocks.hash(plan.blocks.blockOf(low))
         : Keys.hash(low, 0, Keys.firstColumnLength(low, 0, low.length));
+  }
+
+  /** The node that runs a query which starts from a range, or null if it is this one. */
+  @Nullable Peer runner(KeyRange first) {
+    return nearestOwner(placementHash(first));
+  }
+
+  /** The neighbours that should hold a block, the one to ask first at the front. */
+  List<Peer> holders(IndexPlan index, long blockHash) {
+    if (!index.share.hasRoomFor(blockHash)) {
+      return List.of();
+    }
+    Peer second = index.share.copies() > 1 ? placement.second(blockHash) : null;
+    return Stream.of(nearestOwner(blockHash), placement.owner(blockHash), second)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable Peer nearestOwner(long hash) {
+    return machineSuffices ? placement.ownerOnThisMachine(hash) : placement.owner(hash);
   }
 
   void update() {
@@ -211,7 +235,13 @@ final class HoldingPlan {
             .sorted(Comparator.comparingDouble(IndexPlan::worth).reversed())
             .toList();
     List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
-    List<Share> shares = Share.divide(sizes, settings.settledRowBytes(), placement.size());
+    SiteSize site = placement.siteSize();
+    List<Share> shares = Share.divide(sizes, settings.settledRowBytes(), site);
+    // Where each node holds everything a read hops only while rows are missing, and then the
+    // site's owner is the likeliest to have them.
+    machineSuffices =
+        shares.stream().allMatch(share -> share.isOnEachMachine(site))
+            && !shares.stream().allMatch(Share.ALL::equals);
     for (int i = 0; i < wanted.size(); i++) {
       version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
       wanted.get(i).share = shares.get(i);

@@ -111,6 +111,7 @@ final class Holdings {
   void dropEverything() {
     results.clear();
     rows.clear();
+    fetchAhead.wake();
   }
 
   void retire() {

@@ -173,7 +173,7 @@ final class Neighbours implements Network.Receiver {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private static int code(Ask ask) {
+  static int code(Ask ask) {
     return ask.ordinal();
   }
 }

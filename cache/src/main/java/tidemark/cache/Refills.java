@@ -98,7 +98,7 @@ final class Refills {
   private @Nullable Peer owner(Holdings held, Query query, Call call) {
     try {
       KeyRange first = query.firstRange(call);
-      return first == null ? null : parts.placement().owner(held.plan.placementHash(first));
+      return first == null ? null : held.plan.runner(first);
     } catch (SqlException e) {
       return null;
     }

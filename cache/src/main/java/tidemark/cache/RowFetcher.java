@@ -46,14 +46,16 @@ final class RowFetcher {
    * @param done gets the slices that were taken in, none after a failure
    */
   void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
+    boolean forRead = round == HeldRows.UNPLANNED;
+    boolean compressed = !forRead && !parts.placement().isOnThisMachine(peer);
     parts
         .neighbours()
         .ask(
             peer,
             Neighbours.Ask.ROWS,
-            out -> out.bool(round == HeldRows.UNPLANNED).list(ranges, KeyRange::writeTo),
-            round == HeldRows.UNPLANNED ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS,
-            Fetched::readFrom,
+            out -> out.bool(forRead).bool(compressed).list(ranges, KeyRange::writeTo),
+            forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS,
+            compressed ? Fetched::decompress : Fetched::readFrom,
             installing(round, done));
   }
 
@@ -64,11 +66,13 @@ final class RowFetcher {
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
     boolean forRead = in.bool();
+    boolean compressed = in.bool();
     List<KeyRange> ranges = in.list(KeyRange::readFrom);
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
     List<Slice> slices =
         rows.copy(ranges, MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()), forRead);
-    reply.succeed(new Fetched(history.id(), slices)::writeTo);
+    Fetched fetched = new Fetched(history.id(), slices);
+    reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
   }
 
   private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {

@@ -6,9 +6,12 @@ import static tidemark.cache.Scene.cheapest;
 import static tidemark.cache.Scene.price;
 import static tidemark.cache.Scene.text;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tidemark.api.Network.Service;
+import tidemark.api.Peer;
 import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.core.Keys;
@@ -23,7 +26,11 @@ class LocalRefillTest {
   private static final long SHARDED = 128 << 10;
 
   private static Scene warm(int nodes, long memoryBytes) {
-    Scene scene = Scene.withRows(nodes, memoryBytes);
+    return warm(nodes, nodes, memoryBytes);
+  }
+
+  private static Scene warm(int nodes, int machines, long memoryBytes) {
+    Scene scene = Scene.withRows(nodes, machines, memoryBytes);
     scene.loadHotels();
     for (int round = 0; round < 12; round++) {
       for (int node = 0; node < nodes; node++) {
@@ -115,6 +122,61 @@ class LocalRefillTest {
           "[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(4, cheapest(city, 30), 0));
     }
     assertEquals(before, scene.databaseReads());
+  }
+
+  @Test
+  void readsStayOnAMachineWhoseNodesHoldEverythingBetweenThem() {
+    Scene scene = warm(30, 3, SHARDED);
+    List<Peer> askedAfar = new ArrayList<>();
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, to, service, lane, message) -> {
+              boolean isRead =
+                  service == Service.SITE && message[0] == Neighbours.code(Neighbours.Ask.READ);
+              if (isRead && !from.host().equals(to.host())) {
+                askedAfar.add(to);
+              }
+            });
+    long before = scene.databaseReads();
+    assertEveryPriceAndCityIsLocal(scene, 0);
+    assertEquals(List.of(), askedAfar);
+    assertEquals(before, scene.databaseReads());
+  }
+
+  @Test
+  void aMachineThatLosesNodesBorrowsTheirRowsFromAnother() {
+    Scene scene = warm(30, 3, SHARDED);
+    long before = scene.databaseReads();
+    for (int node = 3; node < 15; node += 3) {
+      scene.process(node).kill();
+    }
+    scene.pass(50);
+    assertEveryPriceAndCityIsLocal(scene, 0);
+    assertEquals(before, scene.databaseReads());
+  }
+
+  @Test
+  void theSecondCopyOutlivesTheMachineOfTheFirst() {
+    Scene scene = warm(10, 2, SHARDED + (32 << 10));
+    long before = scene.databaseReads();
+    for (int node = 1; node < 10; node += 2) {
+      scene.process(node).kill();
+    }
+    scene.pass(50);
+    assertEveryPriceAndCityIsLocal(scene, 0);
+    assertEquals(before, scene.databaseReads());
+  }
+
+  private static void assertEveryPriceAndCityIsLocal(Scene scene, int node) {
+    for (int hotel = 0; hotel < 100; hotel++) {
+      assertLocal("[[%d]]".formatted(100 + hotel), scene.read(node, price(hotel, 50), 0));
+    }
+    for (int city = 0; city < 10; city++) {
+      assertLocal(
+          "[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(node, cheapest(city, 30), 0));
+    }
   }
 
   @Test

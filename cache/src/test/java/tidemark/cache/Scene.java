@@ -63,9 +63,16 @@ final class Scene {
   private final CacheSettings settings;
   private final List<Peer> replicas;
   private final Backend direct;
+  private final int machines;
   private long writes;
 
   Scene(int nodes, CacheSettings settings, HomeLimits limits) {
+    this(nodes, nodes, settings, limits);
+  }
+
+  /** Node {@code n} is on machine {@code n % machines}. */
+  Scene(int nodes, int machines, CacheSettings settings, HomeLimits limits) {
+    this.machines = machines;
     this.settings = settings;
     world.links().setRoundTrip(SITE, ROUND_TRIP);
     SimNode db = world.start(MemoryDatabase.NAME, "home");
@@ -86,8 +93,15 @@ final class Scene {
   }
 
   static Scene withRows(int nodes, long memoryBytes) {
+    return withRows(nodes, nodes, memoryBytes);
+  }
+
+  static Scene withRows(int nodes, int machines, long memoryBytes) {
     return new Scene(
-        nodes, new CacheSettings(memoryBytes, Set.of(), Set.of(), true), HomeLimits.DEFAULT);
+        nodes,
+        machines,
+        new CacheSettings(memoryBytes, Set.of(), Set.of(), true),
+        HomeLimits.DEFAULT);
   }
 
   static Scene resultsOnly(int nodes) {
@@ -96,7 +110,9 @@ final class Scene {
   }
 
   void start(int node) {
-    SimNode process = world.start(SITE + "-" + node, SITE);
+    SimNode process =
+        world.start(
+            new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
     SiteFeed feed = new SiteFeed(process, process, replicas, world.newRandom(), Metrics.NONE);
     processes.put(node, process);
     caches.put(

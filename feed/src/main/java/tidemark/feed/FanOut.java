@@ -19,10 +19,10 @@ final class FanOut {
   /** Those to which a member of the view passes the log. The view starts with the relay. */
   static List<Peer> children(List<Peer> view, Peer member) {
     Map<String, List<Peer>> machines = new LinkedHashMap<>();
-    view.forEach(peer -> machines.computeIfAbsent(host(peer), _ -> new ArrayList<>()).add(peer));
+    view.forEach(peer -> machines.computeIfAbsent(peer.host(), _ -> new ArrayList<>()).add(peer));
     List<Peer> firsts = machines.values().stream().map(List::getFirst).toList();
     List<Peer> children = new ArrayList<>(below(firsts, member, BETWEEN_MACHINES));
-    children.addAll(below(machines.getOrDefault(host(member), List.of()), member, ON_A_MACHINE));
+    children.addAll(below(machines.getOrDefault(member.host(), List.of()), member, ON_A_MACHINE));
     return children;
   }
 
@@ -30,9 +30,5 @@ final class FanOut {
     int place = tree.indexOf(member);
     int first = place < 0 ? tree.size() : Math.min(width * place + 1, tree.size());
     return tree.subList(first, Math.min(first + width, tree.size()));
-  }
-
-  private static String host(Peer peer) {
-    return peer.address().replaceFirst(":\\d+$", "");
   }
 }

@@ -9,7 +9,10 @@ import tidemark.api.Slice;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
-/** Slices, with the history that they come from. They cross between sites compressed. */
+/**
+ * Slices, with the history that they come from. They cross between machines compressed, unless a
+ * read waits for them.
+ */
 public record Fetched(UUID history, List<Slice> slices) {
   private static final int COMPRESSION_LEVEL = 3;
 
@@ -21,14 +24,14 @@ public record Fetched(UUID history, List<Slice> slices) {
     return new Fetched(in.uuid(), in.list(Slice::readFrom));
   }
 
-  byte[] compress() {
+  public byte[] compress() {
     ByteWriter plain = new ByteWriter();
     writeTo(plain);
     byte[] packed = Zstd.compress(plain.toBytes(), COMPRESSION_LEVEL);
     return new ByteWriter(packed.length + 20).varLong(plain.size()).bytes(packed).toBytes();
   }
 
-  static Fetched decompress(ByteReader in) {
+  public static Fetched decompress(ByteReader in) {
     int size = in.varInt();
     if (size > Network.MAX_MESSAGE_BYTES) {
       throw ByteReader.malformed();

@@ -74,8 +74,10 @@ final class Cluster {
     }
     for (Scenario.Site site : scenario.sites()) {
       world.links().setRoundTrip(site.name(), site.roundTripNanos());
+      int hosts = Math.max(2, site.nodes() / 10);
       for (int i = 1; i <= site.nodes(); i++) {
-        caches.add(new Peer(site.name() + "-" + i, site.name(), site.name() + "-" + i));
+        String address = "%s-host-%d:%d".formatted(site.name(), i % hosts, i);
+        caches.add(new Peer(site.name() + "-" + i, site.name(), address));
       }
     }
     replicas.forEach(this::start);

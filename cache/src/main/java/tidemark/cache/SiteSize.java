@@ -1,0 +1,14 @@
+package tidemark.cache;
+
+/**
+ * How many a site has, as one node sees it.
+ *
+ * @param nodesHere on that node's own machine
+ */
+record SiteSize(int nodes, int machines, int nodesHere) {
+  /** The part of an index that the node holds when the site has this many copies of it. */
+  double partHeld(int copies) {
+    double even = (double) Math.min(copies, nodes) / nodes;
+    return copies < machines ? even : Math.max(even, 1.0 / nodesHere);
+  }
+}
