@@ -33,6 +33,11 @@ final class Changes {
   private final Map<Integer, TableChanges> tables = new TreeMap<>();
 
   private final List<Run> runs = new ArrayList<>();
+
+  /** Rows that await the first {@link #freeze}, and that no statement sees. No key is in two. */
+  private final List<Run> packed = new ArrayList<>();
+
+  private long packedBytes;
   private TreeLayer rows = new TreeLayer();
   private long touchedBytes;
   private @Nullable Catalog newCatalog;
@@ -57,6 +62,10 @@ final class Changes {
     copy.touchedBytes = touchedBytes;
     copy.newCatalog = newCatalog;
     return copy;
+  }
+
+  StoreLimits limits() {
+    return limits;
   }
 
   /** The rows written since the last {@link #freeze}. */
@@ -89,11 +98,13 @@ final class Changes {
 
   /** Whether the rows are too many to ride with their commit. */
   boolean needsStaging() {
-    return rows.size() > limits.bulkRows() || rows.bytes() > limits.chunkBytes();
+    return !packed.isEmpty()
+        || rows.size() > limits.bulkRows()
+        || rows.bytes() > limits.chunkBytes();
   }
 
   long memoryBytes() {
-    long bytes = rows.bytes() + (long) BYTES_PER_ENTRY * rows.size();
+    long bytes = packedBytes + rows.bytes() + (long) BYTES_PER_ENTRY * rows.size();
     for (Run run : runs) {
       bytes += run.bytes();
     }
@@ -164,11 +175,31 @@ final class Changes {
 
   /** Packs the rows written so far into a run. No statement may follow. */
   Run freeze(Catalog catalog) {
-    tables.forEach((id, table) -> table.cover(table(catalog, id), rows));
-    Run run = Run.of(rows, limits.chunkBytes());
+    pack();
+    Run run = Packer.merge(packed, limits.chunkBytes());
+    packed.clear();
+    packedBytes = 0;
+    tables.forEach((id, table) -> table.cover(table(catalog, id), run.asOf(0)));
     runs.add(run);
-    rows = new TreeLayer();
     return run;
+  }
+
+  /** Makes the rows written so far compact. No statement may follow. */
+  void pack() {
+    Run run = Packer.pack(rows, limits.chunkBytes());
+    packed.add(run);
+    packedBytes += run.bytes();
+    rows = new TreeLayer();
+  }
+
+  /** Adds what the same statement has done to other rows. */
+  void absorb(Changes part) {
+    rows.putAll(part.rows);
+    packed.addAll(part.packed);
+    packedBytes += part.packedBytes;
+    part.tables.forEach(
+        (id, theirs) ->
+            tables.merge(id, theirs, (own, _) -> own.absorb(theirs, limits.bulkRows())));
   }
 
   List<LogRecord> records(Plans plans, long commitTs) {

@@ -40,7 +40,7 @@ final class Commit {
     List<Run> unlisted = List.of();
     if (changes.isBulk()) {
       unlisted = new ArrayList<>(changes.runs());
-      unlisted.add(Run.of(changes.rows(), Integer.MAX_VALUE));
+      unlisted.add(Packer.pack(changes.rows(), Integer.MAX_VALUE));
     }
     long rows = rowsSoFar + listed.size();
     for (Run run : unlisted) {

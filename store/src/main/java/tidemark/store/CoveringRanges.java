@@ -1,13 +1,11 @@
 package tidemark.store;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import tidemark.core.KeyRange;
 
 /** A few ranges of one index that between them hold every key of a large commit. */
@@ -15,8 +13,8 @@ final class CoveringRanges {
   private static final int FIRST_CUTS = 200;
   private static final int LATER_CUTS = 8;
 
-  /** The space before a key, and how many leading bytes the key shares with the one before. */
-  private record Gap(int before, int shared) {}
+  /** The space between two keys, and how many leading bytes they share. */
+  private record Gap(byte[] below, byte[] above, int shared) {}
 
   private final int indexId;
 
@@ -28,42 +26,48 @@ final class CoveringRanges {
   }
 
   /** Widens the ranges to these rows. It cuts where neighbours share least, at the likely gaps. */
-  void cover(TreeLayer rows) {
-    List<byte[]> keys = new ArrayList<>();
-    rows.forEach(
-        indexId,
-        (key, _) -> {
-          if (!covers(key)) {
-            keys.add(key);
-          }
-        });
-    if (keys.isEmpty()) {
-      return;
+  void cover(Layer rows) {
+    Cursor keys = rows.scan(StorageKeys.startOf(indexId), StorageKeys.endOf(indexId), false);
+    int most = ranges.isEmpty() ? FIRST_CUTS : LATER_CUTS;
+    PriorityQueue<Gap> widest =
+        new PriorityQueue<>(Comparator.comparingInt(Gap::shared).reversed());
+    byte[] first = null;
+    byte[] last = null;
+    while (keys != null && keys.next()) {
+      byte[] key = keys.key();
+      if (!covers(key)) {
+        if (last == null) {
+          first = key;
+        } else {
+          offer(last, key, widest, most);
+        }
+        last = key;
+      }
     }
-    int first = 0;
-    for (int end : cuts(keys, ranges.isEmpty() ? FIRST_CUTS : LATER_CUTS)) {
-      ranges.subMap(keys.get(first), keys.get(end - 1)).clear();
-      ranges.put(keys.get(first), keys.get(end - 1));
-      first = end;
+    if (first != null && last != null) {
+      for (Gap gap :
+          widest.stream().sorted(Comparator.comparing(Gap::below, StorageKeys.ORDER)).toList()) {
+        put(first, gap.below);
+        first = gap.above;
+      }
+      put(first, last);
     }
   }
 
-  /** Where each range ends, in order. */
-  private static List<Integer> cuts(List<byte[]> keys, int most) {
-    PriorityQueue<Gap> widest =
-        new PriorityQueue<>(Comparator.comparingInt(Gap::shared).reversed());
-    for (int i = 1; i < keys.size(); i++) {
-      int shared = Arrays.mismatch(keys.get(i - 1), keys.get(i));
-      if ((widest.size() < most || shared < widest.element().shared)
-          && !areConsecutive(keys.get(i - 1), keys.get(i), shared)) {
-        widest.add(new Gap(i, shared));
-        if (widest.size() > most) {
-          widest.remove();
-        }
+  private static void offer(byte[] below, byte[] above, PriorityQueue<Gap> widest, int most) {
+    int shared = Arrays.mismatch(below, above);
+    if ((widest.size() < most || shared < widest.element().shared)
+        && !areConsecutive(below, above, shared)) {
+      widest.add(new Gap(below, above, shared));
+      if (widest.size() > most) {
+        widest.remove();
       }
     }
-    return Stream.concat(widest.stream().map(Gap::before).sorted(), Stream.of(keys.size()))
-        .toList();
+  }
+
+  private void put(byte[] first, byte[] last) {
+    ranges.subMap(first, last).clear();
+    ranges.put(first, last);
   }
 
   /** Whether the keys differ only in their last byte, by one, as the ids of a table mostly do. */

@@ -12,7 +12,7 @@ import tidemark.core.Scheduler;
  * @param speculators run small statements for the sequencer when it is busy
  * @param writers run statements too large for the sequencer
  * @param readers run queries
- * @param copiers serve fetches, layouts and the kept log
+ * @param copiers serve fetches and layouts, and help with bulk rewrites
  * @param folder moves bulk commits into storage
  * @param wallMicros microseconds since 1970; it may jump
  * @param nanos elapsed time; it may not

@@ -38,6 +38,11 @@ final class Execution implements Workspace {
     void onCheckpoint();
 
     void onRead(Reading reading);
+
+    /** Null if statements are to run on this thread alone. */
+    default BulkRewrite.@Nullable Host host() {
+      return null;
+    }
   }
 
   /** Stops a run without giving it an outcome. */
@@ -161,11 +166,7 @@ final class Execution implements Workspace {
             ResultRows selected = query.execute(call, rows, scanned);
             yield new StepResult(selected.count(), plan.columns(), selected);
           }
-          case Mutation mutation -> {
-            replayable = call;
-            Mutation.Effect effect = mutate(mutation, call, 0, scanned);
-            yield new StepResult(effect.rowCount(), plan.columns(), effect.returned());
-          }
+          case Mutation mutation -> once(mutation, call, scanned);
           case Definition definition -> {
             define(definition, call, scanned);
             yield rowless(0);
@@ -173,6 +174,22 @@ final class Execution implements Workspace {
         };
     report(new Reading(plan instanceof Definition ? null : plan, call, scanned));
     return result;
+  }
+
+  private StepResult once(Mutation mutation, Call call, List<Scanned> scanned) {
+    BulkRewrite.Host host = observer.host();
+    BulkRewrite rewrite = host == null ? null : BulkRewrite.of(request.write, transaction.plans());
+    if (host != null && rewrite != null) {
+      scanned.addAll(rewrite.scanned());
+      try {
+        return rowless(rewrite.run(view, transaction.changes(), host));
+      } catch (SqlException e) {
+        throw e.inArgumentRow(0);
+      }
+    }
+    replayable = call;
+    Mutation.Effect effect = mutate(mutation, call, 0, scanned);
+    return new StepResult(effect.rowCount(), mutation.columns(), effect.returned());
   }
 
   private StepResult repeat(Mutation mutation, Write.Step step) {

@@ -3,6 +3,7 @@ package tidemark.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Write;
@@ -21,7 +22,7 @@ import tidemark.sql.Plans;
  * staged, and so on until what remains is little enough for the sequencer to check and commit in
  * one step.
  */
-final class Job extends OpenTransaction implements Execution.Observer {
+final class Job extends OpenTransaction implements Execution.Observer, BulkRewrite.Host {
   private static final long TIME_LIMIT_NANOS = 600 * Scheduler.SECONDS;
   private static final int ROWS_PER_CHECK = 256;
   private static final int BYTES_PER_CHECK = 1 << 20;
@@ -47,6 +48,11 @@ final class Job extends OpenTransaction implements Execution.Observer {
   private volatile @Nullable Commit position;
 
   private volatile boolean isOver;
+
+  /** The statement, if it runs out of turn. It may then change only as many rows as are listed. */
+  private @Nullable BulkRewrite outOfTurn;
+
+  private volatile boolean needsTurn;
 
   Job(Tenure tenure, Transaction transaction) {
     this.tenure = tenure;
@@ -78,9 +84,31 @@ final class Job extends OpenTransaction implements Execution.Observer {
     request = part;
     results = List.of();
     deadlineNanos = tenure.environment().nanos().getAsLong() + TIME_LIMIT_NANOS;
-    // The snapshot must hold all that is sequenced so far: the token, and what a reservation
-    // missed.
+    if (Rebase.onlyCall(part.write) == null) {
+      startAfterBatch(part);
+      return;
+    }
+    onWorker(
+        () -> {
+          BulkRewrite rewrite = BulkRewrite.of(part.write, transaction.plans());
+          return () -> {
+            outOfTurn = rewrite == null || tenure.turns().tryTake(this, rewrite) ? null : rewrite;
+            startAfterBatch(part);
+          };
+        });
+  }
+
+  /** The snapshot must hold all that is sequenced: the token, and what a reservation missed. */
+  private void startAfterBatch(Request part) {
     pipeline.afterBatch(_ -> start(part));
+  }
+
+  private void awaitTurn(Request part) {
+    BulkRewrite rewrite = Objects.requireNonNull(outOfTurn);
+    reset();
+    if (!tenure.turns().await(this, rewrite, () -> startAfterBatch(part))) {
+      tenure.abort(part, List.of(), StoreErrors.overloaded("bulk statements waiting their turn"));
+    }
   }
 
   /** Frees what it holds. A worker that has it stops at its next row. */
@@ -89,6 +117,7 @@ final class Job extends OpenTransaction implements Execution.Observer {
     position = null;
     abandonRuns();
     tenure.reservation().release(this);
+    tenure.turns().leave(this);
     charge(0);
   }
 
@@ -122,6 +151,9 @@ final class Job extends OpenTransaction implements Execution.Observer {
     Execution execution =
         new Execution(part, transaction, view, view.layers(), pipeline.sequences(), this);
     if (!execution.run()) {
+      if (needsTurn) {
+        return () -> awaitTurn(part);
+      }
       return () -> tenure.refuse(part, StoreErrors.unavailable("the statement was interrupted"));
     }
     results = execution.results();
@@ -201,14 +233,21 @@ final class Job extends OpenTransaction implements Execution.Observer {
       return;
     }
     ReadIndex lost = rebase == null ? reads : null;
+    reset();
+    tenure.countRetry();
+    tenure.reservation().reserve(this, lost, () -> startAfterBatch(part));
+  }
+
+  /** Forgets a run. The next never waits for a turn, as it may then hold the reservation. */
+  private void reset() {
     abandonRuns();
     transaction = new Transaction(pipeline.plans(), tenure.limits());
     reads = new ReadIndex();
     rebase = null;
     position = null;
+    outOfTurn = null;
+    needsTurn = false;
     charge(0);
-    tenure.countRetry();
-    tenure.reservation().reserve(this, lost, () -> pipeline.afterBatch(_ -> start(part)));
   }
 
   /** Checks the commits up to this one. False if one of them conflicts. */
@@ -281,13 +320,31 @@ final class Job extends OpenTransaction implements Execution.Observer {
   public void onCheckpoint() {
     rowsSinceCheck = 0;
     checkedRowBytes = transaction.changes().rows().bytes();
-    if (isOver) {
+    check(transaction.changes().memoryBytes() + reads.memoryBytes(), 0);
+  }
+
+  @Override
+  public BulkRewrite.Host host() {
+    return this;
+  }
+
+  @Override
+  public Executor helpers() {
+    return tenure.environment().copiers();
+  }
+
+  @Override
+  public void check(long bytes, long changedRows) {
+    if (outOfTurn != null && changedRows > tenure.limits().bulkRows()) {
+      needsTurn = true;
+    }
+    if (isOver || needsTurn) {
       throw new Execution.Interrupted();
     }
     if (tenure.environment().nanos().getAsLong() > deadlineNanos) {
       throw StoreErrors.timedOut();
     }
-    long bytes = transaction.changes().memoryBytes() + reads.memoryBytes();
+
     long limit = tenure.limits().transactionBytes();
     if (bytes > limit) {
       throw StoreErrors.tooLarge("the memory that the transaction needs", limit);

@@ -74,6 +74,30 @@ final class Layouts {
     return new Layout(indexId, all.bytes, all.splits());
   }
 
+  /** Divides a range at every so many samples, each of which stands for some 256 rows. */
+  static List<KeyRange> cut(View view, KeyRange range, int samples) {
+    List<KeyRange> parts = new ArrayList<>();
+    int indexId = range.indexId();
+    byte[] low = range.low();
+    try (Cursor cursor =
+        view.stored()
+            .scan(
+                Space.SAMPLES,
+                StorageKeys.of(indexId, low),
+                StorageKeys.of(indexId, range.high()),
+                false)) {
+      for (int seen = 1; cursor.next(); seen++) {
+        if (seen % samples == 0) {
+          byte[] split = StorageKeys.indexKey(cursor.key());
+          parts.add(new KeyRange(indexId, low, split));
+          low = split;
+        }
+      }
+    }
+    parts.add(new KeyRange(indexId, low, range.high()));
+    return parts;
+  }
+
   private static int level(byte[] key) {
     return Long.numberOfTrailingZeros(Keys.hash(key, 0, key.length));
   }

@@ -39,22 +39,29 @@ final class Rebase {
 
   /** Null unless the write is one such statement and nothing else, and it has changed rows. */
   static @Nullable Rebase of(Write write, Transaction transaction, long rowCount) {
-    if (write.part() > 0 || !write.earlierReads().isEmpty() || write.steps().size() != 1) {
-      return null;
-    }
-    Write.Step step = write.steps().getFirst();
+    Call call = onlyCall(write);
     Table table = transaction.changes().onlyTable(transaction.catalog());
-    if (table != null
-        && step.moreArguments().isEmpty()
-        && transaction.plans().plan(step.call().shape()) instanceof Mutation mutation
+    if (call != null
+        && table != null
+        && transaction.plans().plan(call.shape()) instanceof Mutation mutation
         && mutation.columns().isEmpty()) {
-      RowRewrite rewrite = mutation.asRewrite(step.call());
+      RowRewrite rewrite = mutation.asRewrite(call);
       if (rewrite != null
           && !setsUniqueColumn(table, transaction.changes().changedColumns(table))) {
-        return new Rebase(table, step.call(), rewrite, transaction.changes(), rowCount);
+        return new Rebase(table, call, rewrite, transaction.changes(), rowCount);
       }
     }
     return null;
+  }
+
+  /** Null unless a single call is all that the transaction has done. */
+  static @Nullable Call onlyCall(Write write) {
+    return write.part() == 0
+            && write.earlierReads().isEmpty()
+            && write.steps().size() == 1
+            && write.steps().getFirst().moreArguments().isEmpty()
+        ? write.steps().getFirst().call()
+        : null;
   }
 
   /** All columns change only in a delete, which breaks no uniqueness. */

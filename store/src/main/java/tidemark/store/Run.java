@@ -1,9 +1,7 @@
 package tidemark.store;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
 
 /**
  * Rows of a large commit, sorted. It is replicated chunk by chunk ahead of the commit, and lies
@@ -22,23 +20,6 @@ final class Run {
     this.chunks = chunks;
     this.bytes = chunks.stream().mapToLong(chunk -> chunk.bytes().length).sum();
     this.rows = chunks.stream().mapToInt(Chunk::size).sum();
-  }
-
-  static Run of(TreeLayer rows, int chunkBytes) {
-    List<Chunk> chunks = new ArrayList<>();
-    ByteWriter out = new ByteWriter();
-    rows.forEach(
-        (key, row) -> {
-          Chunk.append(out, key, row);
-          if (out.size() >= chunkBytes) {
-            chunks.add(new Chunk(out.toBytes()));
-            out.clear();
-          }
-        });
-    if (out.size() > 0) {
-      chunks.add(new Chunk(out.toBytes()));
-    }
-    return new Run(chunks);
   }
 
   List<Chunk> chunks() {

@@ -86,9 +86,27 @@ final class TableChanges {
       edits.merge(primaryKey, new Edit(before, after), (old, _) -> new Edit(old.before, after));
       listedBytes +=
           (before == null ? 0 : before.row.length) + (after == null ? 0 : after.row.length);
-      if (edits.size() > maxRows || listedBytes > MAX_LISTED_BYTES) {
-        stopListing();
-      }
+      limitListing(maxRows);
+    }
+  }
+
+  /** Adds what the same statement has done to other rows, and gives this. */
+  TableChanges absorb(TableChanges part, int maxRows) {
+    changedColumns |= part.changedColumns;
+    reordered.addAll(part.reordered);
+    if (edits == null || part.edits == null) {
+      stopListing();
+    } else {
+      edits.putAll(part.edits);
+      listedBytes += part.listedBytes;
+      limitListing(maxRows);
+    }
+    return this;
+  }
+
+  private void limitListing(int maxRows) {
+    if (edits != null && (edits.size() > maxRows || listedBytes > MAX_LISTED_BYTES)) {
+      stopListing();
     }
   }
 
@@ -114,7 +132,7 @@ final class TableChanges {
     }
   }
 
-  void cover(Table table, TreeLayer rows) {
+  void cover(Table table, Layer rows) {
     for (Index index : table.indexes()) {
       ranges.computeIfAbsent(index.id(), CoveringRanges::new).cover(rows);
     }

@@ -40,6 +40,7 @@ final class Tenure {
   private final StoreLimits limits;
   private final LongAdder retries;
   private final Reservation reservation;
+  private final Turns turns;
   private final Speculator speculator = new Speculator(this);
   private final Map<Request.Id, Request> running = new LinkedHashMap<>();
   private final Map<UUID, OpenTransaction> open = new LinkedHashMap<>();
@@ -55,6 +56,7 @@ final class Tenure {
     this.limits = limits;
     this.retries = retries;
     this.reservation = new Reservation(environment.sequencer());
+    this.turns = new Turns(environment.sequencer());
   }
 
   void prove(Reply<Long> reply) {
@@ -327,6 +329,10 @@ final class Tenure {
 
   Reservation reservation() {
     return reservation;
+  }
+
+  Turns turns() {
+    return turns;
   }
 
   /** The memory that all jobs hold. Any thread may use it. */

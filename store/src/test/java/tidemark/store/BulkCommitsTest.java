@@ -1,5 +1,7 @@
 package tidemark.store;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -14,6 +16,8 @@ import static tidemark.store.Sql.whole;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +75,61 @@ class BulkCommitsTest {
         String.valueOf(1000L * ROWS + waitsNanos.size()), db.select("SELECT sum(n) FROM t"));
     assertEquals(0, db.leader.metrics.value("tidemark_db_retries_total"));
     assertNotNull(onlyBulkChange().statement());
+  }
+
+  @Test
+  void rewritesOfTheSameRowsTakeTurnsAndOnlyTheyWait() {
+    List<Answer<WriteOutcome>> rewrites = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      rewrites.add(db.send(whole(step("UPDATE t SET n = n + 1 WHERE id < 2500"))));
+    }
+    db.world.runFor(2 * db.workerNanos);
+    long elsewhere = db.run("UPDATE t SET n = n + 1 WHERE id >= 2500");
+    rewrites.forEach(rewrite -> assertEquals("ok", state(db.await(rewrite).value)));
+    assertTrue(rewrites.stream().filter(rewrite -> rewrite.value.label() > elsewhere).count() >= 2);
+    assertEquals("132500", db.select("SELECT sum(n) FROM t"));
+    assertEquals(0, db.leader.metrics.value("tidemark_db_retries_total"));
+  }
+
+  @Test
+  void aStatementThatChangesFewOfTheRowsDoesNotWaitItsTurn() {
+    List<Answer<WriteOutcome>> rewrites = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      rewrites.add(db.send(whole(step("UPDATE t SET n = n + 1"))));
+    }
+    db.world.runFor(2 * db.workerNanos);
+    long few = db.run("UPDATE t SET n = n + 1 WHERE code % 10 = 0");
+    rewrites.forEach(rewrite -> assertEquals("ok", state(db.await(rewrite).value)));
+    assertTrue(rewrites.stream().filter(rewrite -> rewrite.value.label() > few).count() >= 6);
+    assertEquals("121000", db.select("SELECT sum(n) FROM t"));
+  }
+
+  @Test
+  void rewritesBeyondThoseThatMayWaitAreRefusedWhole() {
+    List<Answer<WriteOutcome>> rewrites = new ArrayList<>();
+    for (int i = 0; i < Turns.MAX_WAITING + 10; i++) {
+      rewrites.add(db.send(whole(step("UPDATE t SET n = n + 1 WHERE id < 2500"))));
+    }
+    Map<String, Long> states =
+        rewrites.stream()
+            .collect(groupingBy(rewrite -> state(db.await(rewrite).value), counting()));
+    assertEquals(Set.of("ok", "53000"), states.keySet());
+    assertTrue(states.get("ok") > Turns.MAX_WAITING);
+    assertEquals(String.valueOf(2500 * states.get("ok")), db.select("SELECT sum(n) FROM t"));
+  }
+
+  @Test
+  void aRewriteThatFailsOnALateRowChangesNothing() {
+    assertEquals("22012", state(db.write(whole(step("UPDATE t SET n = 1 + 1 / (9999 - id)")))));
+    assertEquals("0", db.select("SELECT sum(n) FROM t"));
+  }
+
+  @Test
+  void aRewriteBeyondTheLimitIsRefusedWhole() {
+    db.run("ALTER TABLE t ADD COLUMN note text");
+    assertEquals(
+        "54000", state(db.write(whole(step("UPDATE t SET note = $1", "x".repeat(1_000))))));
+    assertEquals("0", db.select("SELECT count(note) FROM t"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package tidemark.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,25 @@ class DiskDatabaseTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void threadsShareARewriteThatMovesRowsInAnotherIndex() throws IOException {
+    int rows = 100_000;
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    cluster.run("CREATE INDEX by_n ON t (n)");
+    List<Object[]> ids = IntStream.range(0, rows).mapToObj(id -> new Object[] {id}).toList();
+    assertNull(cluster.write(Sql.whole(Sql.copy("INSERT INTO t VALUES ($1, 0)", ids))).error());
+    cluster.run("UPDATE t SET n = id % 1000 + 1");
+    cluster.run("UPDATE t SET n = 1001 - n WHERE n > 0");
+    long label = cluster.run("DELETE FROM t WHERE id % 2 = 0");
+    assertEquals("50000,25000000", cluster.select("db-1", label, "SELECT count(*), sum(n) FROM t"));
+    assertEquals(
+        "50000,25000000",
+        cluster.select("db-1", label, "SELECT count(*), sum(n) FROM t WHERE n >= 0"));
+    assertEquals(
+        "100,999", cluster.select("db-1", label, "SELECT count(*), min(id) FROM t WHERE n = 1"));
   }
 
   @Test

@@ -69,7 +69,7 @@ class StorageTest {
               Progress.EMPTY,
               null,
               new Plans(Catalog.EMPTY),
-              List.of(Run.of(staged, 500)));
+              List.of(Packer.pack(staged, 500)));
       write(storage, stored, 100);
       List<Layer> layers = new ArrayList<>(view.layers());
       layers.addFirst(top);
