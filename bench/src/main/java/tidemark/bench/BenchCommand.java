@@ -5,12 +5,12 @@ import static tidemark.bench.TrafficOptions.require;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,9 +28,14 @@ import tidemark.bench.model.Model;
 import tidemark.bench.report.Measure;
 import tidemark.bench.report.Result;
 import tidemark.bench.report.ScenarioChoice;
+import tidemark.bench.report.Scoreboard;
 import tidemark.bench.report.Second;
 import tidemark.bench.scenario.Scenario;
 import tidemark.bench.scenario.Stage;
+import tidemark.bench.team.Hub;
+import tidemark.bench.team.Member;
+import tidemark.bench.team.Seat;
+import tidemark.bench.team.Team;
 import tidemark.bench.workload.DataSet;
 import tidemark.bench.workload.Workload;
 
@@ -47,10 +52,6 @@ import tidemark.bench.workload.Workload;
     footer = "%nExample: tidemark bench --dir D --scale 0.01 --warm-up 20 --duration 30")
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer> {
-  // Longer than the staleness bound, so that no answer predates the state that the model starts
-  // from.
-  private static final Duration SETTLING_TIME = Duration.ofMillis(2500);
-
   @Spec private CommandSpec spec;
   @Mixin private Connect connect;
 
@@ -99,13 +100,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private TrafficOptions traffic;
 
-  @Option(
-      names = "--start-at",
-      paramLabel = "EPOCH_SECONDS",
-      description =
-          "With several generators: when all begin, by clocks that agree within a second.")
-  private @Nullable Long startAt;
-
+  @Mixin private TeamOptions teamOptions;
   @Mixin private Output output;
 
   @Override
@@ -120,7 +115,10 @@ public final class BenchCommand implements Callable<Integer> {
     require(
         warmUpSeconds >= 0 && timedSeconds(choice) >= 1,
         "--warm-up cannot be negative, and --duration must be at least 1");
-    require(traffic.peers.isEmpty() || startAt != null, "--peers needs --start-at");
+    require(
+        traffic.rampSeconds >= 0 && traffic.rampSeconds <= warmUpSeconds,
+        "--ramp must be from 0 to --warm-up");
+    teamOptions.validate();
 
     Database database = connect.database();
     Optional<Database.Contents> loaded = database.contents(connect.workload);
@@ -128,39 +126,65 @@ public final class BenchCommand implements Callable<Integer> {
     Workload workload = data.create();
     Scenario.of(choice).validate(workload);
     boolean labelled = database.labelsAnswers();
-    LoadSettings settings = traffic.settings(cluster, connect.login(), data, workload, labelled);
+    LoadSettings settings = traffic.settings(cluster, connect.login(), data, workload);
+    require(
+        labelled || teamOptions.alone() || !settings.check(),
+        "several generators cannot check answers that have no labels; add --no-check");
+    require(
+        teamOptions.hub == null || settings.shares().containsKey(Cluster.HOME),
+        "the hub must drive home");
 
     Database.Contents contents =
         loaded.filter(found -> found.complete() && found.dataSet().equals(data)).orElse(null);
     if (contents == null) {
-      require(traffic.peers.isEmpty(), data + " is not loaded; run bench load first");
+      require(teamOptions.alone(), data + " is not loaded; run bench load first");
       LoadCommand.load(database, data, out());
       contents = new Database.Contents(data, 0);
     }
+    String run =
+        "%s; %s; %s; warm-up %d s, timed %d s; checked: %b"
+            .formatted(
+                data,
+                describe(settings),
+                choice,
+                warmUpSeconds,
+                timedSeconds(choice),
+                settings.check());
+    var scoreboard = new Scoreboard();
     var model = new Model(workload.cells());
-    if (contents.runs() > 0 && settings.check()) {
-      out().println("reading what earlier runs changed");
-      database.survey(workload, model);
-    }
-    // The first generator counts the run just before it begins, when the others have read the
-    // count.
-    Instant start =
-        startAt == null ? Instant.now().plus(SETTLING_TIME) : Instant.ofEpochSecond(startAt);
-    require(
-        startAt == null || Instant.now().plus(SETTLING_TIME).isBefore(start),
-        "--start-at left too little time to prepare");
-    try (var generator =
-        new Generator(cluster, contents, workload, model, labelled, settings, out()::println)) {
-      long startNanos = generator.start(start);
-      if (settings.shard() == 0) {
+    try (Team team =
+            teamOptions.join == null
+                ? new Hub(
+                    teamOptions.plan(run, settings, contents.runs(), labelled),
+                    database,
+                    workload,
+                    scoreboard,
+                    out()::println)
+                : new Member(
+                    Cluster.parseAddress(teamOptions.join),
+                    run,
+                    settings.shares(),
+                    out()::println);
+        var generator = new Generator(cluster, data, workload, model, labelled, settings, team)) {
+      long startNanos = generator.start(team.prepare(model));
+      boolean isHub = team.seat().isHub();
+      if (isHub && (settings.writes() > 0 || !choice.name().equals("steady"))) {
         database.setRuns(data, contents.runs() + 1);
       }
-      var faults =
-          new Faults(launcher, manualFaults || settings.shard() != 0 ? null : connect.dir, out());
+      var faults = new Faults(launcher, manualFaults || !isHub ? null : connect.dir, out());
       List<String> sites =
-          cluster.userSites().stream().filter(settings.shares()::containsKey).toList();
+          cluster.userSites().stream()
+              .filter(site -> teamOptions.hub != null || settings.shares().containsKey(site))
+              .toList();
+      int delay = teamOptions.hub == null ? 0 : Scoreboard.SETTLED_AFTER_SECONDS;
       try (var timeline =
-          new Timeline(generator, sites, () -> watched(settings), startNanos, out())) {
+          new Timeline(
+              generator,
+              team,
+              scoreboard,
+              new Timeline.Display(out(), sites, delay),
+              () -> watched(settings, team.seat()),
+              startNanos)) {
         int warmUp =
             play(timeline, choice, new Stage(cluster, workload, generator, faults), faults);
         List<Second> seconds = timeline.finish();
@@ -171,8 +195,8 @@ public final class BenchCommand implements Callable<Integer> {
                 cluster.userSites(),
                 choice,
                 warmUp,
-                generator.verdict(),
-                generator.errorExamples(),
+                scoreboard.verdict(),
+                scoreboard.errorExamples(),
                 seconds),
             out());
       }
@@ -183,7 +207,10 @@ public final class BenchCommand implements Callable<Integer> {
   private int play(Timeline timeline, ScenarioChoice choice, Stage stage, Faults faults)
       throws Exception {
     timeline.awaitStart();
-    while (timeline.length() < warmUpSeconds && !(traffic.peers.isEmpty() && timeline.isWarm())) {
+    while (timeline.length() < warmUpSeconds
+        && !(teamOptions.alone()
+            && timeline.length() >= traffic.rampSeconds
+            && timeline.isWarm())) {
       timeline.pass("warm-up", () -> {});
     }
     int warmUp = timeline.length();
@@ -210,20 +237,26 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Read afresh each time, because a restarted node has a new process id. */
-  private List<Node> watched(LoadSettings settings) throws IOException {
+  private List<Node> watched(LoadSettings settings, Seat seat) throws IOException {
     var self =
         new Node(
-            "bench-" + settings.shard(),
+            "bench-" + seat.number(),
             false,
             Measure.GENERATORS,
             "",
             0,
             0,
             ProcessHandle.current().pid());
+    Set<String> entered =
+        settings.entrances().values().stream()
+            .flatMap(List::stream)
+            .map(Node::name)
+            .collect(Collectors.toSet());
     return Stream.concat(
             Stream.of(self),
             connect.cluster().nodes().stream()
-                .filter(node -> settings.shares().containsKey(node.site())))
+                .filter(
+                    node -> entered.contains(node.name()) || (node.isDatabase() && seat.isHub())))
         .toList();
   }
 

@@ -18,7 +18,8 @@ final class Output {
   @Option(
       names = "--out",
       paramLabel = "FILE",
-      description = "Writes the whole result as JSON, for bench report and bench plot.")
+      description =
+          "Writes the whole result as JSON, for bench report and bench plot. Compressed if named *.gz.")
   @Nullable Path json;
 
   @Option(
@@ -29,11 +30,11 @@ final class Output {
 
   /** Returns the exit status: 1 if an answer was wrong or nothing succeeded. */
   int emit(Result result, PrintWriter out) throws IOException {
-    out.print(Report.of(result, Scenario.of(result.scenario()).targets(result)));
-    out.flush();
     if (json != null) {
       result.write(json);
     }
+    out.print(Report.of(result, Scenario.of(result.scenario()).targets(result)));
+    out.flush();
     if (csv != null) {
       Files.writeString(csv, TimeSeries.csv(result));
     }

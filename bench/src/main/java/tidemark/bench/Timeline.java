@@ -9,10 +9,13 @@ import java.util.concurrent.TimeUnit;
 import tidemark.bench.cluster.Monitor;
 import tidemark.bench.cluster.Node;
 import tidemark.bench.load.Generator;
+import tidemark.bench.report.Bulletin;
 import tidemark.bench.report.Report;
+import tidemark.bench.report.Scoreboard;
 import tidemark.bench.report.Second;
 import tidemark.bench.report.Tally;
 import tidemark.bench.report.Window;
+import tidemark.bench.team.Team;
 
 /** Follows a run second by second: collects each second's figures and shows them. */
 final class Timeline implements AutoCloseable {
@@ -20,25 +23,31 @@ final class Timeline implements AutoCloseable {
   private static final double WARM_PERCENT_LOCAL = 99.95;
   private static final double WARM_DATABASE_READS_PER_THOUSAND = 2;
 
+  /** Where each second is shown, for which sites, and how many seconds later. */
+  record Display(PrintWriter out, List<String> sites, int delaySeconds) {}
+
   private final Generator generator;
-  private final List<String> sites;
+  private final Team team;
+  private final Scoreboard scoreboard;
+  private final Display display;
   private final Callable<List<Node>> watched;
-  private final PrintWriter out;
   private final long startNanos;
   private final Monitor monitor = new Monitor();
-  private final List<Second> seconds = new ArrayList<>();
+  private final List<String> phases = new ArrayList<>();
 
   Timeline(
       Generator generator,
-      List<String> sites,
+      Team team,
+      Scoreboard scoreboard,
+      Display display,
       Callable<List<Node>> watched,
-      long startNanos,
-      PrintWriter out) {
+      long startNanos) {
     this.generator = generator;
-    this.sites = sites;
+    this.team = team;
+    this.scoreboard = scoreboard;
+    this.display = display;
     this.watched = watched;
     this.startNanos = startNanos;
-    this.out = out;
   }
 
   /** Returns when the traffic begins. */
@@ -50,28 +59,42 @@ final class Timeline implements AutoCloseable {
 
   /** Waits for the current second to end. {@code onTheSecond} runs before the nodes are sampled. */
   void pass(String phase, Runnable onTheSecond) throws Exception {
-    sleepUntil(seconds.size() + 1);
+    sleepUntil(length() + 1);
     List<Tally> tallies = generator.takeTallies();
     onTheSecond.run();
-    seconds.add(new Second(tallies, monitor.sample(watched.call())));
-    out.printf(
-        Locale.ROOT,
-        "%4d s %-7s %s%n",
-        seconds.size(),
-        phase,
-        Report.progress(last(1), sites, generator.verdict()));
+    phases.add(phase);
+    publish(new Second(tallies, monitor.sample(watched.call())));
+    int shown = length() - display.delaySeconds();
+    if (shown > 0) {
+      display
+          .out()
+          .printf(
+              Locale.ROOT,
+              "%4d s %-7s %s%n",
+              shown,
+              phases.get(shown - 1),
+              Report.progress(
+                  scoreboard.window(shown - 1, shown), display.sites(), scoreboard.verdict()));
+    }
+  }
+
+  private void publish(Second figures) {
+    var bulletin =
+        new Bulletin(length() - 1, figures, generator.verdict(), generator.errorExamples());
+    scoreboard.add(team.seat().number(), bulletin);
+    team.publish(bulletin);
   }
 
   /** Whether reads have stopped going home, and the caches have stopped fetching. */
   boolean isWarm() {
-    Window recent = last(WARM_FOR_SECONDS);
+    Window recent = scoreboard.window(length() - WARM_FOR_SECONDS, length());
     return recent.length() == WARM_FOR_SECONDS
         && recent.reads().percentLocal() >= WARM_PERCENT_LOCAL
         && !(recent.databaseReadsPerThousand() > WARM_DATABASE_READS_PER_THOUSAND);
   }
 
   int length() {
-    return seconds.size();
+    return phases.size();
   }
 
   /**
@@ -79,12 +102,9 @@ final class Timeline implements AutoCloseable {
    */
   List<Second> finish() throws InterruptedException {
     generator.finish();
-    seconds.add(seconds.removeLast().plus(new Second(generator.takeTallies(), List.of())));
-    return seconds;
-  }
-
-  private Window last(int count) {
-    return new Window(seconds).part(Math.max(0, seconds.size() - count), seconds.size());
+    publish(new Second(generator.takeTallies(), List.of()));
+    team.finish();
+    return scoreboard.window(0, length()).seconds();
   }
 
   private void sleepUntil(int second) throws InterruptedException {

@@ -4,12 +4,14 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tidemark.bench.cluster.Cluster;
+import tidemark.bench.cluster.Node;
 import tidemark.bench.load.LoadSettings;
 import tidemark.bench.load.Tokens;
 import tidemark.bench.pg.Login;
@@ -62,72 +64,83 @@ final class TrafficOptions {
   boolean noCheck;
 
   @Option(
+      names = "--ramp",
+      paramLabel = "SECONDS",
+      description =
+          "Reads and writes start at 1%% of their rates, and reach them after this much of the warm-up.")
+  int rampSeconds;
+
+  @Option(
+      names = "--through",
+      split = ",",
+      paramLabel = "HOST_OR_NODE",
+      description = "Connects only to these caches, and to those on these hosts. Default: all.")
+  Set<String> through = new LinkedHashSet<>();
+
+  @Option(
       names = "--drive",
       split = ",",
       paramLabel = "SITE=SHARE",
       description =
-          "With several generators: this one's part of each site's load. Default: an equal part of all.")
+          "This generator's part of each site's load. Default: the part of the site's caches that it connects to.")
   Map<String, Double> shares = new LinkedHashMap<>();
 
-  @Option(
-      names = "--peers",
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description =
-          "With several generators: where each listens for the others' writes, in the same order for all.")
-  List<String> peers = new ArrayList<>();
-
-  @Option(
-      names = "--shard",
-      paramLabel = "I",
-      description =
-          "With several generators: this one's place in --peers, from 0. The first should drive home.")
-  int shard;
-
-  LoadSettings settings(
-      Cluster cluster, Login login, DataSet data, Workload workload, boolean labelled) {
-    int generators = Math.max(1, peers.size());
+  LoadSettings settings(Cluster cluster, Login login, DataSet data, Workload workload) {
     double reads = readRate == null ? Workload.READS_PER_SITE * data.scale() : readRate;
     double writes = writeRate == null ? Workload.WRITES * data.scale() : writeRate;
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
     require(
         (connections == null || connections >= 1) && pipeline >= 1,
         "--connections and --pipeline must be at least 1");
-    require(shard >= 0 && shard < generators, "--shard must be a place in --peers");
-    require(
-        cluster.sites().containsAll(shares.keySet()),
-        "--drive may name only the sites " + cluster.sites());
     require(
         shares.values().stream().allMatch(share -> share > 0 && share <= 1),
         "a share must be above 0 and at most 1");
+    Map<String, List<Node>> entrances = entrances(cluster);
     require(
-        labelled || generators == 1 || noCheck,
-        "several generators cannot check answers that have no labels; add --no-check");
+        entrances.keySet().containsAll(shares.keySet()),
+        "--drive may name only the sites " + entrances.keySet());
     Map<String, Double> parts = new LinkedHashMap<>(shares);
     if (parts.isEmpty()) {
-      cluster.sites().forEach(site -> parts.put(site, 1.0 / generators));
+      entrances.forEach(
+          (site, nodes) -> parts.put(site, (double) nodes.size() / cluster.entrances(site).size()));
     }
+    entrances.keySet().retainAll(parts.keySet());
+    int nodes = entrances.values().stream().mapToInt(List::size).sum();
     return new LoadSettings(
         reads,
         writes,
+        rampSeconds,
         parts,
+        entrances,
         pooled ? Tokens.POOLED : Tokens.USER,
         threads,
-        new PoolSettings(
-            login, workload.statements(), connectionsPerNode(cluster, parts.keySet()), pipeline),
-        !noCheck,
-        peers.stream().map(Cluster::parseAddress).toList(),
-        shard);
+        new PoolSettings(login, workload.statements(), connectionsPerNode(nodes), pipeline),
+        !noCheck);
   }
 
-  private int connectionsPerNode(Cluster cluster, Set<String> sites) {
+  private Map<String, List<Node>> entrances(Cluster cluster) {
+    Map<String, List<Node>> entrances = new LinkedHashMap<>();
+    Set<String> unmatched = new LinkedHashSet<>(through);
+    for (String site : cluster.sites()) {
+      for (Node node : cluster.entrances(site)) {
+        if (through.isEmpty() || through.contains(node.host()) || through.contains(node.name())) {
+          entrances.computeIfAbsent(site, _ -> new ArrayList<>()).add(node);
+          unmatched.remove(node.host());
+          unmatched.remove(node.name());
+        }
+      }
+    }
+    require(unmatched.isEmpty(), "--through names no cache, nor a host of one: " + unmatched);
+    return entrances;
+  }
+
+  private int connectionsPerNode(int nodes) {
     if (connections != null) {
       return connections;
     }
     long files =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    int nodes = sites.stream().mapToInt(site -> cluster.entrances(site).size()).sum();
     return Math.clamp(files * 9 / 10 / nodes, 1, MAX_CONNECTIONS);
   }
 

@@ -1,5 +1,6 @@
 package tidemark.bench;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -98,7 +99,10 @@ class AgainstPostgresTest {
         write = fernway.raisePrices(fernway.hotels() / 2);
       }
       assertInstanceOf(Reply.Answered.class, send(pool, write.calls()).join());
-      model.apply(workload.write(write.words()).effect(), ts, false);
+      model.apply(workload.write(write.words()).effect());
+      if (ts % 10 == 0) {
+        assertSurveysCover(workload, write, model);
+      }
       reads.add(traffic.read(user, 0));
       assertAgrees(pool, model, reads.getLast());
     }
@@ -166,6 +170,17 @@ class AgainstPostgresTest {
     }
   }
 
+  private static void assertSurveysCover(Workload workload, Write write, Model model)
+      throws SQLException {
+    var found = new Model(workload.cells());
+    try (Connection connection = LOGIN.connect(address)) {
+      for (Workload.Survey survey : workload.surveys(write)) {
+        Database.survey(connection, survey, found);
+      }
+    }
+    assertArrayEquals(model.inspect(write.effect()), found.inspect(write.effect()));
+  }
+
   private int bench() {
     return new CommandLine(new BenchCommand())
         .setOut(new PrintWriter(new StringWriter()))
@@ -186,7 +201,7 @@ class AgainstPostgresTest {
     var answer = assertInstanceOf(Reply.Answered.class, send(pool, List.of(read.call())).join());
     assertEquals(
         new String(answer.rows(), StandardCharsets.UTF_8),
-        new String(model.answer(read, Long.MAX_VALUE, new TextRows()), StandardCharsets.UTF_8),
+        new String(model.answer(read, new TextRows()), StandardCharsets.UTF_8),
         read.call().toString());
   }
 

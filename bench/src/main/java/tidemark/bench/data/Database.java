@@ -9,9 +9,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -38,6 +41,7 @@ public final class Database {
   private static final int ROWS_PER_TRANSACTION = 20_000;
   private static final int STILL_LOADING = -1;
   private static final int MAX_ATTEMPTS = 50;
+  private static final int SNAPSHOT_TIMEOUT_MILLIS = 10_000;
 
   /** A loaded data set, and how many runs have written to it. */
   public record Contents(DataSet dataSet, int runs) {
@@ -145,16 +149,35 @@ public final class Database {
   public void survey(Workload workload, Model model) throws SQLException {
     runInParallel(
         workload.surveys().stream()
-            .<Job>map(
-                survey ->
-                    connection -> {
-                      List<String[]> rows = query(connection, survey.sql());
-                      synchronized (model) {
-                        model.apply(
-                            _ -> rows.forEach(row -> survey.adopt().accept(model, row)), 0, false);
-                      }
-                    })
+            .<Job>map(survey -> connection -> survey(connection, survey, model))
             .toList());
+  }
+
+  /** Runs each distinct survey at one snapshot, not below {@code token}, and returns its label. */
+  public long surveyAtOneSnapshot(List<Workload.Survey> surveys, long token, Model model)
+      throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      connection.setNetworkTimeout(Runnable::run, SNAPSHOT_TIMEOUT_MILLIS);
+      execute(connection, "SET tidemark.token = '" + token + "'");
+      execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      Set<String> done = new HashSet<>();
+      for (Workload.Survey survey : surveys) {
+        if (done.add(survey.sql())) {
+          survey(connection, survey, model);
+        }
+      }
+      return Long.parseLong(
+          Objects.requireNonNull(
+              connection.unwrap(PGConnection.class).getParameterStatus("tidemark.snapshot")));
+    }
+  }
+
+  public static void survey(Connection connection, Workload.Survey survey, Model model)
+      throws SQLException {
+    List<String[]> rows = query(connection, survey.sql());
+    synchronized (model) {
+      model.apply(changes -> rows.forEach(row -> survey.adopt().accept(changes, row)));
+    }
   }
 
   private static long copy(Connection connection, Workload.Table table, IntStream groups)

@@ -5,20 +5,38 @@ import java.util.random.RandomGenerator;
 
 /** A Poisson stream of operations, whose times do not depend on how the server responds. */
 final class Arrivals {
+  private static final double RAMP_FROM = 0.01;
+
+  /**
+   * The rate rises from a hundredth to the whole over {@code rampSeconds}, by the same factor each
+   * second.
+   */
+  record Times(double perSecond, long count, long startNanos, int rampSeconds) {}
+
   private final double meanGapNanos;
+  private final long startNanos;
+  private final double rampNanos;
   private final RandomGenerator random;
   private final LongConsumer begin;
   private long nextNanos;
   private long remaining;
 
   /** {@code begin} is given each operation's intended time. */
-  Arrivals(
-      double perSecond, long count, long startNanos, RandomGenerator random, LongConsumer begin) {
-    this.meanGapNanos = 1e9 / perSecond;
-    this.remaining = perSecond > 0 ? count : 0;
+  Arrivals(Times times, RandomGenerator random, LongConsumer begin) {
+    this.meanGapNanos = 1e9 / times.perSecond();
+    this.remaining = times.perSecond() > 0 ? times.count() : 0;
+    this.startNanos = times.startNanos();
+    this.rampNanos = times.rampSeconds() * 1e9;
     this.random = random;
     this.begin = begin;
-    this.nextNanos = startNanos + gap();
+    this.nextNanos = startNanos;
+    if (remaining > 0) {
+      drawNext();
+    }
+  }
+
+  boolean isDue(long nowNanos) {
+    return !finished() && nowNanos - nextNanos >= 0;
   }
 
   boolean finished() {
@@ -31,12 +49,17 @@ final class Arrivals {
 
   void beginNext() {
     long intendedNanos = nextNanos;
-    nextNanos += gap();
+    drawNext();
     remaining--;
     begin.accept(intendedNanos);
   }
 
-  private long gap() {
-    return (long) (random.nextExponential() * meanGapNanos);
+  /** Draws at the whole rate, and during the ramp keeps only some. */
+  private void drawNext() {
+    double rampLeft;
+    do {
+      nextNanos += (long) (random.nextExponential() * meanGapNanos);
+      rampLeft = 1 - (nextNanos - startNanos) / rampNanos;
+    } while (rampLeft > 0 && random.nextDouble() > Math.pow(RAMP_FROM, rampLeft));
   }
 }

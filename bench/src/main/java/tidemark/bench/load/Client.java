@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import tidemark.bench.model.Answer;
+import tidemark.bench.model.Checker;
 import tidemark.bench.model.Ledger;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Write;
@@ -23,6 +24,7 @@ final class Client {
   private final Shared shared;
   private final SitePool readPool;
   private final SitePool writePool;
+  private final Checker.Inlet inlet;
   private final FreshnessFloor freshness = new FreshnessFloor();
   private Map<Series, Histogram> latencies = new HashMap<>();
   private List<Answer> answers = new ArrayList<>();
@@ -33,10 +35,11 @@ final class Client {
     this.shared = shared;
     this.readPool = readPool;
     this.writePool = writePool;
+    inlet = shared.checker().newInlet();
   }
 
   void read(Read read, Series.Role role, Visits.Visit visit, long intendedNanos) {
-    long floor = freshness.value();
+    FreshnessFloor.Level floor = freshness.beginRead();
     send(
         readPool,
         List.of(read.call()),
@@ -44,6 +47,7 @@ final class Client {
         true,
         intendedNanos,
         reply -> {
+          floor.endRead();
           switch (reply) {
             case Reply.Answered answered -> {
               time(role, read.kind(), answered.source(), intendedNanos);
@@ -52,14 +56,14 @@ final class Client {
               }
               // Without labels, an answer is placed after every write sent so far, all of them in
               // doubt.
-              long label = shared.labelled() ? answered.label() : System.currentTimeMillis() + 1;
+              long label = shared.labelled() ? answered.label() : shared.ledger().highestSeen() + 1;
               answers.add(
                   new Answer(
                       read,
                       answered.rows(),
                       label,
                       answered.token(),
-                      floor,
+                      floor.ts,
                       answered.node(),
                       answered.source()));
             }
@@ -68,13 +72,14 @@ final class Client {
         });
   }
 
-  void write(Write write, Visits.Visit visit, long intendedNanos) {
+  void write(Ledger.Entry entry, Visits.Visit visit, long intendedNanos) {
     Ledger ledger = shared.ledger();
+    Write write = entry.write();
     if (!shared.labelled()) {
       // With no commit timestamp to come, all that is known is that it was not sent earlier.
-      ledger.outcomeUnknown(ledger.sending(write));
+      ledger.outcomeUnknown(ledger.sending(ledger.plan(write)));
     }
-    Ledger.Entry entry = ledger.sending(write);
+    ledger.sending(entry);
     send(
         writePool,
         write.calls(),
@@ -105,7 +110,7 @@ final class Client {
   }
 
   private void onCommit(Ledger.Entry entry, Write write, Reply.Answered reply) {
-    if (shared.labelled() && reply.label() < entry.seenBefore() && shared.checker() != null) {
+    if (shared.labelled() && reply.label() < entry.seenBefore() && shared.checks()) {
       shared
           .checker()
           .reportWrong(
@@ -152,12 +157,21 @@ final class Client {
   /** Called every few milliseconds. */
   void handOver() {
     freshness.sample(shared.ledger().highestConfirmed(), System.nanoTime());
-    if (!answers.isEmpty()) {
-      if (shared.checker() != null) {
-        shared.checker().submit(answers);
-      }
-      answers = new ArrayList<>(answers.size());
+    submit(shared.labelled() ? freshness.lowestInUse() : shared.ledger().highestSeen());
+  }
+
+  /** No more reads will be answered. */
+  void finish() {
+    submit(Long.MAX_VALUE);
+  }
+
+  private void submit(long lowestLabelToCome) {
+    if (!shared.checks()) {
+      answers.clear();
     }
+    List<Answer> batch = answers;
+    answers = new ArrayList<>(batch.size());
+    inlet.submit(batch, lowestLabelToCome);
   }
 
   Map<Series, Histogram> takeLatencies() {

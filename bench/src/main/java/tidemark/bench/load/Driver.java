@@ -4,26 +4,32 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
-import tidemark.bench.cluster.Cluster;
 import tidemark.bench.cluster.Node;
+import tidemark.bench.model.Ledger;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Write;
 import tidemark.bench.pg.PoolSettings;
 import tidemark.bench.pg.SitePool;
 import tidemark.bench.report.Series;
+import tidemark.bench.team.Team;
 import tidemark.bench.workload.Workload;
 
 /** One thread of load at one site. Its methods may be called from any thread. */
@@ -32,13 +38,19 @@ final class Driver {
   private static final long MIN_SLEEP_NANOS = 50_000;
   private static final long MAX_SLEEP_NANOS = 2_000_000;
   private static final long MAINTENANCE_NANOS = 250_000_000;
+  private static final long PLAN_AHEAD_NANOS = Team.PLAN_AHEAD.toNanos();
   private static final int MAX_OPERATIONS_PER_TICK = 256;
 
   /** Operations a second. */
   record Rates(double reads, double userWrites, double homeWrites) {}
 
+  /** This thread's part of its site's load, as a stretch of the numbers from 0 to 1. */
+  record Share(double from, double size) {}
+
+  private record Planned(long dueNanos, Ledger.Entry entry, Visits.Visit visit) {}
+
   private final String site;
-  private final double shareOfSite;
+  private final Share share;
   private final Shared shared;
   private final RandomGenerator random;
   private final EventLoopGroup group =
@@ -48,6 +60,8 @@ final class Driver {
   private final SitePool readPool;
   private final Client client;
   private final List<Arrivals> streams = new ArrayList<>();
+  private final List<Arrivals> plans = new ArrayList<>();
+  private final Queue<Planned> planned = new ArrayDeque<>();
   private UnaryOperator<Read> classify = UnaryOperator.identity();
   private long handedOverNanos = System.nanoTime();
   private long maintainedNanos = System.nanoTime();
@@ -55,21 +69,18 @@ final class Driver {
 
   Driver(
       String site,
-      double shareOfSite,
-      Cluster cluster,
+      Share share,
+      List<Node> readNodes,
+      List<Node> writeNodes,
       PoolSettings settings,
       Shared shared,
       RandomGenerator random) {
     this.site = site;
-    this.shareOfSite = shareOfSite;
+    this.share = share;
     this.shared = shared;
     this.random = random;
-    readPool = pool(cluster.entrances(site), settings);
-    // A PostgreSQL standby takes no writes.
-    SitePool writePool =
-        shared.labelled() || site.equals(Cluster.HOME)
-            ? readPool
-            : pool(cluster.entrances(Cluster.HOME), settings);
+    readPool = pool(readNodes, settings);
+    SitePool writePool = writeNodes.equals(readNodes) ? readPool : pool(writeNodes, settings);
     pools = new HashSet<>(List.of(readPool, writePool));
     client = new Client(site, shared, readPool, writePool);
   }
@@ -87,15 +98,12 @@ final class Driver {
   }
 
   /** Connects now, and begins the workload's traffic at {@code startNanos}. */
-  void start(Rates rates, long startNanos) {
+  void start(Rates rates, long startNanos, int rampSeconds) {
     loop.execute(
         () -> {
           Workload.Traffic traffic = shared.workload().traffic(random);
           var visits = new Visits(rates.reads(), shared.workload().users(), random);
-          add(
-              rates.reads(),
-              Long.MAX_VALUE,
-              startNanos,
+          LongConsumer read =
               at -> {
                 Visits.Visit visit = visits.next();
                 client.read(
@@ -103,51 +111,48 @@ final class Driver {
                     Series.Role.READ,
                     visit,
                     at);
-              });
-          add(
-              rates.userWrites(),
-              Long.MAX_VALUE,
-              startNanos,
-              at -> {
-                Visits.Visit visit = visits.next();
-                client.write(
-                    traffic.userWrite(
-                        visit.user, shared.newIds().getAsLong(), (at - startNanos) / 1e9),
-                    visit,
-                    at);
-              });
-          add(
-              rates.homeWrites(),
-              Long.MAX_VALUE,
-              startNanos,
-              at -> client.write(traffic.homeWrite((at - startNanos) / 1e9), anonymous(), at));
+              };
+          DoubleFunction<Arrivals.Times> times =
+              rate -> new Arrivals.Times(rate, Long.MAX_VALUE, startNanos, rampSeconds);
+          streams.add(new Arrivals(times.apply(rates.reads()), random, read));
+          double writes = rates.userWrites() + rates.homeWrites();
+          plans.add(
+              new Arrivals(
+                  times.apply(writes),
+                  random,
+                  at -> {
+                    double seconds = (at - startNanos) / 1e9;
+                    boolean byUser = random.nextDouble(writes) < rates.userWrites();
+                    Visits.Visit visit = byUser ? visits.next() : anonymous();
+                    Write write =
+                        byUser
+                            ? traffic.userWrite(visit.user, shared.newIds().getAsLong(), seconds)
+                            : traffic.homeWrite(seconds);
+                    planned.add(new Planned(at, shared.ledger().plan(write), visit));
+                  }));
           tick();
         });
   }
 
-  /** Adds this thread's share of a stream of reads that carry no token. */
-  void addReads(double perSecondAtSite, long countAtSite, Supplier<Read> reads) {
-    loop.execute(
-        () ->
-            add(
-                perSecondAtSite * shareOfSite,
-                (long) Math.ceil(countAtSite * shareOfSite),
-                System.nanoTime(),
-                at -> client.read(reads.get(), Series.Role.READ, anonymous(), at)));
+  /** Adds this thread's share of a stream of reads that carry no token, and are numbered from 0. */
+  void addReads(double perSecondAtSite, long countAtSite, LongFunction<Read> reads) {
+    // Keeps the sums below in range when the stream has no end.
+    long count = Math.min(countAtSite, Long.MAX_VALUE >> 16);
+    long first = Math.round(count * share.from());
+    long until = Math.round(count * (share.from() + share.size()));
+    var next = new AtomicLong(first);
+    add(
+        perSecondAtSite * share.size(),
+        until - first,
+        at -> client.read(reads.apply(next.getAndIncrement()), Series.Role.READ, anonymous(), at));
   }
 
   void addWrites(double perSecond, long count, Supplier<Write> writes) {
-    loop.execute(
-        () ->
-            add(
-                perSecond,
-                count,
-                System.nanoTime(),
-                at -> client.write(writes.get(), anonymous(), at)));
+    add(perSecond, count, at -> client.write(shared.ledger().plan(writes.get()), anonymous(), at));
   }
 
   void write(Write write) {
-    loop.execute(() -> client.write(write, anonymous(), System.nanoTime()));
+    loop.execute(() -> client.write(shared.ledger().plan(write), anonymous(), System.nanoTime()));
   }
 
   void classifyReads(UnaryOperator<Read> classify) {
@@ -163,6 +168,8 @@ final class Driver {
     return CompletableFuture.supplyAsync(
             () -> {
               streams.clear();
+              plans.clear();
+              planned.clear();
               client.handOver();
               return client.inFlight() == 0;
             },
@@ -179,15 +186,21 @@ final class Driver {
         });
   }
 
+  /** Lets the checker go to the end. Nothing may be in flight. */
+  void finish() {
+    loop.execute(client::finish);
+  }
+
   void shutDown() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private void add(double perSecond, long count, long startNanos, LongConsumer begin) {
-    var arrivals = new Arrivals(perSecond, count, startNanos, random, begin);
-    if (!arrivals.finished()) {
-      streams.add(arrivals);
-    }
+  private void add(double perSecond, long count, LongConsumer begin) {
+    loop.execute(
+        () ->
+            streams.add(
+                new Arrivals(
+                    new Arrivals.Times(perSecond, count, System.nanoTime(), 0), random, begin)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -198,14 +211,15 @@ final class Driver {
     long now = System.nanoTime();
     long sleepNanos = MAX_SLEEP_NANOS;
     for (Arrivals stream : streams) {
-      for (int begun = 0;
-          begun < MAX_OPERATIONS_PER_TICK && !stream.finished() && now - stream.nextNanos() >= 0;
-          begun++) {
-        client.time(Series.Role.LATENESS, "all", Series.OK, stream.nextNanos());
+      for (int begun = 0; begun < MAX_OPERATIONS_PER_TICK && stream.isDue(now); begun++) {
+        noteLateness(stream.nextNanos());
         stream.beginNext();
       }
-      sleepNanos = Math.min(sleepNanos, stream.nextNanos() - now);
+      if (!stream.finished()) {
+        sleepNanos = Math.min(sleepNanos, stream.nextNanos() - now);
+      }
     }
+    sleepNanos = Math.min(sleepNanos, sendPlannedWrites(now));
     readPool.flush();
     if (now - handedOverNanos >= MAX_SLEEP_NANOS) {
       handedOverNanos = now;
@@ -220,6 +234,31 @@ final class Driver {
         this::tick,
         Math.max(MIN_SLEEP_NANOS, sleepNanos) - (System.nanoTime() - now),
         TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns the time until the next one. */
+  private long sendPlannedWrites(long now) {
+    for (Arrivals plan : plans) {
+      for (int drawn = 0;
+          drawn < MAX_OPERATIONS_PER_TICK && plan.isDue(now + PLAN_AHEAD_NANOS);
+          drawn++) {
+        plan.beginNext();
+      }
+    }
+    for (int begun = 0;
+        begun < MAX_OPERATIONS_PER_TICK
+            && !planned.isEmpty()
+            && now - planned.element().dueNanos() >= 0;
+        begun++) {
+      Planned write = planned.remove();
+      noteLateness(write.dueNanos());
+      client.write(write.entry(), write.visit(), write.dueNanos());
+    }
+    return planned.isEmpty() ? Long.MAX_VALUE : planned.element().dueNanos() - now;
+  }
+
+  private void noteLateness(long dueNanos) {
+    client.time(Series.Role.LATENESS, "all", Series.OK, dueNanos);
   }
 
   private static Visits.Visit anonymous() {

@@ -1,6 +1,5 @@
 package tidemark.bench.load;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -16,13 +15,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import tidemark.bench.cluster.Cluster;
-import tidemark.bench.data.Database;
+import tidemark.bench.cluster.Node;
 import tidemark.bench.model.Checker;
 import tidemark.bench.model.Ledger;
 import tidemark.bench.model.Model;
@@ -31,55 +30,52 @@ import tidemark.bench.model.Verdict;
 import tidemark.bench.model.Write;
 import tidemark.bench.report.Series;
 import tidemark.bench.report.Tally;
+import tidemark.bench.team.Seat;
+import tidemark.bench.team.Team;
+import tidemark.bench.workload.DataSet;
 import tidemark.bench.workload.Workload;
 
-/**
- * This process's part of a run: its threads of load, its checker, and its links to other
- * generators.
- */
+/** This process's part of a run: its threads of load, and its checker. */
 public final class Generator implements AutoCloseable {
   private static final double OPERATIONS_PER_THREAD = 15_000;
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
-  private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(30);
+  private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(45);
 
   private final LoadSettings settings;
+  private final Team team;
   private final Shared shared;
   private final Checker checker;
-  private final Peers peers;
   private final Map<Driver, Driver.Rates> drivers = new LinkedHashMap<>();
-  private final Thread checking =
-      Thread.ofPlatform().name("checker").daemon().unstarted(this::check);
-  private volatile boolean writesEnded;
   private volatile boolean closed;
 
   /** {@code model} holds the database's state before the run. */
   public Generator(
       Cluster cluster,
-      Database.Contents contents,
+      DataSet data,
       Workload workload,
       Model model,
       boolean labelled,
       LoadSettings settings,
-      Consumer<String> log)
-      throws IOException {
+      Team team) {
     this.settings = settings;
+    this.team = team;
+    Seat seat = team.seat();
     var ledger = new Ledger();
-    checker = new Checker(model, ledger, settings.shard(), settings.generators());
-    peers = new Peers(settings.peers(), settings.shard(), workload, checker, log);
-    var ids = new AtomicLong(Workload.FIRST_NEW_ID * (contents.runs() + 1) + settings.shard());
+    checker = new Checker(model, workload::write, ledger);
+    var ids = new AtomicLong(Workload.FIRST_NEW_ID * (seat.earlierRuns() + 1) + seat.number());
     shared =
         new Shared(
             workload,
             settings.tokens(),
             labelled,
             ledger,
-            settings.check() ? checker : null,
-            () -> ids.getAndAdd(settings.generators()),
+            checker,
+            settings.check(),
+            () -> ids.getAndAdd(Seat.MAX_GENERATORS),
             new ConcurrentHashMap<>());
     var random =
-        new SplittableRandom(
-            Objects.hash(contents.dataSet().seed(), contents.runs(), 1000 * settings.shard()));
+        new SplittableRandom(Objects.hash(data.seed(), seat.earlierRuns(), 1000 * seat.number()));
     settings.shares().forEach((site, share) -> addDrivers(cluster, site, share, random));
   }
 
@@ -94,32 +90,36 @@ public final class Generator implements AutoCloseable {
         hasUsers && settings.threads() > 0
             ? settings.threads()
             : (int) Math.max(1, Math.ceil((reads + homeWrites) * share / OPERATIONS_PER_THREAD));
+    List<Node> entrances = Objects.requireNonNull(settings.entrances().get(site));
+    // A PostgreSQL standby takes no writes.
+    List<Node> writeNodes = shared.labelled() ? entrances : cluster.entrances(Cluster.HOME);
     double part = share / threads;
     for (int i = 0; i < threads; i++) {
+      var own =
+          new Driver.Share(team.seat().sharesBefore().getOrDefault(site, 0.0) + i * part, part);
       drivers.put(
           new Driver(
-              site, part, cluster, settings.pools().sharedBy(threads), shared, random.split()),
+              site,
+              own,
+              entrances,
+              writeNodes,
+              settings.pools().sharedBy(threads),
+              shared,
+              random.split()),
           new Driver.Rates(reads * part, userWrites * part, homeWrites * part));
     }
   }
 
   /** Connects, and returns the {@link System#nanoTime} at which traffic will begin. */
-  public long start(Instant startAt) throws IOException, InterruptedException {
-    peers.connect(startAt);
+  public long start(Instant startAt) {
     long startNanos = System.nanoTime() + Duration.between(Instant.now(), startAt).toNanos();
-    drivers.forEach((driver, rates) -> driver.start(rates, startNanos));
-    checking.start();
+    team.exchange(shared.ledger(), checker::onChapter);
+    drivers.forEach((driver, rates) -> driver.start(rates, startNanos, settings.rampSeconds()));
+    Thread.ofPlatform().name("checker").daemon().start(this::check);
     return startNanos;
   }
 
   private void check() {
-    boolean last;
-    do {
-      LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-      last = writesEnded;
-      peers.publish(checker.advance());
-    } while (!last && !closed);
-    peers.finish();
     while (!closed) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       checker.advance();
@@ -131,15 +131,21 @@ public final class Generator implements AutoCloseable {
    * several threads.
    */
   public void addReads(String site, double perSecond, long count, Supplier<Read> reads) {
+    addNumberedReads(site, perSecond, count, _ -> reads.get());
+  }
+
+  /** As {@link #addReads}. Each number below {@code count} falls to one generator. */
+  public void addNumberedReads(
+      String site, double perSecond, long count, LongFunction<Read> reads) {
     driversAt(site).forEach(driver -> driver.addReads(perSecond, count, reads));
   }
 
-  /** Only the first generator acts on this. */
+  /** Only the hub acts on this. */
   public void addWrites(double perSecond, long count, Supplier<Write> writes) {
     soleWriter().ifPresent(driver -> driver.addWrites(perSecond, count, writes));
   }
 
-  /** Only the first generator acts on this. */
+  /** Only the hub acts on this. */
   public void write(Write write) {
     soleWriter().ifPresent(driver -> driver.write(write));
   }
@@ -149,7 +155,7 @@ public final class Generator implements AutoCloseable {
   }
 
   private Optional<Driver> soleWriter() {
-    return settings.shard() == 0 ? driversAt(Cluster.HOME).findFirst() : Optional.empty();
+    return team.seat().isHub() ? driversAt(Cluster.HOME).findFirst() : Optional.empty();
   }
 
   private Stream<Driver> driversAt(String site) {
@@ -178,7 +184,8 @@ public final class Generator implements AutoCloseable {
     await(drained, DRAIN_TIME);
     drivers.keySet().forEach(Driver::disconnect);
     await(drained, DRAIN_TIME);
-    writesEnded = true;
+    drivers.keySet().forEach(Driver::finish);
+    shared.ledger().close();
     await(() -> checker.answersWaiting() == 0, CHECKER_CATCH_UP_TIME);
   }
 
@@ -198,9 +205,8 @@ public final class Generator implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     closed = true;
     drivers.keySet().forEach(Driver::shutDown);
-    peers.close();
   }
 }

@@ -2,7 +2,6 @@ package tidemark.bench.load;
 
 import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import tidemark.bench.model.Checker;
 import tidemark.bench.model.Ledger;
 import tidemark.bench.workload.Workload;
@@ -11,7 +10,7 @@ import tidemark.bench.workload.Workload;
  * What all of a generator's threads have in common.
  *
  * @param labelled whether the servers label their answers
- * @param checker null if answers are not checked
+ * @param checks whether answers are checked
  * @param newIds gives ids that no other thread, generator or run uses
  */
 record Shared(
@@ -19,6 +18,7 @@ record Shared(
     Tokens tokens,
     boolean labelled,
     Ledger ledger,
-    @Nullable Checker checker,
+    Checker checker,
+    boolean checks,
     LongSupplier newIds,
     Map<String, String> errorExamples) {}

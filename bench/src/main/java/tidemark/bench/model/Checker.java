@@ -1,38 +1,63 @@
 package tidemark.bench.model;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /**
- * Compares each answer with the model at the answer's label, as soon as every generator has
- * reported all of its writes up to that label. One thread calls {@link #advance}; any may call the
- * other methods.
+ * Replays the writes in commit order, and compares each answer with the model as the replay passes
+ * its label. The model keeps no history, so the replay stays behind every label that may still
+ * come. One thread calls {@link #advance}; any may call the other methods.
  */
 public final class Checker {
   private static final int MAX_WAITING_ANSWERS = 3_000_000;
-  private static final int MAX_ANSWERS_PER_ADVANCE = 50_000;
   private static final int MAX_EXAMPLES = 5;
 
-  private record Batch(List<Answer> answers, long highestLabel) {}
+  /** Where one thread hands in its answers. */
+  public final class Inlet {
+    private volatile long lowestToCome;
 
-  private record News(int generator, Progress progress) {}
+    /**
+     * Checks the labels at once, and the rows later unless too many answers are waiting.
+     *
+     * @param lowestToCome no later answer has a lower label, unless it is wrong for that very
+     *     reason
+     */
+    public void submit(List<Answer> answers, long lowestToCome) {
+      answers.removeIf(Checker.this::hasWrongLabel);
+      long highestLabel = 0;
+      for (Answer answer : answers) {
+        highestLabel = Math.max(highestLabel, answer.label());
+      }
+      ledger.saw(highestLabel);
+      if (waiting.get() >= MAX_WAITING_ANSWERS) {
+        dropped.add(answers.size());
+      } else if (!answers.isEmpty()) {
+        waiting.addAndGet(answers.size());
+        batches.add(answers);
+      }
+      this.lowestToCome = lowestToCome;
+    }
+  }
 
   private final Model model;
+  private final Function<long[], Write> writes;
   private final Ledger ledger;
-  private final int self;
-  private final long[] completeThrough;
-  private final Queue<News> news = new ConcurrentLinkedQueue<>();
-  private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
-  private final PriorityQueue<Commit> unapplied =
-      new PriorityQueue<>(Comparator.comparingLong(Commit::commitTs));
+  private final List<Inlet> inlets = new CopyOnWriteArrayList<>();
+  private final Queue<Chapter> chapters = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Answer>> batches = new ConcurrentLinkedQueue<>();
+  private final Queue<Commit> unapplied = new ArrayDeque<>();
+  private final PriorityQueue<Answer> byLabel =
+      new PriorityQueue<>((one, other) -> Long.compare(one.label(), other.label()));
   private final TextRows scratch = new TextRows();
   private final AtomicLong waiting = new AtomicLong();
   private final LongAdder right = new LongAdder();
@@ -40,36 +65,26 @@ public final class Checker {
   private final LongAdder inDoubt = new LongAdder();
   private final LongAdder dropped = new LongAdder();
   private final Queue<String> examples = new ArrayBlockingQueue<>(MAX_EXAMPLES);
+  private long completeThrough;
 
-  /** This generator is number {@code self} of {@code generators}. */
-  public Checker(Model model, Ledger ledger, int self, int generators) {
+  /** {@code writes} rebuilds a write from its words. */
+  public Checker(Model model, Function<long[], Write> writes, Ledger ledger) {
     this.model = model;
+    this.writes = writes;
     this.ledger = ledger;
-    this.self = self;
-    this.completeThrough = new long[generators];
   }
 
-  /** Checks the labels at once, and the rows later unless too many answers are waiting. */
-  public void submit(List<Answer> answers) {
-    answers.removeIf(this::hasWrongLabel);
-    long highestLabel = answers.stream().mapToLong(Answer::label).max().orElse(0);
-    ledger.saw(highestLabel);
-    if (waiting.get() >= MAX_WAITING_ANSWERS) {
-      dropped.add(answers.size());
-      return;
-    }
-    waiting.addAndGet(answers.size());
-    batches.add(new Batch(answers, highestLabel));
+  /** All must be made before the first {@link #advance}. */
+  public Inlet newInlet() {
+    var inlet = new Inlet();
+    inlets.add(inlet);
+    return inlet;
   }
 
-  public void onProgress(int generator, Progress progress) {
-    ledger.saw(progress.highestSeen());
-    progress.commits().stream()
-        .filter(commit -> !commit.outcomeUnknown())
-        .mapToLong(Commit::commitTs)
-        .max()
-        .ifPresent(ledger::confirmed);
-    news.add(new News(generator, progress));
+  public void onChapter(Chapter chapter) {
+    ledger.saw(chapter.highestSeen());
+    ledger.confirmed(chapter.highestConfirmed());
+    chapters.add(chapter);
   }
 
   public void reportWrong(String description) {
@@ -77,29 +92,32 @@ public final class Checker {
     examples.offer(description);
   }
 
-  /** Checks what can be checked now, and returns what the other generators should be told. */
-  public Progress advance() {
-    Progress own = ledger.takeProgress();
-    news.add(new News(self, own));
-    for (News next = news.poll(); next != null; next = news.poll()) {
-      unapplied.addAll(next.progress().commits());
-      completeThrough[next.generator()] = next.progress().completeThrough();
+  /** Checks what can be checked now. */
+  public void advance() {
+    // Read before the batches, which then hold every answer below it.
+    long lowestToCome = inlets.stream().mapToLong(inlet -> inlet.lowestToCome).min().orElseThrow();
+    for (List<Answer> batch = batches.poll(); batch != null; batch = batches.poll()) {
+      byLabel.addAll(batch);
     }
-    long knownThrough = Arrays.stream(completeThrough).min().orElseThrow();
-    while (!unapplied.isEmpty() && unapplied.element().commitTs() <= knownThrough) {
-      Commit commit = unapplied.remove();
-      model.apply(commit.write().effect(), commit.commitTs(), commit.outcomeUnknown());
+    for (Chapter chapter = chapters.poll(); chapter != null; chapter = chapters.poll()) {
+      unapplied.addAll(chapter.commits());
+      completeThrough = chapter.completeThrough();
     }
-    int compared = 0;
-    while (compared < MAX_ANSWERS_PER_ADVANCE
-        && !batches.isEmpty()
-        && batches.element().highestLabel() <= knownThrough) {
-      List<Answer> answers = batches.remove().answers();
-      answers.forEach(this::compare);
-      waiting.addAndGet(-answers.size());
-      compared += answers.size();
+    while (true) {
+      Commit next = unapplied.peek();
+      compareThrough(next == null ? completeThrough : next.ts() - 1);
+      if (next == null || next.ts() > lowestToCome) {
+        return;
+      }
+      model.apply(writes.apply(unapplied.remove().words()).effect(), next.kind(), next.found());
     }
-    return own;
+  }
+
+  private void compareThrough(long ts) {
+    while (!byLabel.isEmpty() && byLabel.element().label() <= ts) {
+      compare(byLabel.remove());
+      waiting.decrementAndGet();
+    }
   }
 
   public long answersWaiting() {
@@ -133,7 +151,7 @@ public final class Checker {
   }
 
   private void compare(Answer answer) {
-    byte[] expected = model.answer(answer.read(), answer.label(), scratch);
+    byte[] expected = model.answer(answer.read(), scratch);
     if (expected == null) {
       inDoubt.increment();
     } else if (Arrays.equals(expected, answer.rows())) {

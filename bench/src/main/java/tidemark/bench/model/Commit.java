@@ -1,6 +1,23 @@
 package tidemark.bench.model;
 
 /**
- * A write's place in the order. If its outcome is unknown, the earliest place that it could have.
+ * A write's place in the order.
+ *
+ * @param words see {@link Write#words}
+ * @param found for a settlement, what {@link Model#inspect} found; otherwise empty
  */
-public record Commit(long commitTs, boolean outcomeUnknown, Write write) {}
+public record Commit(long ts, Kind kind, long[] words, long[] found) {
+  private static final long[] NOTHING = {};
+
+  public enum Kind {
+    CONFIRMED,
+    /** Nobody knows whether it committed. {@code ts} is the earliest place that it could have. */
+    UNKNOWN,
+    /** It was {@link #UNKNOWN} and can no longer commit. Its rows were read at {@code ts}. */
+    SETTLED
+  }
+
+  public Commit(long ts, Kind kind, long[] words) {
+    this(ts, kind, words, NOTHING);
+  }
+}

@@ -3,22 +3,29 @@ package tidemark.bench.model;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import tidemark.bench.model.Progress.Ending;
+import tidemark.bench.model.Progress.Outcome;
 
 /**
- * This generator's writes, from sending to outcome. Thread-safe.
+ * This generator's writes, from plan to outcome. Thread-safe.
  *
  * <p>A write commits above every timestamp that had been seen when it was sent. So the record is
  * complete up to the timestamp noted for the oldest write in flight, and no clock is involved.
  */
 public final class Ledger {
-  /** A write in flight. */
+  /** A write that is planned or in flight. */
   public static final class Entry {
     private final Write write;
-    private final long seenBefore;
+    private final long number;
+    private long seenBefore;
 
-    private Entry(Write write, long seenBefore) {
+    private Entry(Write write, long number) {
       this.write = write;
-      this.seenBefore = seenBefore;
+      this.number = number;
+    }
+
+    public Write write() {
+      return write;
     }
 
     public long seenBefore() {
@@ -27,32 +34,47 @@ public final class Ledger {
   }
 
   private final LinkedHashSet<Entry> inFlight = new LinkedHashSet<>();
-  private List<Commit> unreported = new ArrayList<>();
+  private List<long[]> planned = new ArrayList<>();
+  private List<Ending> endings = new ArrayList<>();
+  private long nextNumber;
   private long highestSeen;
   private long highestConfirmed;
+  private boolean closed;
 
-  public synchronized Entry sending(Write write) {
-    var entry = new Entry(write, highestSeen);
+  /** Made known ahead, so that the others can tell which rows to doubt if this generator dies. */
+  public synchronized Entry plan(Write write) {
+    planned.add(write.words());
+    return new Entry(write, nextNumber++);
+  }
+
+  public synchronized Entry sending(Entry entry) {
+    entry.seenBefore = highestSeen;
     inFlight.add(entry);
     return entry;
   }
 
   public synchronized void committed(Entry entry, long commitTs) {
-    inFlight.remove(entry);
     confirmed(commitTs);
     // A write that changed nothing is labelled with the snapshot that it looked at.
-    if (commitTs > entry.seenBefore) {
-      unreported.add(new Commit(commitTs, false, entry.write));
-    }
+    end(entry, commitTs > entry.seenBefore ? Outcome.CONFIRMED : Outcome.NO_EFFECT, commitTs);
   }
 
   public synchronized void outcomeUnknown(Entry entry) {
-    inFlight.remove(entry);
-    unreported.add(new Commit(entry.seenBefore + 1, true, entry.write));
+    end(entry, Outcome.UNKNOWN, entry.seenBefore + 1);
   }
 
   public synchronized void failed(Entry entry) {
+    end(entry, Outcome.NO_EFFECT, entry.seenBefore);
+  }
+
+  private void end(Entry entry, Outcome outcome, long ts) {
     inFlight.remove(entry);
+    endings.add(new Ending(entry.number, outcome, ts));
+  }
+
+  /** No more writes will be sent. */
+  public synchronized void close() {
+    closed = true;
   }
 
   public synchronized void saw(long ts) {
@@ -72,14 +94,17 @@ public final class Ledger {
     return highestConfirmed;
   }
 
-  /** The outcomes since the last call. */
-  synchronized Progress takeProgress() {
+  /** What has happened since the last call. */
+  public synchronized Progress takeProgress() {
+    long whenIdle = closed ? Long.MAX_VALUE : highestSeen;
     var progress =
         new Progress(
-            unreported,
-            inFlight.isEmpty() ? highestSeen : inFlight.getFirst().seenBefore,
+            planned,
+            endings,
+            inFlight.isEmpty() ? whenIdle : inFlight.getFirst().seenBefore,
             highestSeen);
-    unreported = new ArrayList<>();
+    planned = new ArrayList<>();
+    endings = new ArrayList<>();
     return progress;
   }
 }

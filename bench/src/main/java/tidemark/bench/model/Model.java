@@ -1,129 +1,212 @@
 package tidemark.bench.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the writes have changed, with its history. Everything else is a function of the seed.
+ * What the writes so far have changed. Everything else is a function of the seed.
  *
  * <p>A workload numbers its changing values as <em>cells</em>, and files the rows that it inserts
- * under an <em>owner</em>. Writes are applied in commit order. Whatever a write of unknown outcome
- * touches is <em>in doubt</em> from then on, since nobody knows when, or whether, it committed.
+ * under an <em>owner</em>. Whatever a write of unknown outcome touches is <em>in doubt</em> until
+ * that write is settled.
  */
 public final class Model {
-  private static final int PAGE_BITS = 12;
+  private static final int PAGE_BITS = 10;
   private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+  private static final long UNCHANGED = 0;
   private static final long DOUBT = Long.MIN_VALUE;
-  private static final int COMMIT_TS = 0;
-  private static final int VALUE = 1;
-  private static final int PREVIOUS = 2;
-  private static final int VERSION_WORDS = 3;
 
-  private record Inserted(long commitTs, Object @Nullable [] row) {}
+  /** Receives a model's contents, or gives them to another. */
+  public interface Contents {
+    /** {@code difference} is the cell's value, exclusive-or the one that it was loaded with. */
+    void cell(int cell, long difference);
 
-  // Primitive pages, so that tens of millions of versions give the collector nothing to trace.
-  private final int[] @Nullable [] newestVersionOfCell;
-  private final List<long[]> versions = new ArrayList<>();
-  private int versionCount = 1;
-  private final Map<Long, List<Inserted>> inserted = new HashMap<>();
+    void row(long owner, long id, String otherColumns);
+  }
 
-  private long ts;
-  private boolean doubt;
+  private record Inserted(long id, String otherColumns, @Nullable Inserted older) {}
+
+  private final long[] @Nullable [] differences;
+  private final Map<Long, Inserted> newestOfOwner = new HashMap<>();
+  private final Map<Integer, Integer> doubtsOfCell = new HashMap<>();
+  private final Map<Long, Integer> doubtsOfOwner = new HashMap<>();
+  private boolean readDoubt;
+
+  private final Changes confirmed =
+      new Changes() {
+        @Override
+        public void update(int cell, long initial, LongUnaryOperator change) {
+          long old = difference(cell);
+          if (old != DOUBT) {
+            setDifference(cell, change.applyAsLong(old ^ initial) ^ initial);
+          }
+        }
+
+        @Override
+        public void insert(long owner, Object... row) {
+          addRow(owner, (Long) row[0], TextRows.join(row, 1));
+        }
+      };
+
+  private final Changes unknown =
+      new Changes() {
+        @Override
+        public void update(int cell, long initial, LongUnaryOperator change) {
+          doubtsOfCell.merge(cell, 1, Integer::sum);
+          setDifference(cell, DOUBT);
+        }
+
+        @Override
+        public void insert(long owner, Object... row) {
+          doubtsOfOwner.merge(owner, 1, Integer::sum);
+        }
+      };
 
   public Model(int cells) {
-    newestVersionOfCell = new int[(cells >> PAGE_BITS) + 1][];
+    differences = new long[(cells >> PAGE_BITS) + 1][];
   }
 
-  /** The cell's value at the timestamp being checked; {@code initial} if nothing had changed it. */
+  /** The cell's value; {@code initial} if nothing has changed it. */
   public long get(int cell, long initial) {
-    long value = valueAt(cell, initial);
-    if (value == DOUBT) {
-      doubt = true;
+    long difference = difference(cell);
+    if (difference == DOUBT) {
+      readDoubt = true;
       return initial;
     }
-    return value;
+    return difference ^ initial;
   }
 
-  /** The owner's rows inserted up to the timestamp being checked, in commit order. */
+  /** The owner's inserted rows, in no order. Each is its id, and its other columns as one text. */
   public List<Object[]> inserted(long owner) {
+    readDoubt |= doubtsOfOwner.containsKey(owner);
     List<Object[]> rows = new ArrayList<>();
-    for (Inserted entry : inserted.getOrDefault(owner, List.of())) {
-      if (entry.commitTs() > ts) {
-        break;
-      }
-      if (entry.row() == null) {
-        doubt = true;
-      } else {
-        rows.add(entry.row());
-      }
+    for (Inserted row = newestOfOwner.get(owner); row != null; row = row.older()) {
+      rows.add(new Object[] {row.id(), row.otherColumns()});
     }
     return rows;
   }
 
-  /**
-   * Any condition belongs inside {@code change}, so that a doubtful write marks every cell that it
-   * might alter.
-   */
-  public void update(int cell, long initial, LongUnaryOperator change) {
-    long old = valueAt(cell, initial);
-    long value = doubt || old == DOUBT ? DOUBT : change.applyAsLong(old);
-    if (value == old) {
-      return;
-    }
-    int[] page = newestVersionOfCell[cell >> PAGE_BITS];
-    if (page == null) {
-      page = new int[PAGE_MASK + 1];
-      newestVersionOfCell[cell >> PAGE_BITS] = page;
-    }
-    int version = versionCount++;
-    if (version >> PAGE_BITS == versions.size()) {
-      versions.add(new long[VERSION_WORDS << PAGE_BITS]);
-    }
-    long[] words = versions.get(version >> PAGE_BITS);
-    int at = (version & PAGE_MASK) * VERSION_WORDS;
-    words[at + COMMIT_TS] = ts;
-    words[at + VALUE] = value;
-    words[at + PREVIOUS] = page[cell & PAGE_MASK];
-    page[cell & PAGE_MASK] = version;
+  /** Applies a write that is known to have committed. */
+  public void apply(Consumer<Changes> effect) {
+    effect.accept(confirmed);
   }
 
-  public void insert(long owner, Object... row) {
-    inserted
-        .computeIfAbsent(owner, _ -> new ArrayList<>(1))
-        .add(new Inserted(ts, doubt ? null : row));
+  void apply(Consumer<Changes> effect, Commit.Kind kind, long[] found) {
+    effect.accept(
+        switch (kind) {
+          case CONFIRMED -> confirmed;
+          case UNKNOWN -> unknown;
+          case SETTLED -> settlement(Arrays.stream(found).iterator());
+        });
   }
 
-  public void apply(Consumer<Model> effect, long commitTs, boolean outcomeUnknown) {
-    ts = commitTs;
-    doubt = outcomeUnknown;
-    effect.accept(this);
+  /** For each of a write's changes in turn: the cell's state, or 1 if the row is there. */
+  public long[] inspect(Consumer<Changes> effect) {
+    LongStream.Builder found = LongStream.builder();
+    effect.accept(
+        new Changes() {
+          @Override
+          public void update(int cell, long initial, LongUnaryOperator change) {
+            found.add(difference(cell));
+          }
+
+          @Override
+          public void insert(long owner, Object... row) {
+            found.add(inserted(owner).stream().anyMatch(each -> each[0].equals(row[0])) ? 1 : 0);
+          }
+        });
+    return found.build().toArray();
   }
 
-  /** The right answer at {@code label}, or null if it depends on something in doubt. */
-  public byte @Nullable [] answer(Read read, long label, TextRows scratch) {
-    ts = label;
-    doubt = false;
+  private Changes settlement(PrimitiveIterator.OfLong found) {
+    return new Changes() {
+      @Override
+      public void update(int cell, long initial, LongUnaryOperator change) {
+        long difference = found.nextLong();
+        // Another write of unknown outcome may still commit after this reading.
+        if (doubtsOfCell.computeIfPresent(cell, (_, count) -> oneLess(count)) == null) {
+          setDifference(cell, difference);
+        }
+      }
+
+      @Override
+      public void insert(long owner, Object... row) {
+        doubtsOfOwner.computeIfPresent(owner, (_, count) -> oneLess(count));
+        if (found.nextLong() == 1) {
+          confirmed.insert(owner, row);
+        }
+      }
+    };
+  }
+
+  private static @Nullable Integer oneLess(int count) {
+    return count == 1 ? null : count - 1;
+  }
+
+  /** The right answer, or null if it depends on something in doubt. */
+  public byte @Nullable [] answer(Read read, TextRows scratch) {
+    readDoubt = false;
     read.answer().accept(this, scratch);
     byte[] rows = scratch.take();
-    return doubt ? null : rows;
+    return readDoubt ? null : rows;
   }
 
-  private long valueAt(int cell, long initial) {
-    int[] page = newestVersionOfCell[cell >> PAGE_BITS];
-    int version = page == null ? 0 : page[cell & PAGE_MASK];
-    while (version != 0) {
-      long[] words = versions.get(version >> PAGE_BITS);
-      int at = (version & PAGE_MASK) * VERSION_WORDS;
-      if (words[at + COMMIT_TS] <= ts) {
-        return words[at + VALUE];
+  /** Gives out the cells in rising order, and then the rows. Nothing may be in doubt. */
+  public void copyTo(Contents out) {
+    for (int cell = 0; cell >> PAGE_BITS < differences.length; cell++) {
+      if (difference(cell) != UNCHANGED) {
+        out.cell(cell, difference(cell));
       }
-      version = (int) words[at + PREVIOUS];
     }
-    return initial;
+    newestOfOwner.forEach(
+        (owner, newest) -> {
+          for (Inserted row = newest; row != null; row = row.older()) {
+            out.row(owner, row.id(), row.otherColumns());
+          }
+        });
+  }
+
+  /** Takes in what another model gives out. */
+  public Contents intake() {
+    return new Contents() {
+      @Override
+      public void cell(int cell, long difference) {
+        setDifference(cell, difference);
+      }
+
+      @Override
+      public void row(long owner, long id, String otherColumns) {
+        addRow(owner, id, otherColumns);
+      }
+    };
+  }
+
+  private void addRow(long owner, long id, String otherColumns) {
+    newestOfOwner.compute(owner, (_, older) -> new Inserted(id, otherColumns, older));
+  }
+
+  private long difference(int cell) {
+    long[] page = differences[cell >> PAGE_BITS];
+    return page == null ? UNCHANGED : page[cell & PAGE_MASK];
+  }
+
+  private void setDifference(int cell, long difference) {
+    long[] page = differences[cell >> PAGE_BITS];
+    if (page == null) {
+      if (difference == UNCHANGED) {
+        return;
+      }
+      page = new long[PAGE_MASK + 1];
+      differences[cell >> PAGE_BITS] = page;
+    }
+    page[cell & PAGE_MASK] = difference;
   }
 }

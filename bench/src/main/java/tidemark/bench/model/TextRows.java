@@ -1,6 +1,7 @@
 package tidemark.bench.model;
 
 import java.nio.charset.StandardCharsets;
+import java.util.StringJoiner;
 
 /** Rows in COPY's text format. Values must hold no tab, newline or backslash. */
 public final class TextRows {
@@ -18,6 +19,15 @@ public final class TextRows {
       text.append('\t');
     }
     text.setCharAt(text.length() - 1, '\n');
+  }
+
+  /** The values from {@code first} on, as one value that {@link #add} writes the same way. */
+  static String join(Object[] values, int first) {
+    var joined = new StringJoiner("\t");
+    for (int i = first; i < values.length; i++) {
+      joined.add(values[i].toString());
+    }
+    return joined.toString();
   }
 
   /** Returns the rows and starts afresh. */

@@ -12,4 +12,8 @@ import tidemark.bench.pg.Call;
  * @param readBack what its author reads straight afterwards
  */
 public record Write(
-    String kind, long[] words, List<Call> calls, Consumer<Model> effect, @Nullable Read readBack) {}
+    String kind,
+    long[] words,
+    List<Call> calls,
+    Consumer<Changes> effect,
+    @Nullable Read readBack) {}

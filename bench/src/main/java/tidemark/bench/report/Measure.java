@@ -5,6 +5,12 @@ public record Measure(String node, String site, boolean database, Name name, dou
   /** The site under which a load generator's own process is measured. */
   public static final String GENERATORS = "(bench)";
 
+  public Measure {
+    // A large run has millions of these, and few names.
+    node = node.intern();
+    site = site.intern();
+  }
+
   public enum Name {
     CPU_SECONDS,
     DATABASE_READS,

@@ -52,10 +52,11 @@ public final class Report {
     return text
         + String.format(
             Locale.ROOT,
-            "writes %d/s db reads %.0f/s errors %d wrong %d",
+            "writes %d/s db reads %.0f/s errors %d right %d wrong %d",
             second.select(series -> series.role() == Series.Role.WRITE).count(),
             second.databaseReads(),
             second.select(Series::failed).count(),
+            verdict.right(),
             verdict.wrong());
   }
 

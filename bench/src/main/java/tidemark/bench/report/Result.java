@@ -1,12 +1,16 @@
 package tidemark.bench.report;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import tidemark.bench.model.Verdict;
 import tidemark.bench.workload.DataSet;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,12 +31,22 @@ public record Result(
     Map<String, String> errorExamples,
     List<Second> seconds) {
 
+  /** A file whose name ends in {@code .gz} is compressed. */
   public static Result read(Path file) throws IOException {
-    return JsonMapper.shared().readValue(Files.readAllBytes(file), Result.class);
+    try (InputStream in = Files.newInputStream(file)) {
+      return JsonMapper.shared()
+          .readValue(isCompressed(file) ? new GZIPInputStream(in) : in, Result.class);
+    }
   }
 
   public void write(Path file) throws IOException {
-    Files.write(file, JsonMapper.shared().writeValueAsBytes(this));
+    try (OutputStream out = Files.newOutputStream(file)) {
+      JsonMapper.shared().writeValue(isCompressed(file) ? new GZIPOutputStream(out) : out, this);
+    }
+  }
+
+  private static boolean isCompressed(Path file) {
+    return file.toString().endsWith(".gz");
   }
 
   /** Joins the results of two generators of the same run. */

@@ -1,6 +1,7 @@
 package tidemark.bench.report;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,5 +17,12 @@ public record Second(List<Tally> tallies, List<Measure> measures) {
                 measures.stream(),
                 other.measures.stream().filter(measure -> !watched.contains(measure.node())))
             .toList());
+  }
+
+  /** The same figures, with one tally for each series. */
+  Second merged() {
+    Map<Series, List<Tally>> bySeries =
+        tallies.stream().collect(Collectors.groupingBy(Tally::series));
+    return new Second(bySeries.values().stream().map(Tally::sum).toList(), measures);
   }
 }

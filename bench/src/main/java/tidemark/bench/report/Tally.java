@@ -2,6 +2,7 @@ package tidemark.bench.report;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
@@ -22,6 +23,16 @@ public record Tally(Series series, long count, byte[] histogram) {
     ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
     int length = micros.encodeIntoCompressedByteBuffer(buffer);
     return new Tally(series, micros.getTotalCount(), Arrays.copyOf(buffer.array(), length));
+  }
+
+  /** All must be of one series. */
+  static Tally sum(List<Tally> tallies) {
+    if (tallies.size() == 1) {
+      return tallies.getFirst();
+    }
+    Histogram sum = newHistogram();
+    tallies.forEach(tally -> sum.add(tally.decode()));
+    return of(tallies.getFirst().series(), sum);
   }
 
   Histogram decode() {

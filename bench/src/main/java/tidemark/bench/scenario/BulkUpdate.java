@@ -2,7 +2,6 @@ package tidemark.bench.scenario;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.bench.cluster.Cluster;
@@ -63,13 +62,8 @@ record BulkUpdate(String site, int rows, boolean updates) implements Scenario {
           read -> fernway.dependsOnPrices(read, hotels()) ? read.withKind(AFFECTED) : read);
     }
     if (second == CALM_SECONDS) {
-      // Each generator starts at a place of its own, so that together they cover most results.
-      var next = new AtomicInteger(ThreadLocalRandom.current().nextInt(rows));
-      generator.addReads(
-          site,
-          CACHING_PER_SECOND,
-          rows,
-          () -> result(fernway, next.getAndIncrement()).withKind(CACHING));
+      generator.addNumberedReads(
+          site, CACHING_PER_SECOND, rows, index -> result(fernway, (int) index).withKind(CACHING));
     }
     if (second == firstRound()) {
       generator.addReads(

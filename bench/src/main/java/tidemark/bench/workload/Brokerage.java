@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import tidemark.bench.model.Changes;
 import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Write;
@@ -246,34 +247,40 @@ final class Brokerage implements Workload {
 
   @Override
   public List<Survey> surveys() {
-    List<Survey> surveys = new ArrayList<>();
-    surveys.add(
-        new Survey(
-            "SELECT symbol, price_cents FROM instruments",
-            (model, row) -> setPrice(model, instrumentOf(row[0]), Long.parseLong(row[1]))));
-    Uuids.ranges("account")
-        .forEach(
-            range -> {
-              surveys.add(
-                  new Survey(
-                      "SELECT account, symbol, shares FROM holdings WHERE " + range,
-                      (model, row) ->
-                          updateShares(
-                              model,
-                              Uuids.numberOf(row[0]),
-                              instrumentOf(row[1]) / (instruments / HOLDINGS),
-                              _ -> Long.parseLong(row[2]))));
-              surveys.add(
-                  new Survey(
-                      "SELECT account, id, symbol, shares FROM orders WHERE "
-                          + range
-                          + " AND id >= "
-                          + FIRST_NEW_ID,
-                      (model, row) ->
-                          model.insert(
-                              Uuids.numberOf(row[0]), Long.valueOf(row[1]), row[2], row[3])));
-            });
+    List<Survey> surveys = new ArrayList<>(List.of(prices("true")));
+    Uuids.ranges("account").forEach(range -> surveys.addAll(holdingsAndNewOrders(range)));
     return surveys;
+  }
+
+  @Override
+  public List<Survey> surveys(Write write) {
+    int subject = (int) write.words()[1];
+    return write.words()[0] == PRICE_TICK
+        ? List.of(prices("symbol = '" + symbol(subject) + "'"))
+        : holdingsAndNewOrders("account = '" + accountIds.of(subject) + "'");
+  }
+
+  private Survey prices(String condition) {
+    return new Survey(
+        "SELECT symbol, price_cents FROM instruments WHERE " + condition,
+        (model, row) -> setPrice(model, instrumentOf(row[0]), Long.parseLong(row[1])));
+  }
+
+  private List<Survey> holdingsAndNewOrders(String condition) {
+    return List.of(
+        new Survey(
+            "SELECT account, symbol, shares FROM holdings WHERE " + condition,
+            (model, row) ->
+                updateShares(
+                    model,
+                    Uuids.numberOf(row[0]),
+                    instrumentOf(row[1]) / (instruments / HOLDINGS),
+                    _ -> Long.parseLong(row[2]))),
+        new Survey(
+            "SELECT account, id, symbol, shares FROM orders WHERE %s AND id >= %d"
+                .formatted(condition, FIRST_NEW_ID),
+            (model, row) ->
+                model.insert(Uuids.numberOf(row[0]), Long.valueOf(row[1]), row[2], row[3])));
   }
 
   private Object[] account(int account) {
@@ -311,11 +318,11 @@ final class Brokerage implements Workload {
     return model.get(instrument, firstPrice(instrument));
   }
 
-  private void setPrice(Model model, int instrument, long cents) {
+  private void setPrice(Changes model, int instrument, long cents) {
     model.update(instrument, firstPrice(instrument), _ -> cents);
   }
 
-  private void updateShares(Model model, int account, int slot, LongUnaryOperator change) {
+  private void updateShares(Changes model, int account, int slot, LongUnaryOperator change) {
     model.update(holdingCell(account, slot), firstShares(account, slot), change);
   }
 

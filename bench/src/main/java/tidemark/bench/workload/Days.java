@@ -1,6 +1,9 @@
 package tidemark.bench.workload;
 
 import java.time.LocalDate;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Dates as days from a fixed first day, so that the data does not depend on when it was loaded. */
@@ -11,6 +14,11 @@ final class Days {
           .mapToObj(day -> FIRST.plusDays(day).toString())
           .toArray(String[]::new);
 
+  private static final Map<String, Integer> DAY_OF_TEXT =
+      IntStream.range(0, TEXT.length)
+          .boxed()
+          .collect(Collectors.toMap(day -> TEXT[day], day -> day));
+
   private Days() {}
 
   static String text(long day) {
@@ -18,6 +26,6 @@ final class Days {
   }
 
   static int parse(String text) {
-    return (int) (LocalDate.parse(text).toEpochDay() - FIRST.toEpochDay());
+    return Objects.requireNonNull(DAY_OF_TEXT.get(text), text);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import tidemark.bench.model.Changes;
 import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Write;
@@ -260,46 +261,66 @@ public final class Fernway implements Workload {
   public List<Survey> surveys() {
     List<Survey> surveys = new ArrayList<>();
     for (int first = 1; first <= data.hotels; first += HOTELS_PER_SURVEY) {
-      surveys.add(
-          new Survey(
-              "SELECT hotel_id, night, price_cents, free_rooms FROM nights WHERE hotel_id >= %d AND hotel_id < %d"
-                  .formatted(first, first + HOTELS_PER_SURVEY),
-              (model, row) ->
-                  update(
-                      model,
-                      Integer.parseInt(row[0]),
-                      Days.parse(row[1]),
-                      _ -> Pair.of(Long.parseLong(row[2]), Long.parseLong(row[3])))));
+      surveys.add(nightsOfHotels(first, first + HOTELS_PER_SURVEY));
     }
     for (int first = 1; first <= data.users; first += USERS_PER_SURVEY) {
-      surveys.add(
-          new Survey(
-              """
-          SELECT id, user_id, hotel_id, check_in, nights, total_cents FROM bookings
-          WHERE user_id >= %d AND user_id < %d AND id >= %d"""
-                  .formatted(first, first + USERS_PER_SURVEY, FIRST_NEW_ID),
-              (model, row) ->
-                  model.insert(
-                      Long.parseLong(row[1]),
-                      Long.valueOf(row[0]),
-                      row[1],
-                      row[2],
-                      row[3],
-                      row[4],
-                      row[5])));
+      surveys.add(newBookingsOfUsers(first, first + USERS_PER_SURVEY));
     }
     return surveys;
+  }
+
+  @Override
+  public List<Survey> surveys(Write write) {
+    long[] words = write.words();
+    int hotel = (int) words[1];
+    return switch ((int) words[0]) {
+      case BULK ->
+          IntStream.rangeClosed(1, hotel).mapToObj(each -> nightsOfHotels(each, each + 1)).toList();
+      case BOOKING ->
+          List.of(nightsOfHotels(hotel, hotel + 1), newBookingsOfUsers(words[4], words[4] + 1));
+      default -> List.of(nightsOfHotels(hotel, hotel + 1));
+    };
+  }
+
+  private Survey nightsOfHotels(int first, int until) {
+    return new Survey(
+        "SELECT hotel_id, night, price_cents, free_rooms FROM nights WHERE hotel_id >= %d AND hotel_id < %d"
+            .formatted(first, until),
+        (model, row) ->
+            update(
+                model,
+                Integer.parseInt(row[0]),
+                Days.parse(row[1]),
+                _ -> Pair.of(Long.parseLong(row[2]), Long.parseLong(row[3]))));
+  }
+
+  private static Survey newBookingsOfUsers(long first, long until) {
+    return new Survey(
+        """
+        SELECT id, user_id, hotel_id, check_in, nights, total_cents FROM bookings
+        WHERE user_id >= %d AND user_id < %d AND id >= %d"""
+            .formatted(first, until, FIRST_NEW_ID),
+        (model, row) ->
+            model.insert(
+                Long.parseLong(row[1]),
+                Long.valueOf(row[0]),
+                row[1],
+                row[2],
+                row[3],
+                row[4],
+                row[5]));
   }
 
   private long night(Model model, int hotel, int night) {
     return model.get(FernwayData.cell(hotel, night), data.night(hotel, night));
   }
 
-  private void update(Model model, int hotel, int night, LongUnaryOperator change) {
+  private void update(Changes model, int hotel, int night, LongUnaryOperator change) {
     model.update(FernwayData.cell(hotel, night), data.night(hotel, night), change);
   }
 
-  private void updateNights(Model model, int hotel, int from, int until, LongUnaryOperator change) {
+  private void updateNights(
+      Changes model, int hotel, int from, int until, LongUnaryOperator change) {
     for (int night = from; night < until; night++) {
       update(model, hotel, night, change);
     }

@@ -10,6 +10,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidemark.bench.model.Changes;
 import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.TextRows;
@@ -270,32 +271,41 @@ final class Tracker implements Workload {
     List<String> slugs = IntStream.range(0, projects).mapToObj(this::slug).sorted().toList();
     for (int first = 0; first < projects; first += PROJECTS_PER_SURVEY) {
       surveys.add(
-          new Survey(
-              "SELECT project, number, status, priority FROM tickets WHERE project BETWEEN '%s' AND '%s'"
-                  .formatted(
-                      slugs.get(first),
-                      slugs.get(Math.min(projects, first + PROJECTS_PER_SURVEY) - 1)),
-              (model, row) ->
-                  update(
-                      model,
-                      Integer.parseInt(row[0].replaceAll("\\D", "")) * TICKETS
-                          + Integer.parseInt(row[1])
-                          - 1,
-                      _ -> stateOf(STATUSES.indexOf(row[2]), Integer.parseInt(row[3])))));
+          tickets(
+              slugs.get(first), slugs.get(Math.min(projects, first + PROJECTS_PER_SURVEY) - 1)));
     }
-    Uuids.ranges("id")
-        .forEach(
-            range ->
-                surveys.add(
-                    new Survey(
-                        "SELECT author, position, project, number FROM comments WHERE "
-                            + range
-                            + " AND position >= "
-                            + FIRST_NEW_ID,
-                        (model, row) ->
-                            model.insert(
-                                Uuids.numberOf(row[0]), Long.valueOf(row[1]), row[2], row[3]))));
+    Uuids.ranges("id").forEach(range -> surveys.add(newComments(range)));
     return surveys;
+  }
+
+  @Override
+  public List<Survey> surveys(Write write) {
+    long[] words = write.words();
+    String slug = slug((int) words[1] / TICKETS);
+    return words[0] == REOPEN
+        ? List.of(
+            tickets(slug, slug), newComments("author = '" + memberIds.of((int) words[2]) + "'"))
+        : List.of(tickets(slug, slug));
+  }
+
+  private Survey tickets(String firstProject, String lastProject) {
+    return new Survey(
+        "SELECT project, number, status, priority FROM tickets WHERE project BETWEEN '%s' AND '%s'"
+            .formatted(firstProject, lastProject),
+        (model, row) ->
+            update(
+                model,
+                Integer.parseInt(row[0].replaceAll("\\D", "")) * TICKETS
+                    + Integer.parseInt(row[1])
+                    - 1,
+                _ -> stateOf(STATUSES.indexOf(row[2]), Integer.parseInt(row[3]))));
+  }
+
+  private static Survey newComments(String condition) {
+    return new Survey(
+        "SELECT author, position, project, number FROM comments WHERE %s AND position >= %d"
+            .formatted(condition, FIRST_NEW_ID),
+        (model, row) -> model.insert(Uuids.numberOf(row[0]), Long.valueOf(row[1]), row[2], row[3]));
   }
 
   private Object[] comment(int author, long position, int ticket) {
@@ -338,7 +348,7 @@ final class Tracker implements Workload {
     return model.get(ticket, firstState(ticket));
   }
 
-  private void update(Model model, int ticket, LongUnaryOperator change) {
+  private void update(Changes model, int ticket, LongUnaryOperator change) {
     model.update(ticket, firstState(ticket), change);
   }
 

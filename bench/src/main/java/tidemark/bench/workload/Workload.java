@@ -3,7 +3,7 @@ package tidemark.bench.workload;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
-import tidemark.bench.model.Model;
+import tidemark.bench.model.Changes;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.TextRows;
 import tidemark.bench.model.Write;
@@ -35,7 +35,7 @@ public interface Workload {
    * A query for part of what earlier runs may have changed, and how to enter one of its rows in the
    * model.
    */
-  record Survey(String sql, BiConsumer<Model, String[]> adopt) {}
+  record Survey(String sql, BiConsumer<Changes, String[]> adopt) {}
 
   /** One thread's source of operations. {@code seconds} is the time since the run began. */
   interface Traffic {
@@ -51,7 +51,11 @@ public interface Workload {
 
   List<Sql> statements();
 
+  /** Together they cover everything that writes can change. */
   List<Survey> surveys();
+
+  /** Together they cover everything that this write can change. */
+  List<Survey> surveys(Write write);
 
   int users();
 

@@ -19,7 +19,13 @@ class CheckerTest {
   private final Fernway fernway = new Fernway(0.0002, 1);
   private final Read availability = fernway.availability(HOTEL, NIGHT, 1);
   private final Ledger ledger = new Ledger();
-  private Checker checker = new Checker(new Model(fernway.cells()), ledger, 0, 1);
+  private final Chronicle chronicle = new Chronicle();
+  private final Checker checker = new Checker(new Model(fernway.cells()), fernway::write, ledger);
+  private final Checker.Inlet inlet = checker.newInlet();
+
+  CheckerTest() {
+    chronicle.add(0);
+  }
 
   @Test
   void acceptsEachVersionAtItsOwnLabelsOnly() {
@@ -30,7 +36,6 @@ class CheckerTest {
     answer(availability, rowsAfter(availability, price(500)), 100);
     answer(availability, rowsAfter(availability, price(500)), 199);
     answer(availability, rowsAfter(availability, price(600)), 200);
-    assertCounts(4, 0, 0, 0);
 
     answer(availability, rowsAfter(availability, price(500)), 200);
     answer(availability, rowsAfter(availability, price(600)), 199);
@@ -69,19 +74,20 @@ class CheckerTest {
   void catchesRightRowsUnderALabelBelowTheTokenOrTheFreshnessBound() {
     byte[] rows = rowsAfter(availability);
 
-    checker.submit(
+    inlet.submit(
         new ArrayList<>(
             List.of(
                 new Answer(availability, rows, 100, 101, 0, "eu-1", "node"),
                 new Answer(availability, rows, 100, 0, 101, "eu-1", "node"),
-                new Answer(availability, rows, 100, 100, 100, "eu-1", "node"))));
+                new Answer(availability, rows, 100, 100, 100, "eu-1", "node"))),
+        0);
 
     assertCounts(1, 2, 0, 0);
   }
 
   @Test
   void waitsForAWriteInFlightAndAppliesWritesInCommitOrder() {
-    Ledger.Entry slowReply = ledger.sending(price(500));
+    Ledger.Entry slowReply = send(price(500));
     commit(price(600), 200);
     answer(availability, rowsAfter(availability, price(500)), 150);
     answer(availability, rowsAfter(availability, price(600)), 250);
@@ -94,7 +100,7 @@ class CheckerTest {
 
   @Test
   void ignoresAWriteThatFailed() {
-    ledger.failed(ledger.sending(price(500)));
+    ledger.failed(send(price(500)));
 
     answer(availability, rowsAfter(availability, price(500)), 100);
 
@@ -105,7 +111,7 @@ class CheckerTest {
   void anUnknownOutcomePutsOnlyItsOwnRowsInDoubtAndOnlyFromThenOn() {
     Read otherNight = fernway.availability(HOTEL, NIGHT + 1, 1);
     ledger.saw(50);
-    ledger.outcomeUnknown(ledger.sending(price(500)));
+    ledger.outcomeUnknown(send(price(500)));
     commit(price(600), 200);
 
     answer(availability, rowsAfter(availability, price(500)), 50);
@@ -116,16 +122,88 @@ class CheckerTest {
   }
 
   @Test
+  void theReplayWaitsForASlowAnswerWithAnOldLabel() {
+    commit(price(500), 100);
+    commit(price(600), 200);
+    answer(availability, rowsAfter(availability, price(600)), 200);
+    assertCountsWithLabelsToCome(150, 0, 0, 0, 1);
+
+    answer(availability, rowsAfter(availability, price(500)), 150);
+
+    assertCounts(2, 0, 0, 0);
+  }
+
+  @Test
   void waitsForTheOtherGeneratorsWrites() {
-    checker = new Checker(new Model(fernway.cells()), ledger, 0, 2);
+    chronicle.add(1);
     answer(availability, rowsAfter(availability, price(500)), 100);
-    checker.onProgress(1, new Progress(List.of(), 99, 120));
+    chronicle.onProgress(1, new Progress(List.of(price(500).words()), List.of(), 99, 120));
     assertCounts(0, 0, 0, 1);
 
-    checker.onProgress(1, new Progress(List.of(new Commit(100, false, price(500))), 120, 120));
+    var ending = new Progress.Ending(0, Progress.Outcome.CONFIRMED, 100);
+    chronicle.onProgress(1, new Progress(List.of(), List.of(ending), 120, 120));
 
     assertCounts(1, 0, 0, 0);
     assertEquals(100, ledger.highestConfirmed());
+  }
+
+  @Test
+  void aLostGeneratorLeavesInDoubtOnlyWhatItHadPlanned() {
+    Read otherNight = fernway.availability(HOTEL, NIGHT + 1, 1);
+    chronicle.add(1);
+    chronicle.onProgress(1, new Progress(List.of(price(500).words()), List.of(), 99, 99));
+    answer(availability, rowsAfter(availability, price(500)), 99);
+    answer(availability, rowsAfter(availability, price(500)), 100);
+    answer(otherNight, rowsAfter(otherNight), 100);
+
+    chronicle.lose(1);
+
+    assertCounts(1, 1, 1, 0);
+  }
+
+  @Test
+  void aSettlementEndsTheDoubtOnceEveryUnknownWriteToTheRowIsSettled() {
+    ledger.outcomeUnknown(send(price(500)));
+    ledger.outcomeUnknown(send(price(600)));
+    settle(price(500), 100, price(500));
+    settle(price(600), 200, price(600));
+
+    answer(availability, rowsAfter(availability, price(500)), 199);
+    answer(availability, rowsAfter(availability, price(600)), 200);
+    answer(availability, rowsAfter(availability, price(500)), 200);
+
+    assertCounts(1, 1, 1, 0);
+  }
+
+  @Test
+  void aSettlementKeepsAnInsertedRowOnlyIfItWasFound() {
+    Workload.Traffic traffic = fernway.traffic(new SplittableRandom(1));
+    Write landed = traffic.userWrite(5, Workload.FIRST_NEW_ID, 0);
+    Write lost = traffic.userWrite(5, Workload.FIRST_NEW_ID + 1, 0);
+    Read bookings = landed.readBack();
+    ledger.outcomeUnknown(send(landed));
+    ledger.outcomeUnknown(send(lost));
+    settle(landed, 100, landed);
+    settle(lost, 100, landed);
+
+    answer(bookings, rowsAfter(bookings), 99);
+    answer(bookings, rowsAfter(bookings, landed), 100);
+    answer(bookings, rowsAfter(bookings, landed, lost), 100);
+    answer(bookings, rowsAfter(bookings), 100);
+
+    assertCounts(1, 2, 1, 0);
+  }
+
+  private void settle(Write write, long ts, Write inTheDatabase) {
+    var found = new Model(fernway.cells());
+    found.apply(inTheDatabase.effect());
+    chronicle.pause();
+    chronicle.resume(
+        List.of(new Commit(ts, Commit.Kind.SETTLED, write.words(), found.inspect(write.effect()))));
+  }
+
+  private Ledger.Entry send(Write write) {
+    return ledger.sending(ledger.plan(write));
   }
 
   private Write price(int cents) {
@@ -133,20 +211,32 @@ class CheckerTest {
   }
 
   private void commit(Write write, long commitTs) {
-    ledger.committed(ledger.sending(write), commitTs);
+    ledger.committed(send(write), commitTs);
   }
 
   private byte[] rowsAfter(Read read, Write... writes) {
     var model = new Model(fernway.cells());
-    Arrays.stream(writes).forEach(write -> model.apply(write.effect(), 1, false));
-    return model.answer(read, 1, new TextRows());
+    Arrays.stream(writes).forEach(write -> model.apply(write.effect()));
+    return model.answer(read, new TextRows());
   }
 
   private void answer(Read read, byte[] rows, long label) {
-    checker.submit(new ArrayList<>(List.of(new Answer(read, rows, label, 0, 0, "eu-1", "node"))));
+    inlet.submit(new ArrayList<>(List.of(new Answer(read, rows, label, 0, 0, "eu-1", "node"))), 0);
   }
 
   private void assertCounts(long right, long wrong, long inDoubt, long waiting) {
+    assertCountsWithLabelsToCome(Long.MAX_VALUE, right, wrong, inDoubt, waiting);
+  }
+
+  private void exchange() {
+    chronicle.onProgress(0, ledger.takeProgress());
+    checker.onChapter(chronicle.nextChapter());
+  }
+
+  private void assertCountsWithLabelsToCome(
+      long lowest, long right, long wrong, long inDoubt, long waiting) {
+    inlet.submit(new ArrayList<>(), lowest);
+    exchange();
     checker.advance();
     Verdict verdict = checker.verdict();
     assertEquals(
