@@ -33,8 +33,10 @@ final class FetchAhead {
   /** Blocks asked of neighbours in one step. */
   private static final int MAX_COPIES_PER_STEP = 2;
 
-  /** Requests that a whole site keeps in flight to home. */
-  private static final int SITE_WINDOW = 64;
+  /** Ranges that a whole site keeps in flight to home. More would queue there until they expire. */
+  private static final int SITE_RANGES = 256;
+
+  private static final int MAX_HOME_REQUESTS = 24;
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
@@ -188,13 +190,15 @@ final class FetchAhead {
   }
 
   private void sendHome(boolean evenIfFew) {
-    int window = Math.max(2, Math.min(24, SITE_WINDOW / parts.placement().size()));
+    int ownRanges = Math.ceilDiv(SITE_RANGES, parts.placement().size());
+    int perRequest = Math.min(RANGES_PER_REQUEST, ownRanges);
+    int window = Math.min(MAX_HOME_REQUESTS, ownRanges / perRequest);
     while (homeRequests < window
-        && forHome.size() >= (evenIfFew ? 1 : RANGES_PER_REQUEST)
+        && forHome.size() >= (evenIfFew ? 1 : perRequest)
         && parts.scheduler().nowNanos() >= pausedUntilNanos
         && !parts.home().isLinkDown()) {
       List<KeyRange> ranges = new ArrayList<>();
-      while (ranges.size() < RANGES_PER_REQUEST && !forHome.isEmpty()) {
+      while (ranges.size() < perRequest && !forHome.isEmpty()) {
         ranges.add(forHome.removeFirst());
       }
       homeRequests++;

@@ -17,7 +17,6 @@ import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.home.HomeClient;
 import tidemark.home.LogView;
 import tidemark.sql.Catalog;
 import tidemark.sql.Table;
@@ -77,7 +76,7 @@ final class HoldingPlan {
   }
 
   private final Scheduler scheduler;
-  private final HomeClient home;
+  private final SiteLayouts layouts;
   private final Placement placement;
   private final CacheSettings settings;
   private final LogView log;
@@ -90,7 +89,7 @@ final class HoldingPlan {
 
   HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
     this.scheduler = parts.scheduler();
-    this.home = parts.home();
+    this.layouts = new SiteLayouts(parts);
     this.placement = parts.placement();
     this.settings = parts.settings();
     this.log = log;
@@ -174,12 +173,10 @@ final class HoldingPlan {
 
   private void askLayout(IndexPlan plan) {
     plan.layoutDueNanos = scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS;
-    home.layout(
+    layouts.get(
         plan.held.id(),
         Reply.of(
-            layout -> {
-              adopt(plan, layout);
-            },
+            layout -> adopt(plan, layout),
             _ -> plan.layoutDueNanos = scheduler.nowNanos() + Scheduler.SECONDS));
   }
 

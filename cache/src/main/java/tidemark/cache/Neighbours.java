@@ -32,7 +32,8 @@ final class Neighbours implements Network.Receiver {
   enum Ask {
     READ,
     ROWS,
-    PLAN
+    PLAN,
+    LAYOUT
   }
 
   /** Answers one kind of request, at once or later. */

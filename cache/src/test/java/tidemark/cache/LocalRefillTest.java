@@ -169,6 +169,24 @@ class LocalRefillTest {
     assertEquals(before, scene.databaseReads());
   }
 
+  @Test
+  void aLayoutCrossesToASiteOnceForAllItsNodes() {
+    Scene scene = Scene.withRows(30, SHARDED);
+    scene.loadHotels();
+    int[] requests = {0};
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, to, service, lane, message) -> requests[0] += service == Service.HOME ? 1 : 0);
+    for (int node = 0; node < 30; node++) {
+      scene.ask(node, "SELECT city FROM hotels WHERE id = 1", 0, 0);
+    }
+    scene.pass(240);
+    // The read and the layout. Rows are fetched only after the round trip.
+    assertEquals(2, requests[0]);
+  }
+
   private static void assertEveryPriceAndCityIsLocal(Scene scene, int node) {
     for (int hotel = 0; hotel < 100; hotel++) {
       assertLocal("[[%d]]".formatted(100 + hotel), scene.read(node, price(hotel, 50), 0));

@@ -81,7 +81,7 @@ public final class HomeServer {
     this.metrics = metrics;
     this.limits = limits;
     this.fills = new SharedFills(database, limits.cacheBytes());
-    this.layouts = new SharedLayouts(scheduler, database);
+    this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
   }

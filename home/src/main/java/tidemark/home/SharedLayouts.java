@@ -4,18 +4,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.api.Database;
 import tidemark.api.Layout;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 
-/** Works each index's layout out once for all the caches that ask at about the same time. */
-final class SharedLayouts {
+/** Gets each index's layout once for all the caches that ask at about the same time. */
+public final class SharedLayouts {
   private static final long MIN_AGE_NANOS = 2 * Scheduler.SECONDS;
-
-  /** A layout is reused for this many times as long as it took to make. */
-  private static final int REUSE = 50;
 
   private static final class Entry {
     final List<Reply<Layout>> waiters = new ArrayList<>();
@@ -24,15 +21,18 @@ final class SharedLayouts {
   }
 
   private final Scheduler scheduler;
-  private final Database database;
+  private final BiConsumer<Integer, Reply<Layout>> source;
+  private final int reuse;
   private final Map<Integer, Entry> entries = new HashMap<>();
 
-  SharedLayouts(Scheduler scheduler, Database database) {
+  /** A layout is kept for {@code reuse} times as long as it took to get, and two seconds more. */
+  public SharedLayouts(Scheduler scheduler, BiConsumer<Integer, Reply<Layout>> source, int reuse) {
     this.scheduler = scheduler;
-    this.database = database;
+    this.source = source;
+    this.reuse = reuse;
   }
 
-  void get(int indexId, Reply<Layout> reply) {
+  public void get(int indexId, Reply<Layout> reply) {
     long askedNanos = scheduler.nowNanos();
     entries.values().removeIf(entry -> entry.expiresNanos <= askedNanos);
     Entry known = entries.get(indexId);
@@ -47,13 +47,13 @@ final class SharedLayouts {
     Entry entry = new Entry();
     entry.waiters.add(reply);
     entries.put(indexId, entry);
-    database.layout(
+    source.accept(
         indexId,
         Reply.of(
             layout -> {
               long tookNanos = Math.min(Scheduler.SECONDS, scheduler.nowNanos() - askedNanos);
               entry.layout = layout;
-              entry.expiresNanos = askedNanos + MIN_AGE_NANOS + REUSE * tookNanos;
+              entry.expiresNanos = askedNanos + MIN_AGE_NANOS + reuse * tookNanos;
               entry.waiters.forEach(waiter -> waiter.succeed(layout));
               entry.waiters.clear();
             },
