@@ -24,6 +24,9 @@ public interface Backend {
 
   void read(Read read, long waitedNanos, Reply<ReadResult> reply);
 
+  /** A hint that these are about to be read, so that their waits for memory can overlap. */
+  default void expect(List<Call> reads) {}
+
   /** Fails only with 53000 or 08007. A statement's own error is part of the outcome. */
   void write(Write write, long waitedNanos, Reply<WriteOutcome> reply);
 

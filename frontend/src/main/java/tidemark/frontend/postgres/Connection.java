@@ -1,5 +1,8 @@
 package tidemark.frontend.postgres;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -18,7 +21,7 @@ import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Session;
 
 /** Joins a logged-in client's {@link Conversation} to its socket, with back-pressure both ways. */
-final class Connection extends ChannelInboundHandlerAdapter implements Client {
+final class Connection extends ByteToMessageDecoder implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** After a chunk of output, or this many steps, the node's other work gets a turn. */
@@ -26,7 +29,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   private final Channel channel;
   private final Clients.Account account;
-  private final MessageDecoder decoder;
+  private final MessageDecoder decoder = new MessageDecoder();
+ private final Shortcut shortcut;
   private final Inbox inbox = new Inbox();
   private final Output out;
   private final Session session;
@@ -37,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
   private boolean wakeUpDue;
   private boolean ended;
   private boolean reading = true;
+ private boolean flushIsDue;
   private @Nullable SqlException cancellation;
   private long cancelledStatement;
   private long timedStatement = -1;
@@ -46,12 +51,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
       SqlPort port,
       Channel channel,
       Clients.Account account,
-      MessageDecoder decoder,
       Identity identity) {
 
     this.channel = channel;
     this.account = account;
-    this.decoder = decoder;
+    shortcut = port.shortcut;
     out = port.output;
     session = port.sessions.open(identity, this::wake);
     conversation = new Conversation(session, inbox, out, port.rowFormats);
@@ -72,14 +76,29 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!ended) {
-      inbox.add((Message) message);
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (!ended && decoder.isBetweenMessages() && conversation.isAtRest() && channel.isWritable()) {
+      takeShortcut(in);
+    }
+    if (ended) {
+      in.skipBytes(in.readableBytes());
+    } else {
+      decoder.decode(in, inbox);
+    }
+  }
+
+  private void takeShortcut(ByteBuf in) {
+    try {
+      shortcut.take(in, conversation, session.scope(), out);
+      write();
+    } catch (RuntimeException bug) {
+      closeAfter(bug);
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+ discardSomeReadBytes();
     run();
   }
 
@@ -130,15 +149,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
       converse();
       flush();
     } catch (RuntimeException bug) {
-      LOG.error("Closing {} after an internal error", this, bug);
-      out.clear();
-      evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
+      closeAfter(bug);
     } finally {
       running = false;
     }
     if (!ended) {
       settle();
     }
+  }
+
+  private void closeAfter(RuntimeException bug) {
+    LOG.error("Closing {} after an internal error", this, bug);
+    out.clear();
+    evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
   }
 
   private void converse() {
@@ -152,9 +175,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
     }
   }
 
-  private void flush() {
+  private void write() {
     if (out.size() > 0) {
-      Sockets.send(channel, out.drain(channel.alloc()));
+      Sockets.queue(channel, out.drain(channel.alloc()));
+      flushIsDue = true;
+    }
+  }
+
+  private void flush() {
+    write();
+    if (flushIsDue) {
+      flushIsDue = false;
+      channel.flush();
     }
   }
 
@@ -172,7 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
       watchTimeout();
       account.hold(
           inbox.heldBytes()
-              + decoder.bufferedBytes()
+              + actualReadableBytes()
               + conversation.heldBytes()
               + Clients.unsentBytes(channel));
     }

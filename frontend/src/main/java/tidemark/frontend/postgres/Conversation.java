@@ -97,6 +97,36 @@ final class Conversation implements Script {
     return ready && !session.isInTransaction();
   }
 
+  /** Whether it is idle and has nothing queued, so that the next bytes start a transaction. */
+  boolean isAtRest() {
+    return isIdle() && inbox.isEmpty();
+  }
+
+  Prepared statement(String name) {
+    return namespace.statement(name);
+  }
+
+  /**
+   * Answers the Bind that made an unnamed portal, its Describe if there was one, and its Execute.
+   * Gives false if that failed, or if {@link #step} has to finish it.
+   */
+  boolean runBound(Portal portal, boolean describes) {
+    ready = false;
+    out.signal('2');
+    describeIsDue = describes;
+    try {
+      if (start(portal, Long.MAX_VALUE) && transfer == null) {
+        statementsStarted++;
+        return true;
+      }
+      namespace.bindUnnamed(portal);
+      execute = Message.EXECUTE_UNNAMED;
+    } catch (SqlException error) {
+      fail(error);
+    }
+    return false;
+  }
+
   /** Tells one statement in progress from the next. */
   long statementNumber() {
     return statementsStarted;
@@ -198,7 +228,7 @@ final class Conversation implements Script {
     return done;
   }
 
-  private boolean endGroup() {
+  boolean endGroup() {
     if (!session.endGroup()) {
       return false;
     }

@@ -4,6 +4,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Keys;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
@@ -16,11 +18,41 @@ final class Fields {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  /** Names that were read lately, by hash. Threads may race on it, as strings are immutable. */
+  private static final @Nullable String[] NAMES = new String[1024];
+
   private final byte[] body;
+  private final int limit;
   private int position;
 
   Fields(byte[] body) {
+    this(body, 0, body.length);
+  }
+
+  Fields(byte[] body, int position, int limit) {
     this.body = body;
+    this.position = position;
+    this.limit = limit;
+  }
+
+  /** The next bytes, as fields of their own. */
+  Fields part(int length) {
+    int start = skip(length);
+    return new Fields(body, start, position);
+  }
+
+  /** Passes over these bytes, if they come next. */
+  boolean skipIf(byte[] expected) {
+    if (remaining() < expected.length) {
+      return false;
+    }
+    for (int i = 0; i < expected.length; i++) {
+      if (body[position + i] != expected[i]) {
+        return false;
+      }
+    }
+    position += expected.length;
+    return true;
   }
 
   int int8() {
@@ -46,11 +78,35 @@ final class Fields {
   String name() {
     int start = position;
     int length = Math.min(skipString(), MAX_NAME_BYTES);
-    return length == 0 ? "" : new String(body, start, length, StandardCharsets.UTF_8);
+    return length == 0 ? "" : sharedName(start, length);
+  }
+
+  /** Connections use the same names, and one string for them all stays in the CPU's cache. */
+  private String sharedName(int start, int length) {
+    int slot = (int) Keys.hash(body, start, length) & (NAMES.length - 1);
+    String name = NAMES[slot];
+    if (name == null || !spells(name, start, length)) {
+      name = new String(body, start, length, StandardCharsets.UTF_8);
+      NAMES[slot] = name;
+    }
+    return name;
+  }
+
+  /** Only ASCII ever matches, since other bytes are negative. */
+  private boolean spells(String name, int start, int length) {
+    if (name.length() != length) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      if (name.charAt(i) != body[start + i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int skipString() {
-    for (int end = position; end < body.length; end++) {
+    for (int end = position; end < limit; end++) {
       if (body[end] == 0) {
         int length = end - position;
         position = end + 1;
@@ -84,7 +140,7 @@ final class Fields {
   }
 
   int remaining() {
-    return body.length - position;
+    return limit - position;
   }
 
   static SqlException violation(String message) {

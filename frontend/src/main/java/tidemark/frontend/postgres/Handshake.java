@@ -202,14 +202,14 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       throw new SqlException("57P03", Clients.shuttingDown().getMessage());
     }
     Clients.Account admitted = Objects.requireNonNull(account);
-    MessageDecoder decoder = new MessageDecoder();
+    
     Identity identity = new Identity(options.user, mayWrite, port.newProcessId());
-    Connection connection = new Connection(port, channel, admitted, decoder, identity);
+    Connection connection = new Connection(port, channel, admitted, identity);
     connection.parameters().startWith(options.settings);
     deadline.cancel(false);
     admitted.handOver(connection);
     connection.greet(port.register(connection, channel));
-    channel.pipeline().addLast(decoder, connection).remove(this);
+    channel.pipeline().addLast(connection).remove(this);
   }
 
   private void send(Output messages) {

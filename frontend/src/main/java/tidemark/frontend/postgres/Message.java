@@ -28,6 +28,11 @@ abstract sealed class Message {
   static final Sync SYNC = new Sync();
   static final Flush FLUSH = new Flush();
 
+/** Nearly every Describe and Execute is one of these, so they are decoded once. */
+static final Describe DESCRIBE_UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
+
+static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
+
   private final int bytes;
 
   Message(int bodyBytes) {
@@ -137,10 +142,11 @@ abstract sealed class Message {
     final String portalName;
     final String statementName;
     private final Formats parameterFormats;
-    private final Formats resultFormats;
-    private final byte[] body;
+    final Formats resultFormats;
+ private final byte[] body;
     private final int valueCount;
     private final int valuesStart;
+ private final int valuesEnd;
     private @Nullable Portal portal;
 
     Bind(Fields fields) {
@@ -155,20 +161,23 @@ abstract sealed class Message {
         int length = fields.int32();
         fields.skip(length == -1 ? 0 : length);
       }
-      resultFormats = Formats.read(fields);
+      valuesEnd = fields.position();
+ resultFormats = Formats.read(fields);
     }
 
     @Nullable Portal portal(Prepared prepared, Scope scope) {
       scope.requireUsable(prepared.command());
       if (portal == null || !portal.isOf(prepared) || !portal.suits(scope)) {
-        resultFormats.require(prepared.columns().size(), "result columns");
+        
         Execution execution = scope.bind(prepared, arguments(prepared, scope.zone()));
         portal = execution == null ? null : new Portal(execution, resultFormats, body.length);
       }
       return portal;
     }
 
-    private byte[] arguments(Prepared prepared, ZoneId zone) {
+    /** The values as one row. Throws if the message does not fit the statement. */
+byte[] arguments(Prepared prepared, ZoneId zone) {
+resultFormats.require(prepared.columns().size(), "result columns");
       List<SqlType> types = prepared.parameterTypes();
       if (valueCount != types.size()) {
         throw Fields.violation(
@@ -176,9 +185,9 @@ abstract sealed class Message {
                 .formatted(valueCount, statementName, types.size()));
       }
       parameterFormats.require(valueCount, "parameters");
-      Fields values = new Fields(body);
-      values.skip(valuesStart);
-      ByteWriter row = new ByteWriter(body.length);
+      Fields values = new Fields(body, valuesStart, valuesEnd);
+int sentBytes = values.remaining();
+ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
       for (int i = 0; i < valueCount; i++) {
         int length = values.int32();
         if (length == -1) {
@@ -188,7 +197,7 @@ abstract sealed class Message {
         } else {
           Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));
         }
-        Arguments.requireModestGrowth(body.length, row.size());
+        Arguments.requireModestGrowth(sentBytes, row.size());
       }
       return row.toBytes();
     }

@@ -9,26 +9,22 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
 /** Cuts a logged-in client's bytes into {@link Message}s. */
-final class MessageDecoder extends ByteToMessageDecoder {
+final class MessageDecoder {
   static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int HEADER_BYTES = 5;
-
-  /** Nearly every Describe and Execute is one of these, so they are decoded once. */
-  private static final Message DESCRIBE_UNNAMED = parse((byte) 'D', new byte[] {'P', 0});
-
-  private static final Message EXECUTE_UNNAMED = parse((byte) 'E', new byte[5]);
 
   /** What is still to come of a CopyData, which is passed on in pieces and so has no limit. */
   private int copyBytesLeft;
 
   private boolean ended;
 
-  int bufferedBytes() {
-    return actualReadableBytes();
+  /** Whether the next byte starts a message. */
+  boolean isBetweenMessages() {
+    return copyBytesLeft == 0 && !ended;
   }
 
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+  /** Takes every whole message from the bytes. */
+  void decode(ByteBuf in, Inbox out) {
     while (!ended && in.isReadable()) {
       Message message = next(in);
       if (message == null) {
@@ -88,10 +84,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
     return switch (type) {
       case 'S' -> Message.SYNC;
       case 'H' -> Message.FLUSH;
-      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? DESCRIBE_UNNAMED : null;
+      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? Message.DESCRIBE_UNNAMED : null;
       case 'E' ->
           length == 5 && body.getByte(start) == 0 && body.getInt(start + 1) == 0
-              ? EXECUTE_UNNAMED
+              ? Message.EXECUTE_UNNAMED
               : null;
       default -> null;
     };

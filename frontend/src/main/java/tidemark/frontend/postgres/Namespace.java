@@ -88,6 +88,10 @@ final class Namespace {
     return true;
   }
 
+  void bindUnnamed(Portal portal) {
+    unnamedPortal = portal;
+  }
+
   Prepared statement(String name) {
     Entry entry = name.isEmpty() ? unnamedStatement : statements.get(name);
     if (entry == null) {

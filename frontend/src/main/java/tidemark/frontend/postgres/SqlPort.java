@@ -18,6 +18,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final Clients clients;
   final @Nullable Security security;
   final Output output = new Output();
+  final Shortcut shortcut = new Shortcut();
   final RowFormat.Recent rowFormats = new RowFormat.Recent();
 
   private final SecureRandom random = new SecureRandom();

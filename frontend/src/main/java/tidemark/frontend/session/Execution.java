@@ -18,6 +18,9 @@ public final class Execution implements Script.Next {
   /** Set once a look ahead has found no write to send this read with. */
   boolean readsAlone;
 
+  /** Whether its transaction is known to end without a write, so that home will never check it. */
+  boolean noWriteFollows;
+
   Reader.@Nullable Attempt attempt;
 
   /** What home made of this statement, if it went with a batch. At most one of the two is set. */
@@ -43,6 +46,11 @@ public final class Execution implements Script.Next {
   /** The time zone in which its arguments were read and its result is to be shown. */
   public ZoneId zone() {
     return settings.zone();
+  }
+
+  public void noteThatNoWriteFollows() {
+    readsAlone = true;
+    noWriteFollows = true;
   }
 
   /** The same statement, once for each row of arguments. There must be at least one. */

@@ -10,6 +10,7 @@ import tidemark.sql.Catalog;
 import tidemark.sql.Plan;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
+import tidemark.sql.Statement;
 
 /**
  * A command with the types of its parameters and its result, which never change afterwards.
@@ -18,6 +19,7 @@ import tidemark.sql.Shape;
 public final class Prepared {
   final Command command;
   final Command.Access access;
+ private final boolean isQuery;
   private final List<SqlType> parameterTypes;
   private final List<ResultColumn> columns;
 
@@ -29,6 +31,7 @@ public final class Prepared {
   Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
     this.command = command;
     this.access = command.access();
+ this.isQuery = command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
   }
@@ -44,6 +47,11 @@ public final class Prepared {
   /** Empty if the statement returns no rows. */
   public List<ResultColumn> columns() {
     return columns;
+  }
+
+  /** Whether it is a {@code SELECT} that locks no rows, and is not of the system catalogs. */
+  public boolean isQuery() {
+    return isQuery;
   }
 
   Plan plan() {

@@ -104,7 +104,7 @@ final class Reader {
       List<ResultColumn> columns = columnsAt(result.catalogVersion(), execution.prepared);
       if (columns != null) {
         execution.attempt = null;
-        accept(attempt.read.call(), result);
+        accept(execution, attempt.read.call(), result);
         return Answer.selected(columns, result.rows());
       }
       if (!catchUpWith(result, execution)) {
@@ -197,7 +197,7 @@ final class Reader {
     return ++catalogRetries > MAX_CATALOG_RETRIES;
   }
 
-  private void accept(Call call, ReadResult result) {
+  private void accept(Execution execution, Call call, ReadResult result) {
     Parameters parameters = scope.parameters;
     parameters.label(result.label());
     parameters.answeredAt(result.source());
@@ -206,7 +206,7 @@ final class Reader {
     if (parameters.settings().sharesSnapshot()) {
       pinnedTs = result.label();
     }
-    if (!parameters.settings().isReadOnly()) {
+    if (!execution.noWriteFollows && !parameters.settings().isReadOnly()) {
       rememberedBytes += HomeTransaction.sizeOf(call.shape(), call.arguments());
       if (rememberedBytes <= MAX_REMEMBERED_BYTES) {
         remembered.add(new Write.EarlierRead(call, result.label()));

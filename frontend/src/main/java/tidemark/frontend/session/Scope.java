@@ -15,6 +15,7 @@ import tidemark.frontend.catalog.SystemQuery;
 import tidemark.sql.Catalog;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
+import tidemark.sql.Call;
 import tidemark.sql.Statement;
 import tidemark.sql.Statement.Kind;
 
@@ -196,6 +197,15 @@ public final class Scope {
       return null;
     }
     return new Execution(prepared, arguments, List.of(), parameters.settings());
+  }
+
+  public Call callOf(Prepared prepared, byte[] arguments) {
+    return new Call(prepared.shape(), arguments, parameters.settings().zoneName(), 0);
+  }
+
+  /** See {@link Backend#expect}. */
+  public void expect(List<Call> reads) {
+    backend.expect(reads);
   }
 
   /** A node that is behind the token waits for nothing here: the result names its own catalog. */
