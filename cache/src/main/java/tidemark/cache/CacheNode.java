@@ -99,6 +99,13 @@ public final class CacheNode implements Backend {
     admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply));
   }
 
+  @Override
+  public void expect(List<Call> calls) {
+    if (holdings != null) {
+      holdings.results.prefetch(calls, holdings.log.changes());
+    }
+  }
+
   private void admit(ClientSink sink) {
     Read read = sink.read;
     Holdings held = holdings;

@@ -1,7 +1,9 @@
 package tidemark.home;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import tidemark.sql.Shape;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
@@ -29,8 +31,15 @@ public final class LogView {
 
   private static final int STEPS_TO_SAVE_A_HOP = 500;
 
-  private final RecentChanges changes;
+  private static final int RECENT_SHAPES = 64;
+
+ private final RecentChanges changes;
   private Plans plans;
+
+  /** Spares a hit the hashing of its shape, and the bookkeeping of the plans' own cache. */
+  private final @Nullable Planned[] recent = new Planned[RECENT_SHAPES];
+
+  private record Planned(Shape shape, Query query) {}
 
   public LogView(long startTs, Catalog catalog, long budgetBytes) {
     this.changes = new RecentChanges(startTs, budgetBytes);
@@ -57,7 +66,8 @@ public final class LogView {
         case BulkChange bulk -> changes.append(bulk, rewriteOf(bulk));
         case SchemaChange schema -> {
           plans = new Plans(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
-          changes.append(schema);
+          Arrays.fill(recent, null);
+ changes.append(schema);
           changes.retainIndexes(id -> catalog().tableOfIndex(id) != null);
         }
       }
@@ -96,9 +106,22 @@ public final class LogView {
   }
 
   /** The call's plan, or null if it is no query under this catalog. Home then has the last word. */
+  @SuppressWarnings("ReferenceEquality") // Sessions share their shapes.
   public @Nullable Query query(Call call) {
+    Shape shape = call.shape();
+    int slot = shape.sql().hashCode() & (RECENT_SHAPES - 1);
+    Planned known = recent[slot];
+    if (known != null && (known.shape == shape || known.shape.equals(shape))) {
+      return known.query;
+    }
+    Query query = plan(shape);
+    recent[slot] = query == null ? null : new Planned(shape, query);
+    return query;
+  }
+
+  private @Nullable Query plan(Shape shape) {
     try {
-      return plans.plan(call.shape()) instanceof Query query ? query : null;
+      return plans.plan(shape) instanceof Query query ? query : null;
     } catch (SqlException e) {
       return null;
     }

@@ -18,7 +18,12 @@ public final class ResultKey {
     this.query = query;
     this.arguments = call.arguments();
     this.timeZone = query.usesTimeZone() ? call.timeZone() : "";
-    this.hash = (int) Keys.hash(arguments, 0, arguments.length) + call.shape().sql().hashCode();
+    this.hash = hashOf(call);
+  }
+
+  static int hashOf(Call call) {
+    byte[] arguments = call.arguments();
+    return (int) Keys.hash(arguments, 0, arguments.length) + call.shape().sql().hashCode();
   }
 
   boolean isAnsweredBy(ProvenResult result) {

@@ -1,6 +1,9 @@
 package tidemark.home;
 
 import java.util.Arrays;
+import java.util.List;
+import tidemark.sql.Call;
+import tidemark.log.RecentChanges;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
 
@@ -24,6 +27,9 @@ public final class ResultStore {
   private long bytes;
   private int nextToSweep;
 
+  @SuppressWarnings("unused") // Keeps the compiler from leaving out the loads.
+  private long prefetched;
+
   public ResultStore(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     clear();
@@ -31,6 +37,36 @@ public final class ResultStore {
 
   public @Nullable ProvenResult get(ResultKey key) {
     return tableOf(key).use(key);
+  }
+
+  /**
+   * Loads what hits on these calls will need into the CPU's cache. A look-up is a chain of loads,
+   * each waiting for the last; a short loop for each link lets the CPU overlap many chains.
+   */
+  public void prefetch(List<Call> calls, RecentChanges changes) {
+    int[] hashes = new int[calls.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = ResultKey.hashOf(calls.get(i));
+    }
+    long loaded = 0;
+    for (int hash : hashes) {
+      loaded += tableOf(hash).touch(hash);
+    }
+    ProvenResult[] found = new ProvenResult[hashes.length];
+    int count = 0;
+    for (int hash : hashes) {
+      ProvenResult result = tableOf(hash).guess(hash);
+      if (result != null) {
+        found[count++] = result;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      loaded += found[i].throughTs() + found[i].rows().count();
+    }
+    for (int i = 0; i < count; i++) {
+      loaded += found[i].touch(changes);
+    }
+    prefetched = loaded;
   }
 
   /** Stores a result, unless it is too large or a newer one is there. */
@@ -72,7 +108,11 @@ public final class ResultStore {
   }
 
   private ResultTable tableOf(ResultKey key) {
-    return tables[key.hashCode() >>> (Integer.SIZE - Byte.SIZE)];
+    return tableOf(key.hashCode());
+  }
+
+  private ResultTable tableOf(int hash) {
+    return tables[hash >>> (Integer.SIZE - Byte.SIZE)];
   }
 
   private void evictDownTo(long limitBytes) {

@@ -31,6 +31,24 @@ final class ResultTable {
     return results[slotOf(key)];
   }
 
+  /** Loads the start of a hash's probe into the CPU's cache. The value means nothing. */
+  int touch(int hash) {
+    return tags[home(hash)] + (results[home(hash)] == null ? 0 : 1);
+  }
+
+  /** The result that is most likely to be the one with this hash. It is not loaded. */
+  @Nullable ProvenResult guess(int hash) {
+    int slot = home(hash);
+    while (results[slot] != null && !isTagged(slot, hash)) {
+      slot = wrap(slot + 1);
+    }
+    return results[slot];
+  }
+
+  private boolean isTagged(int slot, int hash) {
+    return (tags[slot] ^ hash) >>> TURN_BITS == 0;
+  }
+
   /** Like {@link #peek}, and earns the result a turn. */
   @Nullable ProvenResult use(ResultKey key) {
     int slot = slotOf(key);
@@ -81,7 +99,7 @@ final class ResultTable {
     int hash = key.hashCode();
     for (int slot = home(hash); ; slot = wrap(slot + 1)) {
       ProvenResult result = results[slot];
-      if (result == null || ((tags[slot] ^ hash) >>> TURN_BITS == 0 && key.isAnsweredBy(result))) {
+      if (result == null || (isTagged(slot, hash) && key.isAnsweredBy(result))) {
         return slot;
       }
     }

@@ -10,16 +10,12 @@ import tidemark.core.Rows;
 
 /** The rows of a result: each a length, as a varint, and then the encoded row. */
 public final class ResultRows {
+  private static final byte[] NOT_RENDERED = {};
+
   private final int count;
   private final byte[] bytes;
-  private @Nullable Rendering rendering;
-
-  /**
-   * The rows as they were last sent to a client, so that a repeated hit is one copy.
-   *
-   * @param format equal for two clients only if they would be sent the same bytes
-   */
-  public record Rendering(Object format, byte[] bytes) {}
+  private @Nullable Object renderedFormat;
+  private byte[] rendered = NOT_RENDERED;
 
   public ResultRows(int count, byte[] bytes) {
     this.count = count;
@@ -43,12 +39,24 @@ public final class ResultRows {
     return rows;
   }
 
-  public @Nullable Rendering rendering() {
-    return rendering;
+  /** The rows as they were last sent to a client, if that was in this format. */
+  public byte @Nullable [] renderedAs(Object format) {
+    return format.equals(renderedFormat) ? rendered : null;
   }
 
-  public void remember(Rendering latest) {
-    rendering = latest;
+  /**
+   * Keeps what a client was sent, so that a repeated hit is one copy.
+   *
+   * @param format equal for two clients only if they would be sent the same bytes
+   */
+  public void remember(Object format, byte[] sent) {
+    renderedFormat = format;
+    rendered = sent;
+  }
+
+  /** Loads the rendered rows into the CPU's cache. The value means nothing. */
+  public int touch() {
+    return rendered.length == 0 ? 0 : rendered[rendered.length - 1];
   }
 
   public void writeTo(ByteWriter out) {

@@ -48,9 +48,8 @@ final class RowFormat {
 
   /** Writes a whole result, unless it is large enough to need back-pressure. */
   boolean writeIfSmall(ResultRows result, Output out) {
-    ResultRows.Rendering last = result.rendering();
-    if (last != null && equals(last.format())) {
-      out.raw(last.bytes());
+    byte[] rendered = result.renderedAs(this);
+ if (rendered != null) { out.raw(rendered);
       return true;
     }
     if (result.bytes().length > MAX_REMEMBERED_BYTES) {
@@ -61,7 +60,7 @@ final class RowFormat {
       writeRow(rows, out);
     }
     if (out.size() - start <= MAX_REMEMBERED_BYTES) {
-      result.remember(new ResultRows.Rendering(this, out.since(start)));
+      result.remember(this, out.since(start));
     }
     return true;
   }
@@ -86,8 +85,9 @@ final class RowFormat {
     out.end();
   }
 
-  private boolean matches(List<ResultColumn> otherColumns, Formats otherFormats, ZoneId otherZone) {
-    return columns.equals(otherColumns) && formats.equals(otherFormats) && zone.equals(otherZone);
+  @SuppressWarnings("ReferenceEquality") // Nearly always the same objects.
+private boolean matches(List<ResultColumn> otherColumns, Formats otherFormats, ZoneId otherZone) {
+    return (columns == otherColumns && formats == otherFormats && zone == otherZone) || (columns.equals(otherColumns) && formats.equals(otherFormats) && zone.equals(otherZone));
   }
 
   @Override
