@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
 import tidemark.bench.cluster.Cluster;
 import tidemark.bench.cluster.Node;
 import tidemark.bench.data.Database;
+import tidemark.bench.hits.HitsCommand;
 import tidemark.bench.load.Generator;
 import tidemark.bench.load.LoadSettings;
 import tidemark.bench.load.Tokens;
@@ -44,7 +45,7 @@ import tidemark.bench.workload.Workload;
     name = "bench",
     mixinStandardHelpOptions = true,
     sortOptions = false,
-    subcommands = {LoadCommand.class, ReportCommand.class, PlotCommand.class},
+    subcommands = {LoadCommand.class, ReportCommand.class, PlotCommand.class, HitsCommand.class},
     description = {
       "Drives a workload at a fixed rate, times it, and checks every answer against its label.",
       "Loads the data first if need be. Exits with 1 if an answer is wrong."

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class NumberText {
   static final int MAX_NUMERIC_CHARS = Arithmetic.MAX_WHOLE_DIGITS + Arithmetic.MAX_SCALE + 16;
 
+  /** No number of this many digits overflows a long. */
+  private static final int MAX_SAFE_DIGITS = 18;
+
   private NumberText() {}
 
   static long parseInteger(SqlType type, String text) {
@@ -28,6 +31,19 @@ final class NumberText {
       throw ValueErrors.outOfRange(type, text);
     }
     return value;
+  }
+
+  /** Like {@link #parseInteger}, and quicker for plain digits. */
+  static long parseInteger(SqlType type, byte[] utf8, int offset, int length) {
+    long value = 0;
+    boolean plain = length > 0 && length <= MAX_SAFE_DIGITS;
+    for (int i = offset; plain && i < offset + length; i++) {
+      plain = utf8[i] >= '0' && utf8[i] <= '9';
+      value = 10 * value + utf8[i] - '0';
+    }
+    return plain && Arithmetic.fits(type, value)
+        ? value
+        : parseInteger(type, TextFormat.utf8(utf8, offset, length));
   }
 
   static BigDecimal parseNumeric(String text) {

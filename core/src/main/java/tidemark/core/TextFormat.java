@@ -19,7 +19,10 @@ public final class TextFormat {
   }
 
   public static Object parse(SqlType type, byte[] utf8, int offset, int length, ZoneId zone) {
-    return parse(type, utf8(utf8, offset, length), zone);
+    return switch (type) {
+      case SMALLINT, INTEGER, BIGINT -> NumberText.parseInteger(type, utf8, offset, length);
+      default -> parse(type, utf8(utf8, offset, length), zone);
+    };
   }
 
   public static Object parse(SqlType type, String text, ZoneId zone) {

@@ -30,6 +30,10 @@ final class Messages {
 
   /** Bind and Execute on the unnamed portal, with text parameters and text results. */
   static void execute(ByteBuf out, Call call) {
+    execute(out, call, /* binaryRows= */ false);
+  }
+
+  static void execute(ByteBuf out, Call call, boolean binaryRows) {
     int start = begin(out, 'B');
     out.writeByte(0);
     string(out, call.sql().name());
@@ -38,7 +42,11 @@ final class Messages {
       byte[] text = parameter.toString().getBytes(StandardCharsets.UTF_8);
       out.writeInt(text.length).writeBytes(text);
     }
-    out.writeShort(0);
+    if (binaryRows) {
+      out.writeShort(1).writeShort(1);
+    } else {
+      out.writeShort(0);
+    }
     end(out, start);
     out.writeByte('E').writeInt(9).writeByte(0).writeInt(0);
   }
