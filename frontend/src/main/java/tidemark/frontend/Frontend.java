@@ -107,9 +107,6 @@ public final class Frontend {
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
-            .childOption(
-                ChannelOption.valueOf("io.netty.channel.uring.IoUringChannelOption#IO_URING_BUFFER_GROUP_ID"),
-                Boolean.getBoolean("tidemark.bufferRing") ? (Object) (short) 1 : null)
             .childHandler(port)
             .bind(address)
             .awaitUninterruptibly();

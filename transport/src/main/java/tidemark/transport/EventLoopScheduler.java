@@ -35,7 +35,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   /** Hands whatever a task throws to {@code onBug} instead of halting. */
   public EventLoopScheduler(String threadName, Consumer<Throwable> onBug) {
-    this.group = Sockets.newNodeLoop(threadName);
+    this.group = Sockets.newLoops(threadName, 1);
     this.loop = group.next();
     this.onBug = onBug;
   }

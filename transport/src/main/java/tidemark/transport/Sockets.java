@@ -23,7 +23,6 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.uring.*;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -31,13 +30,11 @@ import java.util.concurrent.TimeUnit;
 /** Netty's classes for this system: epoll, or NIO where there is none. */
 final class Sockets {
   static final boolean EPOLL = Epoll.isAvailable();
-  private static final boolean URING = Boolean.getBoolean("tidemark.uring");
-  private static final boolean BUFFER_RING = Boolean.getBoolean("tidemark.bufferRing");
 
   static final Class<? extends ServerSocketChannel> TCP_SERVER =
-      URING ? IoUringServerSocketChannel.class : EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+      EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   static final Class<? extends SocketChannel> TCP =
-      URING ? IoUringSocketChannel.class : EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+      EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   static final Class<? extends DatagramChannel> UDP =
       EPOLL ? EpollDatagramChannel.class : NioDatagramChannel.class;
 
@@ -82,24 +79,6 @@ final class Sockets {
           binding.cause());
     }
     return binding.channel();
-  }
-
-  static EventLoopGroup newNodeLoop(String threadName) {
-    if (!URING) {
-      return newLoops(threadName, 1);
-    }
-    IoUringIoHandlerConfig config = new IoUringIoHandlerConfig().setRingSize(1024);
-    if (BUFFER_RING) {
-      config.setBufferRingConfig(
-          IoUringBufferRingConfig.builder()
-              .bufferGroupId((short) 1)
-              .bufferRingSize((short) 1024)
-              .batchSize(512)
-              .allocator(new IoUringFixedBufferRingAllocator(4096))
-              .build());
-    }
-    return new MultiThreadIoEventLoopGroup(
-        1, new DefaultThreadFactory(threadName), IoUringIoHandler.newFactory(config));
   }
 
   static EventLoopGroup newLoops(String threadName, int count) {

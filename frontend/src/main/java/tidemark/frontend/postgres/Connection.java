@@ -27,8 +27,6 @@ final class Connection extends ByteToMessageDecoder implements Client {
   /** After a chunk of output, or this many steps, the node's other work gets a turn. */
   private static final int STEPS_PER_TURN = 1024;
 
-  private static final boolean SENDS_LAST = Boolean.getBoolean("tidemark.sendsLast");
-
   private final Channel channel;
   private final Clients.Account account;
   private final MessageDecoder decoder = new MessageDecoder();
@@ -101,11 +99,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
  discardSomeReadBytes();
-    if (SENDS_LAST) {
-      wake();
-    } else {
-      run();
-    }
+    run();
   }
 
   @Override
