@@ -102,7 +102,7 @@ public final class CacheNode implements Backend {
   @Override
   public void expect(List<Call> calls) {
     if (holdings != null) {
-      holdings.results.prefetch(calls, holdings.log.changes());
+      holdings.results.prefetch(calls);
     }
   }
 

@@ -40,6 +40,9 @@ public final class FakeBackend implements Backend {
   public boolean conflicts;
   public long lastWaitedNanos;
 
+  /** How many reads it has been told to expect. */
+  public int announced;
+
   /** Whether the node is behind every token, so that each catalog has to be asked for. */
   public boolean behind;
 
@@ -147,6 +150,11 @@ public final class FakeBackend implements Backend {
           long label = read.pinnedTs() == 0 ? lastTs : read.pinnedTs();
           return new ReadResult(rows, label, catalog.version(), source);
         });
+  }
+
+  @Override
+  public void expect(List<Call> calls) {
+    announced += calls.size();
   }
 
   @Override

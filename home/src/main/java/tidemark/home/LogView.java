@@ -3,7 +3,6 @@ package tidemark.home;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tidemark.sql.Shape;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
@@ -23,6 +22,7 @@ import tidemark.sql.Mutation;
 import tidemark.sql.Plans;
 import tidemark.sql.Query;
 import tidemark.sql.RowRewrite;
+import tidemark.sql.Shape;
 
 /** What a reader of the log knows from it: the catalog, its plans, and the recent changes. */
 public final class LogView {
@@ -33,7 +33,7 @@ public final class LogView {
 
   private static final int RECENT_SHAPES = 64;
 
- private final RecentChanges changes;
+  private final RecentChanges changes;
   private Plans plans;
 
   /** Spares a hit the hashing of its shape, and the bookkeeping of the plans' own cache. */
@@ -67,7 +67,7 @@ public final class LogView {
         case SchemaChange schema -> {
           plans = new Plans(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
           Arrays.fill(recent, null);
- changes.append(schema);
+          changes.append(schema);
           changes.retainIndexes(id -> catalog().tableOfIndex(id) != null);
         }
       }

@@ -2,10 +2,9 @@ package tidemark.home;
 
 import java.util.Arrays;
 import java.util.List;
-import tidemark.sql.Call;
-import tidemark.log.RecentChanges;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
+import tidemark.sql.Call;
 
 /**
  * Results within a memory budget. Eviction is a clock: a result starts with one turn and each use
@@ -43,7 +42,7 @@ public final class ResultStore {
    * Loads what hits on these calls will need into the CPU's cache. A look-up is a chain of loads,
    * each waiting for the last; a short loop for each link lets the CPU overlap many chains.
    */
-  public void prefetch(List<Call> calls, RecentChanges changes) {
+  public void prefetch(List<Call> calls) {
     int[] hashes = new int[calls.size()];
     for (int i = 0; i < hashes.length; i++) {
       hashes[i] = ResultKey.hashOf(calls.get(i));
@@ -64,7 +63,7 @@ public final class ResultStore {
       loaded += found[i].throughTs() + found[i].rows().count();
     }
     for (int i = 0; i < count; i++) {
-      loaded += found[i].touch(changes);
+      loaded += found[i].rows().touch();
     }
     prefetched = loaded;
   }

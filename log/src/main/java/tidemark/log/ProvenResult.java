@@ -32,9 +32,6 @@ public final class ProvenResult {
   /** For each range, its group and then its offset in {@link #ranges}. */
   private final int[] directory;
 
-  /** The group of the only range, which spares most hits the directory; else {@code NO_GROUP}. */
-  private final int onlyGroup;
-
   /** How many changes are worth looking at, in one check, before the result is given up. */
   private final int maxSteps;
 
@@ -64,7 +61,6 @@ public final class ProvenResult {
       scanned.get(i).writeTo(out);
     }
     this.ranges = out.toBytes();
- this.onlyGroup = scanned.size() == 1 ? directory[0] : RecentChanges.NO_GROUP;
   }
 
   /**
@@ -77,7 +73,7 @@ public final class ProvenResult {
     if (closed || throughTs >= changes.closedTs()) {
       return false;
     }
-    if (changes.isQuietSince(throughTs) || changes.isQuietSince(throughTs, onlyGroup)) {
+    if (changes.isQuietSince(throughTs)) {
       throughTs = changes.closedTs();
       return false;
     }
@@ -96,11 +92,6 @@ public final class ProvenResult {
                 count, i -> range(suspects[i]), query.filters(call), throughTs, needed, maxSteps);
     closed = throughTs < changes.closedTs();
     return closed;
-  }
-
-  /** Loads what a hit needs into the CPU's cache. The value means nothing. */
-  public int touch(RecentChanges changes) {
-    return arguments.length + rows.touch() + (changes.mayHaveChanged(onlyGroup, throughTs) ? 1 : 0);
   }
 
   public List<Scanned> scanned() {

@@ -214,11 +214,6 @@ public final class RecentChanges {
     return ts >= startTs && ts >= lastChangeTs;
   }
 
-  /** Whether nothing that could affect a group has been committed since. */
-  boolean isQuietSince(long ts, int group) {
-    return ts >= startTs && !mayHaveChanged(group, ts);
-  }
-
   /** False only if no row change after the timestamp, and no bulk change, is in the group. */
   boolean mayHaveChanged(int group, long afterTs) {
     return group == NO_GROUP

@@ -15,7 +15,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,7 +72,8 @@ public final class HitsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (keys > MAX_KEYS || List.of(keys, pipeline, clients, threads, seconds).stream().anyMatch(n -> n < 1)) {
+    if (keys > MAX_KEYS
+        || List.of(keys, pipeline, clients, threads, seconds).stream().anyMatch(n -> n < 1)) {
       throw new ParameterException(
           spec.commandLine(), "counts must be at least 1, and --keys at most " + MAX_KEYS);
     }
@@ -96,7 +96,9 @@ public final class HitsCommand implements Callable<Integer> {
       long before = run.answered().sum();
       letRun(run, seconds);
       long reads = run.answered().sum() - before;
-      spec.commandLine().getOut().println(Math.round(1e9 * reads / (System.nanoTime() - startNanos)));
+      spec.commandLine()
+          .getOut()
+          .println(Math.round(1e9 * reads / (System.nanoTime() - startNanos)));
       return 0;
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
@@ -115,7 +117,8 @@ public final class HitsCommand implements Callable<Integer> {
 
   private static void letRun(Asker.Run run, int seconds)
       throws InterruptedException, ExecutionException {
-    Throwable failure = run.failure().copy().completeOnTimeout(null, seconds, TimeUnit.SECONDS).get();
+    Throwable failure =
+        run.failure().copy().completeOnTimeout(null, seconds, TimeUnit.SECONDS).get();
     if (failure != null) {
       throw new IllegalStateException(failure.getMessage(), failure);
     }

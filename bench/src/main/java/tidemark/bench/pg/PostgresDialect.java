@@ -46,7 +46,8 @@ public final class PostgresDialect implements Dialect {
     }
     byte type = in.getByte(start);
     if (type == 'E'
-        || (type == 'C' && (length != COMPLETION_LENGTH || in.getByte(start + length - 1) != '1'))) {
+        || (type == 'C'
+            && (length != COMPLETION_LENGTH || in.getByte(start + length - 1) != '1'))) {
       String body = in.toString(start + HEADER_BYTES, length - 4, StandardCharsets.UTF_8);
       throw new IllegalStateException("the query did not give one row: " + body.replace('\0', ' '));
     }

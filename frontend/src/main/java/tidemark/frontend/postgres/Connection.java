@@ -1,11 +1,10 @@
 package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private final Channel channel;
   private final Clients.Account account;
   private final MessageDecoder decoder = new MessageDecoder();
- private final Shortcut shortcut;
+  private final Shortcut shortcut;
   private final Inbox inbox = new Inbox();
   private final Output out;
   private final Session session;
@@ -41,17 +40,13 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private boolean wakeUpDue;
   private boolean ended;
   private boolean reading = true;
- private boolean flushIsDue;
+  private boolean flushIsDue;
   private @Nullable SqlException cancellation;
   private long cancelledStatement;
   private long timedStatement = -1;
   private @Nullable Future<?> timeout;
 
-  Connection(
-      SqlPort port,
-      Channel channel,
-      Clients.Account account,
-      Identity identity) {
+  Connection(SqlPort port, Channel channel, Clients.Account account, Identity identity) {
 
     this.channel = channel;
     this.account = account;
@@ -98,7 +93,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
- discardSomeReadBytes();
+    discardSomeReadBytes();
     run();
   }
 

@@ -120,7 +120,7 @@ final class Conversation implements Script {
         return true;
       }
       namespace.bindUnnamed(portal);
-      execute = Message.EXECUTE_UNNAMED;
+      execute = Message.Execute.UNNAMED;
     } catch (SqlException error) {
       fail(error);
     }

@@ -202,7 +202,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       throw new SqlException("57P03", Clients.shuttingDown().getMessage());
     }
     Clients.Account admitted = Objects.requireNonNull(account);
-    
+
     Identity identity = new Identity(options.user, mayWrite, port.newProcessId());
     Connection connection = new Connection(port, channel, admitted, identity);
     connection.parameters().startWith(options.settings);

@@ -28,11 +28,6 @@ abstract sealed class Message {
   static final Sync SYNC = new Sync();
   static final Flush FLUSH = new Flush();
 
-/** Nearly every Describe and Execute is one of these, so they are decoded once. */
-static final Describe DESCRIBE_UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
-
-static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
-
   private final int bytes;
 
   Message(int bodyBytes) {
@@ -143,10 +138,10 @@ static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
     final String statementName;
     private final Formats parameterFormats;
     final Formats resultFormats;
- private final byte[] body;
+    private final byte[] body;
     private final int valueCount;
     private final int valuesStart;
- private final int valuesEnd;
+    private final int valuesEnd;
     private @Nullable Portal portal;
 
     Bind(Fields fields) {
@@ -162,13 +157,13 @@ static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
         fields.skip(length == -1 ? 0 : length);
       }
       valuesEnd = fields.position();
- resultFormats = Formats.read(fields);
+      resultFormats = Formats.read(fields);
     }
 
     @Nullable Portal portal(Prepared prepared, Scope scope) {
       scope.requireUsable(prepared.command());
       if (portal == null || !portal.isOf(prepared) || !portal.suits(scope)) {
-        
+
         Execution execution = scope.bind(prepared, arguments(prepared, scope.zone()));
         portal = execution == null ? null : new Portal(execution, resultFormats, body.length);
       }
@@ -176,8 +171,8 @@ static final Execute EXECUTE_UNNAMED = new Execute(new Fields(new byte[5]));
     }
 
     /** The values as one row. Throws if the message does not fit the statement. */
-byte[] arguments(Prepared prepared, ZoneId zone) {
-resultFormats.require(prepared.columns().size(), "result columns");
+    byte[] arguments(Prepared prepared, ZoneId zone) {
+      resultFormats.require(prepared.columns().size(), "result columns");
       List<SqlType> types = prepared.parameterTypes();
       if (valueCount != types.size()) {
         throw Fields.violation(
@@ -186,8 +181,8 @@ resultFormats.require(prepared.columns().size(), "result columns");
       }
       parameterFormats.require(valueCount, "parameters");
       Fields values = new Fields(body, valuesStart, valuesEnd);
-int sentBytes = values.remaining();
-ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
+      int sentBytes = values.remaining();
+      ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
       for (int i = 0; i < valueCount; i++) {
         int length = values.int32();
         if (length == -1) {
@@ -220,6 +215,10 @@ ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
   }
 
   static final class Describe extends Named {
+/** Nearly every Describe is this one, so it is decoded once. */
+static final Describe UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
+
+
     Describe(Fields fields) {
       super(fields);
     }
@@ -232,6 +231,10 @@ ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
   }
 
   static final class Execute extends Message {
+/** Nearly every Execute is this one, so it is decoded once. */
+static final Execute UNNAMED = new Execute(new Fields(new byte[5]));
+
+
     final String portalName;
     final long maxRows;
 

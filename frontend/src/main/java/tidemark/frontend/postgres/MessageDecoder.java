@@ -1,9 +1,6 @@
 package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -84,10 +81,10 @@ final class MessageDecoder {
     return switch (type) {
       case 'S' -> Message.SYNC;
       case 'H' -> Message.FLUSH;
-      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? Message.DESCRIBE_UNNAMED : null;
+      case 'D' -> length == 2 && body.getShort(start) == 'P' << 8 ? Message.Describe.UNNAMED : null;
       case 'E' ->
           length == 5 && body.getByte(start) == 0 && body.getInt(start + 1) == 0
-              ? Message.EXECUTE_UNNAMED
+              ? Message.Execute.UNNAMED
               : null;
       default -> null;
     };

@@ -49,7 +49,8 @@ final class RowFormat {
   /** Writes a whole result, unless it is large enough to need back-pressure. */
   boolean writeIfSmall(ResultRows result, Output out) {
     byte[] rendered = result.renderedAs(this);
- if (rendered != null) { out.raw(rendered);
+    if (rendered != null) {
+      out.raw(rendered);
       return true;
     }
     if (result.bytes().length > MAX_REMEMBERED_BYTES) {
@@ -86,8 +87,9 @@ final class RowFormat {
   }
 
   @SuppressWarnings("ReferenceEquality") // Nearly always the same objects.
-private boolean matches(List<ResultColumn> otherColumns, Formats otherFormats, ZoneId otherZone) {
-    return (columns == otherColumns && formats == otherFormats && zone == otherZone) || (columns.equals(otherColumns) && formats.equals(otherFormats) && zone.equals(otherZone));
+  private boolean matches(List<ResultColumn> otherColumns, Formats otherFormats, ZoneId otherZone) {
+    return (columns == otherColumns && formats == otherFormats && zone == otherZone)
+        || (columns.equals(otherColumns) && formats.equals(otherFormats) && zone.equals(otherZone));
   }
 
   @Override

@@ -17,8 +17,8 @@ import tidemark.sql.Call;
  * write, so its messages are neither queued nor looked ahead in.
  *
  * <p>It only leaves out work. The statements run in the {@link Conversation} as any others do, and
- * at the first that waits or fails, the remaining bytes go the usual way. A node's connections share
- * one.
+ * at the first that waits or fails, the remaining bytes go the usual way. A node's connections
+ * share one.
  */
 final class Shortcut {
   private static final int MAX_BYTES = 16 << 10;

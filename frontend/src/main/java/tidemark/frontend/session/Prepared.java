@@ -19,7 +19,7 @@ import tidemark.sql.Statement;
 public final class Prepared {
   final Command command;
   final Command.Access access;
- private final boolean isQuery;
+  private final boolean isQuery;
   private final List<SqlType> parameterTypes;
   private final List<ResultColumn> columns;
 
@@ -31,7 +31,8 @@ public final class Prepared {
   Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
     this.command = command;
     this.access = command.access();
- this.isQuery = command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
+    this.isQuery =
+        command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
   }

@@ -12,10 +12,10 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.frontend.catalog.SystemQuery;
+import tidemark.sql.Call;
 import tidemark.sql.Catalog;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
-import tidemark.sql.Call;
 import tidemark.sql.Statement;
 import tidemark.sql.Statement.Kind;
 

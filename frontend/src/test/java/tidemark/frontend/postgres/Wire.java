@@ -25,6 +25,7 @@ final class Wire {
   String lastError = "";
 
   private final ByteWriter unsent = new ByteWriter();
+  private final ByteWriter heard = new ByteWriter();
   private boolean showsLabels;
 
   Wire(SqlPort port) {
@@ -90,6 +91,12 @@ final class Wire {
     return message('B', body.bigEndian(0, 2));
   }
 
+  /** Binds the unnamed portal to a statement that has no parameters. */
+  Wire bindBinaryRows(String statement) {
+    ByteWriter body = string(string(new ByteWriter(), ""), statement).bigEndian(0, 4);
+    return message('B', body.bigEndian(1, 2).bigEndian(1, 2));
+  }
+
   Wire describe(char kind, String name) {
     return message('D', string(new ByteWriter().int8(kind), name));
   }
@@ -135,6 +142,13 @@ final class Wire {
     return bytes;
   }
 
+  /** The server's bytes since the last call. */
+  byte[] takeHeard() {
+    byte[] bytes = heard.toBytes();
+    heard.clear();
+    return bytes;
+  }
+
   String send() {
     channel.writeInbound(Unpooled.wrappedBuffer(take()));
     return receive();
@@ -170,6 +184,7 @@ final class Wire {
       next.release();
       channel.runPendingTasks();
     }
+    heard.raw(received.toBytes());
     List<String> shown = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(received.toBytes()); in.hasRemaining(); ) {
       char type = (char) in.get();
