@@ -215,9 +215,8 @@ abstract sealed class Message {
   }
 
   static final class Describe extends Named {
-/** Nearly every Describe is this one, so it is decoded once. */
-static final Describe UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
-
+    /** Nearly every Describe is this one, so it is decoded once. */
+    static final Describe UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
 
     Describe(Fields fields) {
       super(fields);
@@ -231,9 +230,8 @@ static final Describe UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
   }
 
   static final class Execute extends Message {
-/** Nearly every Execute is this one, so it is decoded once. */
-static final Execute UNNAMED = new Execute(new Fields(new byte[5]));
-
+    /** Nearly every Execute is this one, so it is decoded once. */
+    static final Execute UNNAMED = new Execute(new Fields(new byte[5]));
 
     final String portalName;
     final long maxRows;

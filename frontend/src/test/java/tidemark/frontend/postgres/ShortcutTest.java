@@ -144,8 +144,8 @@ class ShortcutTest extends WireTest {
       }
       backend.holding = random.nextInt(4) == 0;
       if (flushesFirst) {
- wire.flush();
-}
+        wire.flush();
+      }
       for (int left = 1 + random.nextInt(8); left > 0; left--) {
         List<Consumer<Wire>> kind = random.nextInt(8) == 0 ? RARER : QUERIES;
         kind.get(random.nextInt(kind.size())).accept(wire);
