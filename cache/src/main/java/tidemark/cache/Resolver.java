@@ -3,8 +3,11 @@ package tidemark.cache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Fill;
+import tidemark.api.Source;
 import tidemark.cache.rows.HeldSnapshot.Gap;
 import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.home.LogView;
 import tidemark.home.ResultKey;
 import tidemark.log.ProvenResult;
@@ -22,6 +25,7 @@ final class Resolver {
   private final Forwarder forwarder;
   private final Activity activity;
   private final Refills refills;
+  private final Backlog backlog;
   private final boolean holdsRows;
   private final LocalRuns localRuns;
   private @Nullable Holdings holdings;
@@ -31,6 +35,7 @@ final class Resolver {
     this.forwarder = new Forwarder(parts);
     this.activity = activity;
     this.refills = new Refills(parts, forwarder, this::resolve);
+    this.backlog = new Backlog(parts.scheduler());
     this.holdsRows = parts.settings().holdRows();
     this.localRuns = new LocalRuns(refills, metrics);
   }
@@ -43,7 +48,7 @@ final class Resolver {
   void resolve(Demand demand) {
     Holdings held = holdings;
     if (held == null || !demand.floor.proved() || !held.isIn(demand.floor.history())) {
-      forwarder.toHome(demand, demand.sink);
+      sendHome(demand);
       return;
     }
     LogView log = held.log;
@@ -63,7 +68,7 @@ final class Resolver {
       }
     }
     if (query == null || key == null) {
-      forwarder.toHome(demand, demand.sink);
+      sendHome(demand);
       return;
     }
     List<Gap> gaps =
@@ -76,9 +81,29 @@ final class Resolver {
         refills.refill(held, query, key, demand.refillAfter(kept.throughTs()), gaps);
       }
       deliver(demand, log, kept);
-    } else {
+    } else if (!shed(demand)) {
       refills.refill(held, query, key, demand, gaps);
     }
+  }
+
+  private void sendHome(Demand demand) {
+    if (!shed(demand)) {
+      forwarder.toHome(demand, demand.sink);
+    }
+  }
+
+  /**
+   * Refuses a client's read that would have to leave an overloaded node. Passing one on costs
+   * several times what an answer from here does, and one that has been elsewhere is already paid
+   * for.
+   */
+  private boolean shed(Demand demand) {
+    boolean sheds = demand.source == Source.NODE && backlog.isTooLong();
+    if (sheds) {
+      demand.sink.fail(
+          new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));
+    }
+    return sheds;
   }
 
   /** The kept result, if any, with its interval brought up to date. */

@@ -135,6 +135,14 @@ final class Scene {
     return (long) dbMetrics.value("tidemark_db_reads_total");
   }
 
+  long forwardedReads() {
+    return (long) dbMetrics.value("tidemark_home_requests_total", "site", SITE);
+  }
+
+  long readsShedByHome() {
+    return (long) dbMetrics.value("tidemark_home_shed_total", "site", SITE);
+  }
+
   static Call call(String sql) {
     return new Call(new Shape(sql, List.of()), Rows.encode(new Object[0]), "UTC", 0);
   }

@@ -47,9 +47,6 @@ public final class HomeClient {
   /** What a site sends while it hears no proofs. More could keep a choked link from clearing. */
   private static final double READS_PER_SECOND_ON_A_SILENT_LINK = 1_000;
 
-  /** After a read is shed, this node keeps to its share of the budget for this long. */
-  private static final long RATION_NANOS = 2 * Scheduler.SECONDS;
-
   /** A large message is allowed time to cross at 2 MB/s. */
   private static final long NANOS_PER_BYTE = 500;
 
@@ -87,12 +84,12 @@ public final class HomeClient {
   private final HomeRoute route;
   private final IntSupplier siteSize;
   private final Map<Long, Request<?>> pending = new LinkedHashMap<>();
-  private final Allowance ration = new Allowance();
+  private final Allowance trickle = new Allowance();
+  private final Ration ration = new Ration();
   private final Sweeper sweeper;
   private long pendingBytes;
   private long nextId;
-  private long siteBudget;
-  private long rationedUntilNanos;
+
   private String lastLeader = "";
 
   public HomeClient(
@@ -129,18 +126,27 @@ public final class HomeClient {
       reply.fail(refusal());
       return;
     }
-    boolean linkLost = isLinkDown() && route.roundTripNanos() > 0;
-    if (linkLost || nowNanos < rationedUntilNanos) {
-      double siteRate = linkLost ? READS_PER_SECOND_ON_A_SILENT_LINK : (double) siteBudget;
-      if (!ration.isOpen(siteRate / siteSize.getAsInt(), nowNanos)) {
-        // Lifting a ration that still binds would let a flood through every few seconds.
-        rationedUntilNanos = linkLost ? rationedUntilNanos : nowNanos + RATION_NANOS;
-        reply.fail(linkLost ? refusal() : overBudget());
-        return;
-      }
-      ration.take(1);
+    if (isLinkDown()
+        && route.roundTripNanos() > 0
+        && !trickle.tryTake(READS_PER_SECOND_ON_A_SILENT_LINK / siteSize.getAsInt(), nowNanos)) {
+      reply.fail(refusal());
+    } else if (!ration.tryTake(nowNanos)) {
+      reply.fail(overBudget());
+    } else {
+      submit(
+          HomeProtocol.READ,
+          out -> read.writeTo(out.varLong(ration.wantedPerSecond())),
+          in -> {
+            takeGrant(in);
+            return HomeRead.Answer.readFrom(in);
+          },
+          deadlineNanos,
+          reply);
     }
-    submit(HomeProtocol.READ, read::writeTo, HomeRead.Answer::readFrom, deadlineNanos, reply);
+  }
+
+  private void takeGrant(ByteReader in) {
+    ration.grant(in.varLong(), scheduler.nowNanos());
   }
 
   public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
@@ -270,8 +276,7 @@ public final class HomeClient {
         request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
       }
       case HomeProtocol.SHED -> {
-        siteBudget = in.varLong();
-        rationedUntilNanos = scheduler.nowNanos() + RATION_NANOS;
+        takeGrant(in);
         forget(id, request);
         request.reply.fail(overBudget());
       }

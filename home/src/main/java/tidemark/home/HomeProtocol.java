@@ -7,7 +7,9 @@ import tidemark.core.Scheduler;
  * and a body; a reply is that id, a status and a body.
  */
 final class HomeProtocol {
+  /** The request starts with the rate that its node wants, and the answer with its grant. */
   static final int READ = 0;
+
   static final int WRITE = 1;
   static final int CATALOG = 2;
   static final int FETCH = 3;
@@ -24,7 +26,7 @@ final class HomeProtocol {
   /** Sent now and then while a slow request runs. */
   static final int RUNNING = 3;
 
-  /** The site is over its budget, which the body gives. */
+  /** The site is over its budget. The body is the grant. */
   static final int SHED = 4;
 
   static final long RUNNING_PERIOD_NANOS = 150 * Scheduler.MILLIS;

@@ -43,14 +43,15 @@ public final class HomeServer {
   private record RequestId(String peer, long id) {}
 
   private static final class SiteBudget {
-    final Allowance reads = new Allowance();
+    final ReadBudget reads;
     final Allowance fetchRanges = new Allowance();
     final Allowance fetchBytes = new Allowance();
     final LongAdder admitted;
     final LongAdder fetched;
     final LongAdder shed;
 
-    SiteBudget(Metrics metrics, String site) {
+    SiteBudget(Metrics metrics, String site, int readsPerSecond) {
+      reads = new ReadBudget(readsPerSecond);
       admitted =
           metrics.counter("tidemark_home_requests_total", "Forwarded reads taken on", "site", site);
       fetched =
@@ -103,7 +104,7 @@ public final class HomeServer {
       return;
     }
     switch (in.int8()) {
-      case HomeProtocol.READ -> read(exchange, history, HomeRead.readFrom(in));
+      case HomeProtocol.READ -> read(exchange, history, in.varLong(), HomeRead.readFrom(in));
       case HomeProtocol.WRITE -> {
         long issuedTs = in.varLong();
         Write write = Write.readFrom(in);
@@ -124,12 +125,19 @@ public final class HomeServer {
     }
   }
 
-  private void read(Exchange exchange, History history, HomeRead read) {
+  private void read(Exchange exchange, History history, long wantedPerSecond, HomeRead read) {
     // The budget is for caches; a replica's own clients are bounded by the store's queue.
-    if (read.shared() && !admit(exchange)) {
+    SiteBudget budget = read.shared() ? budget(exchange.peer) : null;
+    if (budget != null && !admit(exchange, budget, wantedPerSecond)) {
       return;
     }
-    Reply<HomeRead.Answer> reply = exchange.start().replyWith(HomeRead.Answer::writeTo);
+    Reply<HomeRead.Answer> reply =
+        exchange
+            .start()
+            .replyWith(
+                (answer, out) ->
+                    answer.writeTo(
+                        out.varLong(budget == null ? Ration.UNLIMITED : budget.reads.grant())));
     reach(
         read.floor(),
         history,
@@ -203,20 +211,20 @@ public final class HomeServer {
                 }));
   }
 
-  private boolean admit(Exchange exchange) {
-    SiteBudget budget = budget(exchange.peer);
-    if (!budget.reads.isOpen(limits.readsPerSitePerSecond(), scheduler.nowNanos())) {
+  private boolean admit(Exchange exchange, SiteBudget budget, long wantedPerSecond) {
+    if (!budget.reads.admit(exchange.peer.name(), wantedPerSecond, scheduler.nowNanos())) {
       budget.shed.increment();
-      exchange.send(exchange.header(HomeProtocol.SHED).varLong(limits.readsPerSitePerSecond()));
+      exchange.send(exchange.header(HomeProtocol.SHED).varLong(budget.reads.grant()));
       return false;
     }
-    budget.reads.take(1);
+
     budget.admitted.increment();
     return true;
   }
 
   private SiteBudget budget(Peer peer) {
-    return budgets.computeIfAbsent(peer.site(), site -> new SiteBudget(metrics, site));
+    return budgets.computeIfAbsent(
+        peer.site(), site -> new SiteBudget(metrics, site, limits.readsPerSitePerSecond()));
   }
 
   /** Tells those whose requests are slow that home is still at work. */

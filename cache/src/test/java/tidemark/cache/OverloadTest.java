@@ -1,0 +1,100 @@
+package tidemark.cache;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.cache.Scene.price;
+import static tidemark.cache.Scene.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.api.ReadResult;
+import tidemark.cache.Scene.Pending;
+import tidemark.home.HomeLimits;
+
+/** More reads than home allows a site, or than a node's thread can do. */
+class OverloadTest {
+  private static final int BUDGET = 300;
+
+  private final Scene scene =
+      new Scene(
+          3,
+          new CacheSettings(1 << 24, Set.of(), Set.of(), false),
+          new HomeLimits(BUDGET, 1 << 20, 1 << 20));
+  private int nextNight;
+
+  @Test
+  void aSiteOverItsBudgetRefusesTheExcessWithoutAskingHome() {
+    scene.loadHotels();
+    List<Pending<ReadResult>> reads = missFor(1_000, 2);
+    long forwardedBefore = scene.forwardedReads();
+    long shedBefore = scene.readsShedByHome();
+    reads.addAll(missFor(5_000, 2));
+    long forwarded = scene.forwardedReads() - forwardedBefore;
+    scene.pass(400);
+
+    assertEquals(0, shedBefore);
+    assertEquals(0, scene.readsShedByHome());
+    assertTrue(forwarded <= 5 * BUDGET && forwarded >= 4.5 * BUDGET, "forwarded " + forwarded);
+    reads.stream()
+        .filter(read -> read.value == null)
+        .forEach(read -> assertEquals("53000", read.error.state()));
+  }
+
+  @Test
+  void rationingEndsWithTheOverload() {
+    scene.loadHotels();
+    missFor(2_000, 2);
+    missFor(1_000, 5);
+    List<Pending<ReadResult>> reads = missFor(2_000, 5);
+    scene.pass(400);
+    reads.forEach(read -> assertNull(read.error));
+  }
+
+  @Test
+  void aThreadThatKeepsRunningLateShedsMissesAndStillAnswersHits() {
+    scene.loadHotels();
+    for (int i = 0; i < 3; i++) {
+      scene.read(0, price(1, 0), 0);
+    }
+    List<Pending<ReadResult>> misses = new ArrayList<>();
+    for (int turn = 0; turn < 5; turn++) {
+      scene.process(0).pause();
+      scene.pass(200);
+      misses.add(scene.ask(0, miss(), 0, 0));
+      assertEquals("[[101]]", text(scene.ask(0, price(1, 0), 0, 0).value));
+      scene.process(0).resume();
+    }
+    Pending<ReadResult> earlyInATurn = scene.ask(0, miss(), 0, 0);
+    assertEquals("53000", misses.getLast().error.state());
+    assertEquals("[]", text(scene.await(misses.getFirst())));
+    assertEquals("[]", text(scene.await(earlyInATurn)));
+  }
+
+  @Test
+  void onePauseShedsNothing() {
+    scene.loadHotels();
+    Pending<ReadResult> before = scene.ask(0, miss(), 0, 0);
+    scene.process(0).pause();
+    scene.pass(800);
+    Pending<ReadResult> after = scene.ask(0, miss(), 0, 0);
+    scene.process(0).resume();
+    assertEquals("[]", text(scene.await(before)));
+    assertEquals("[]", text(scene.await(after)));
+  }
+
+  private String miss() {
+    return price(nextNight % 100, 1_000 + nextNight++);
+  }
+
+  private List<Pending<ReadResult>> missFor(int millis, int gapMillis) {
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < millis / gapMillis; i++) {
+      reads.add(scene.ask(i % 3, miss(), 0, 0));
+      scene.pass(gapMillis);
+    }
+    return reads;
+  }
+}
