@@ -33,6 +33,9 @@ final class DemandFetch {
   private static final int MAX_RANGE_BYTES = 32 << 10;
   private static final int MAX_RANGES = 128;
 
+  /** Bounds the time that taking in one reply keeps readers waiting. */
+  private static final int RANGES_PER_REQUEST = 8;
+
   /** So few that asking for them costs next to nothing, even in vain. */
   private static final int FEW_GAPS = 4;
 
@@ -50,6 +53,7 @@ final class DemandFetch {
   private final Allowance rangeAllowance = new Allowance();
   private final Allowance byteAllowance = new Allowance();
   private final Set<KeyRange> underWay = new HashSet<>();
+  private double usualRangeBytes;
 
   DemandFetch(CacheParts parts, HoldingPlan plan, RowFetcher fetcher) {
     this.parts = parts;
@@ -144,16 +148,26 @@ final class DemandFetch {
       return;
     }
     rangeAllowance.take(ranges.size());
+    for (int from = 0; from < ranges.size(); from += RANGES_PER_REQUEST) {
+      fetch(List.copyOf(ranges.subList(from, Math.min(from + RANGES_PER_REQUEST, ranges.size()))));
+    }
+  }
 
+  /** Pays in advance: paid on arrival, a round trip's worth would go out and come back at once. */
+  private void fetch(List<KeyRange> ranges) {
+    double advance = usualRangeBytes;
+    byteAllowance.take(advance * ranges.size());
     fetcher.fromHome(
         ranges,
         MAX_RANGE_BYTES,
         HeldRows.UNPLANNED,
         installed -> {
           ranges.forEach(underWay::remove);
+          byteAllowance.take(-advance * ranges.size());
           for (Slice slice : installed) {
             KeyRange range = slice.range();
             byteAllowance.take(slice.entries().length);
+            usualRangeBytes += (slice.entries().length - usualRangeBytes) / 16;
             IndexPlan index = plan.of(range.indexId());
             if (index != null && Keys.groupLength(range) > 0 && !ranges.contains(range)) {
               index.hasLargeGroups = true;

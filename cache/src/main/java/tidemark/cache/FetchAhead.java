@@ -27,6 +27,9 @@ final class FetchAhead {
   /** After a whole round with nothing missing. What is known to make gaps calls {@link #wake}. */
   private static final int SETTLED_WORK = 10;
 
+  /** Bounds a step that only repeats bulk changes, whose cost in cold code no count foretells. */
+  private static final long QUIET_STEP_NANOS = Scheduler.MILLIS / 4;
+
   private static final int MAX_STRIDE = 32;
   private static final int MAX_NEIGHBOUR_REQUESTS = 8;
 
@@ -89,30 +92,32 @@ final class FetchAhead {
   }
 
   /**
-   * Takes one step, a larger one for being late. An overloaded thread comes round seldom, and only
-   * getting the rows will end its overload.
+   * Takes one step. While rows are missing it is a larger one for being late: an overloaded thread
+   * comes round seldom, and only getting the rows will end its overload.
    *
    * @param periods how many steps were due since the last
    */
   void step(long periods) {
-    stride = Math.clamp(periods, 1, MAX_STRIDE);
+    boolean fetching = gapsSeenInRound >= round - 1;
+    stride = fetching ? Math.clamp(periods, 1, MAX_STRIDE) : 1;
     if (planVersion != plan.version()) {
       planVersion = plan.version();
       wake();
     }
     copiesLeft = stride * MAX_COPIES_PER_STEP;
-    int idleWork = gapsSeenInRound >= round - 1 ? IDLE_WORK : SETTLED_WORK;
+    int idleWork = fetching ? IDLE_WORK : SETTLED_WORK;
     workLeft = isBusy() ? stride * BUSY_WORK : idleWork;
-    advance();
+    advance(fetching ? Long.MAX_VALUE : parts.scheduler().nowNanos() + QUIET_STEP_NANOS);
     sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
   }
 
-  private void advance() {
+  private void advance(long untilNanos) {
     rows.takeWork();
     while (workLeft > 0
         && copiesLeft > 0
         && neighbourRequests < stride * MAX_NEIGHBOUR_REQUESTS
-        && forHome.size() < MAX_QUEUED) {
+        && forHome.size() < MAX_QUEUED
+        && parts.scheduler().nowNanos() < untilNanos) {
       if (position >= route.size()) {
         route = plan.planned();
         position = 0;
