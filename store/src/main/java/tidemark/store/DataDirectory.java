@@ -102,6 +102,10 @@ record DataDirectory(Path root) {
     return snapshots().resolve(last.getTerm() + "_" + last.getIndex());
   }
 
+  Path log() {
+    return raft().resolve(GROUP.toString()).resolve("current");
+  }
+
   private Path snapshots() {
     return raft().resolve(GROUP.toString()).resolve("sm");
   }

@@ -20,12 +20,14 @@ import tidemark.store.LogEntry.Batch;
 
 /**
  * Orders one tenure's commits and groups them into batches. A batch is sealed when the sequencer
- * has nothing else to do and fewer than {@link #MAX_IN_FLIGHT} are on their way, so batches grow
- * with the load and there is no timer to wait for. Until it has been applied, a batch's rows lie
- * over the storage for later statements to see.
+ * has nothing else to do and there is room for it on the way, so batches grow with the load and
+ * there is no timer to wait for. Until it has been applied, a batch's rows lie over the storage for
+ * later statements to see.
  */
 final class Pipeline {
-  private static final int MAX_IN_FLIGHT = 2;
+  private static final int EAGER_IN_FLIGHT = 2;
+  private static final int MAX_IN_FLIGHT = 6;
+  private static final long SPACING_NANOS = Scheduler.MILLIS;
   private static final int FULL_BATCH_BYTES = 1 << 20;
   private static final long IDLE_NANOS = 45 * Scheduler.MILLIS;
   private static final long RECENT_BYTES = 64 << 20;
@@ -235,8 +237,15 @@ final class Pipeline {
     return open.isLandmark || open.bytes > FULL_BATCH_BYTES;
   }
 
+  /** Where replicas are far apart, two batches would leave a commit waiting half a round trip. */
+  private boolean hasRoom() {
+    return inFlight.size() < EAGER_IN_FLIGHT
+        || (inFlight.size() < MAX_IN_FLIGHT
+            && environment.nanos().getAsLong() - sealedNanos >= SPACING_NANOS);
+  }
+
   private void sealSoon() {
-    if (!isSealQueued && inFlight.size() < MAX_IN_FLIGHT) {
+    if (!isSealQueued && hasRoom()) {
       isSealQueued = true;
       environment
           .sequencer()
@@ -249,9 +258,7 @@ final class Pipeline {
   }
 
   private void maybeSeal() {
-    while (!isClosed
-        && inFlight.size() < MAX_IN_FLIGHT
-        && (!open.waiters.isEmpty() || stager.canSend(view))) {
+    while (!isClosed && hasRoom() && (!open.waiters.isEmpty() || stager.canSend(view))) {
       seal();
     }
   }

@@ -2,17 +2,23 @@ package tidemark.store;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallExecutorSupplier;
 import org.apache.ratis.util.NetUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /** How Ratis is set up, where that differs from its defaults. */
 final class RaftConfiguration {
@@ -45,6 +51,13 @@ final class RaftConfiguration {
 
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("32MB"));
     Log.setSegmentCacheNumMax(properties, 2);
+    // A commit waits while the next stretch of the file is filled and synced, on every replica at
+    // the same entry. The default of 4 MB takes over 10 ms.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    // These entries would double the syncs and the messages. Newcomer does what they guard.
+    Log.setLogMetadataEnabled(properties, false);
+    // Or else a follower starts on an entry only when the one before it is on disk.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
     // Nothing is retried at this level, so there is nothing for Ratis to remember.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
@@ -65,7 +78,7 @@ final class RaftConfiguration {
   static Parameters parameters(StoreSettings settings, ReplicaFilter filter) {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (server, _) -> server.intercept(filter));
+        parameters, (server, _) -> server.intercept(filter).callExecutor(new AppendsInPlace()));
     StoreSettings.Tls tls = settings.tls();
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(
@@ -74,6 +87,15 @@ final class RaftConfiguration {
               tls.key().toFile(), tls.certificate().toFile(), tls.authority().toFile(), true));
     }
     return parameters;
+  }
+
+  /** An append only queues its entries, so it need not leave the socket's thread. */
+  private static final class AppendsInPlace implements ServerCallExecutorSupplier {
+    @Override
+    public <Q, A> @Nullable Executor getExecutor(ServerCall<Q, A> call, Metadata headers) {
+      String append = RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName();
+      return call.getMethodDescriptor().getFullMethodName().equals(append) ? Runnable::run : null;
+    }
   }
 
   private static TimeDuration millis(long millis) {

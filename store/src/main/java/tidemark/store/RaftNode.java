@@ -51,10 +51,12 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final Newcomer newcomer;
   private final RaftMachine machine;
   private final RaftServer server;
+  private final LogSegments segments;
 
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
+    segments = new LogSegments(directory.log());
     newcomer = new Newcomer(directory, this::allowCandidacy);
     machine = new RaftMachine(directory, settings.blockCacheBytes(), replica, this, newcomer);
     List<RaftPeer> peers =
@@ -147,6 +149,7 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     if (!info.isAlive()) {
       throw new IOException("the Raft server has stopped");
     }
+    segments.releaseDeleted();
     int patience = hasLaggingFollower(info) ? PATIENCE : 1;
     if (machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
         || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES
@@ -209,6 +212,7 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   void snapshot() throws IOException {
     machine.prepareSnapshot();
+    segments.hold();
     server.snapshotManagement(
         SnapshotManagementRequest.newCreate(
             client, server.getId(), GROUP, calls.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS, 1));
@@ -221,7 +225,7 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try {
+    try (segments) {
       server.close();
     } finally {
       machine.close();

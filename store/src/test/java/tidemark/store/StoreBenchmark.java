@@ -255,9 +255,10 @@ final class StoreBenchmark {
     CompletableFuture.runAsync(
             () -> {
               System.out.printf(
-                  "%,.0f commits/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d errors%n",
+                  "%,.0f commits/s, p50 %.1f ms, p90 %.1f ms, p99 %.1f ms, max %.1f ms, %d errors%n",
                   waits.getTotalCount() / seconds,
                   waits.getValueAtPercentile(50) / 1e3,
+                  waits.getValueAtPercentile(90) / 1e3,
                   waits.getValueAtPercentile(99) / 1e3,
                   waits.getMaxValue() / 1e3,
                   errors);
