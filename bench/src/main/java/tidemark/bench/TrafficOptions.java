@@ -2,6 +2,8 @@ package tidemark.bench;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +62,13 @@ final class TrafficOptions {
           "Lets up to N reads that fall due together share a connection. Default: ${DEFAULT-VALUE}.")
   int pipeline = 1;
 
+  @Option(
+      names = "--tick",
+      paramLabel = "MICROS",
+      description =
+          "Operations that fall due within this time are sent together. A longer one saves the generator CPU, and adds half of itself to each latency. Default: ${DEFAULT-VALUE}.")
+  int tickMicros = 50;
+
   @Option(names = "--no-check", description = "Does not check answers.")
   boolean noCheck;
 
@@ -88,6 +97,7 @@ final class TrafficOptions {
   LoadSettings settings(Cluster cluster, Login login, DataSet data, Workload workload) {
     double reads = readRate == null ? Workload.READS_PER_SITE * data.scale() : readRate;
     double writes = writeRate == null ? Workload.WRITES * data.scale() : writeRate;
+    require(tickMicros >= 1 && tickMicros <= 2000, "--tick must be from 1 to 2000");
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
     require(
         (connections == null || connections >= 1) && pipeline >= 1,
@@ -114,6 +124,7 @@ final class TrafficOptions {
         entrances,
         pooled ? Tokens.POOLED : Tokens.USER,
         threads,
+        Duration.of(tickMicros, ChronoUnit.MICROS),
         new PoolSettings(login, workload.statements(), connectionsPerNode(nodes), pipeline),
         !noCheck);
   }

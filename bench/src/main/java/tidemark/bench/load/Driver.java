@@ -34,8 +34,7 @@ import tidemark.bench.workload.Workload;
 
 /** One thread of load at one site. Its methods may be called from any thread. */
 final class Driver {
-  // Operations that fall due within this of each other share a wake-up.
-  private static final long MIN_SLEEP_NANOS = 50_000;
+
   private static final long MAX_SLEEP_NANOS = 2_000_000;
   private static final long MAINTENANCE_NANOS = 250_000_000;
   private static final long PLAN_AHEAD_NANOS = Team.PLAN_AHEAD.toNanos();
@@ -232,7 +231,7 @@ final class Driver {
     }
     loop.schedule(
         this::tick,
-        Math.max(MIN_SLEEP_NANOS, sleepNanos) - (System.nanoTime() - now),
+        Math.max(shared.tickNanos(), sleepNanos) - (System.nanoTime() - now),
         TimeUnit.NANOSECONDS);
   }
 

@@ -72,6 +72,7 @@ public final class Generator implements AutoCloseable {
             ledger,
             checker,
             settings.check(),
+            settings.tick().toNanos(),
             () -> ids.getAndAdd(Seat.MAX_GENERATORS),
             new ConcurrentHashMap<>());
     var random =

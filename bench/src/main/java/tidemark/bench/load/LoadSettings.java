@@ -1,5 +1,6 @@
 package tidemark.bench.load;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import tidemark.bench.cluster.Node;
@@ -11,6 +12,7 @@ import tidemark.bench.pg.PoolSettings;
  * @param shares the part of each site's load that falls to this generator
  * @param entrances the nodes that it connects to at each of those sites
  * @param threads for each site with users; 0 to choose from the rate
+ * @param tick operations that fall due within this of each other share a wake-up
  */
 public record LoadSettings(
     double readsPerSite,
@@ -20,5 +22,6 @@ public record LoadSettings(
     Map<String, List<Node>> entrances,
     Tokens tokens,
     int threads,
+    Duration tick,
     PoolSettings pools,
     boolean check) {}

@@ -20,5 +20,6 @@ record Shared(
     Ledger ledger,
     Checker checker,
     boolean checks,
+    long tickNanos,
     LongSupplier newIds,
     Map<String, String> errorExamples) {}

@@ -20,6 +20,7 @@ public final class Fernway implements Workload {
   public static final int BULK_NIGHTS = 300;
 
   private static final int SEARCH_LIMIT = 20;
+  private static final long FULL = Long.MAX_VALUE;
   private static final int HOTELS_PER_SURVEY = 50;
   private static final int USERS_PER_SURVEY = 50_000;
 
@@ -149,29 +150,27 @@ public final class Fernway implements Workload {
   public Read search(int city, int checkIn, int stay) {
     return new Read(
         SEARCH.with(city, Days.text(checkIn), Days.text(checkIn + stay), stay),
-        (model, out) ->
-            IntStream.range(0, data.hotelsPerCity)
-                .mapToLong(index -> offer(model, data.hotelInCity(city, index), checkIn, stay))
-                .filter(offer -> offer >= 0)
-                .sorted()
-                .limit(SEARCH_LIMIT)
-                .forEach(
-                    offer ->
-                        out.add(
-                            Pair.count(offer),
-                            data.hotelName(Pair.count(offer)),
-                            Pair.price(offer))));
+        (model, out) -> {
+          long[] offers = new long[data.hotelsPerCity];
+          Arrays.setAll(
+              offers, index -> offer(model, data.hotelInCity(city, index), checkIn, stay));
+          Arrays.sort(offers);
+          for (int i = 0; i < Math.min(SEARCH_LIMIT, offers.length) && offers[i] != FULL; i++) {
+            int hotel = Pair.count(offers[i]);
+            out.add(hotel, data.hotelName(hotel), Pair.price(offers[i]));
+          }
+        });
   }
 
-  /**
-   * The stay's total paired with the hotel, which sorts as the search does; -1 if a night is full.
-   */
+  /** The stay's total paired with the hotel, which sorts as the search does, or {@link #FULL}. */
   private long offer(Model model, int hotel, int checkIn, int stay) {
     long total = 0;
+    int usualPrice = data.usualPrice(hotel);
     for (int night = checkIn; night < checkIn + stay; night++) {
-      long state = night(model, hotel, night);
+      int cell = FernwayData.cell(hotel, night);
+      long state = model.get(cell, data.nightOfCell(cell, usualPrice));
       if (Pair.count(state) == 0) {
-        return -1;
+        return FULL;
       }
       total += Pair.price(state);
     }

@@ -127,9 +127,12 @@ final class FernwayData {
 
   /** A night as loaded, in the form of {@link Pair}: its price and its free rooms. */
   long night(int hotel, int night) {
-    int cell = cell(hotel, night);
+    return nightOfCell(cell(hotel, night), usualPrice(hotel));
+  }
+
+  long nightOfCell(int cell, int usualPrice) {
     return Pair.of(
-        usualPrice(hotel) + noise.below(4000, cell, 9), noise.below(MAX_FREE_ROOMS + 1, cell, 10));
+        usualPrice + noise.below(4000, cell, 9), noise.below(MAX_FREE_ROOMS + 1, cell, 10));
   }
 
   private void writeNights(int hotel, TextRows out) {
