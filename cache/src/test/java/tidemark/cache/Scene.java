@@ -85,7 +85,8 @@ final class Scene {
             dbMetrics);
     feedServer = new FeedServer(db, db, database, dbMetrics);
     direct =
-        new HomeServer(db, db, database, dbMetrics, limits).backend(replicas, world.newRandom());
+        new HomeServer(db, db, database, dbMetrics, limits, feedServer::hurry)
+            .backend(replicas, world.newRandom());
     for (int i = 0; i < nodes; i++) {
       start(i);
     }

@@ -49,7 +49,7 @@ public final class FeedServer {
     this.database = database;
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
-    live = new LiveStream(scheduler, outbox, leases, this::fault, metrics);
+    live = new LiveStream(scheduler, network.self().site(), outbox, leases, this::fault, metrics);
     log = new LogServer(scheduler, database, outbox, this::fault, metrics, limits);
     metrics.gauge(
         "tidemark_log_relays",
@@ -68,6 +68,11 @@ public final class FeedServer {
       LOG.warn("The log to site {} now has {}", site, fault);
       faults.put(site, fault);
     }
+  }
+
+  /** The site has been told a recent timestamp, so its caches may be about to wait for the log. */
+  public void hurry(String site) {
+    live.hurry(site);
   }
 
   /** Ends every fault. */
@@ -123,10 +128,12 @@ public final class FeedServer {
   private void answer(Peer relay, Probe probe, UUID history, long closedTs) {
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
+      live.open(relay.site());
       if (history.equals(probe.history())) {
         log.pushIfSmall(relay, history, probe.positionTs());
       }
     }
+    live.hurry(relay.site());
     outbox.sendLive(
         relay, new Answer(probe.term(), probe.sequence(), history, closedTs, leases.rivals(relay)));
   }

@@ -1,7 +1,7 @@
 package tidemark.feed;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -13,89 +13,133 @@ import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Piece;
 import tidemark.log.Frame;
 
-/** Sends new frames to the relays: at once when idle, and joined together under load. */
+/**
+ * Sends new frames to each site's relay: at once when idle, and joined together under load.
+ *
+ * <p>Each frame costs every cache a wake-up, and every inner node of a site's tree a dozen sends.
+ * Nobody at a far site waits for one unless home has told the site of a later timestamp, so only
+ * then is it sent in a hurry.
+ */
 final class LiveStream {
-  /**
-   * Each frame costs every cache a wake-up, and every inner node of a site's tree a dozen sends.
-   */
-  private static final long MIN_INTERVAL_NANOS = 2 * Scheduler.MILLIS;
+  private static final long HURRIED_INTERVAL_NANOS = 2 * Scheduler.MILLIS;
+  private static final long USUAL_INTERVAL_NANOS = 10 * Scheduler.MILLIS;
 
   /** A larger frame is not pushed. Relays see the gap, and fetch it at their own pace. */
   private static final int MAX_FRAME_BYTES = 240 << 10;
 
   private final Scheduler scheduler;
+  private final String homeSite;
   private final Outbox outbox;
   private final Leases leases;
   private final Function<String, FeedFault> faults;
   private final LongAdder sentBytes;
-  private final List<Frame> waiting = new ArrayList<>();
-  private UUID history = FeedMessage.NO_HISTORY;
-  private long waitingBytes;
-  private long nextSendNanos;
-  private boolean timerSet;
+  private final Map<String, SiteStream> streams = new LinkedHashMap<>();
 
   LiveStream(
       Scheduler scheduler,
+      String homeSite,
       Outbox outbox,
       Leases leases,
       Function<String, FeedFault> faults,
       Metrics metrics) {
     this.scheduler = scheduler;
+    this.homeSite = homeSite;
     this.outbox = outbox;
     this.leases = leases;
     this.faults = faults;
     sentBytes = LogServer.sentBytes(metrics, "live");
   }
 
-  void add(UUID frameHistory, Frame frame) {
-    int bytes = frame.encoded().length;
-    if (!waiting.isEmpty()
-        && (!frameHistory.equals(history)
-            || frame.afterTs() != waiting.getLast().closedTs()
-            || waitingBytes + bytes > MAX_FRAME_BYTES)) {
-      flush();
-    }
-    if (bytes > MAX_FRAME_BYTES) {
-      return;
-    }
-    history = frameHistory;
-    waiting.add(frame);
-    waitingBytes += bytes;
-    long waitNanos = nextSendNanos - scheduler.nowNanos();
-    if (waitNanos <= 0) {
-      flush();
-    } else if (!timerSet) {
-      timerSet = true;
-      scheduler.schedule(
-          waitNanos,
-          () -> {
-            timerSet = false;
-            flush();
-          });
+  /** The site has a relay. Its stream ends by itself when it has none. */
+  void open(String site) {
+    streams.computeIfAbsent(site, SiteStream::new).ended = false;
+  }
+
+  void add(UUID history, Frame frame) {
+    streams.values().removeIf(stream -> stream.ended);
+    streams.values().forEach(stream -> stream.add(history, frame));
+  }
+
+  /** Somebody at the site may be about to wait for the frames so far. */
+  void hurry(String site) {
+    SiteStream stream = streams.get(site);
+    if (stream != null && !stream.waiting.isEmpty()) {
+      stream.flushAfter(HURRIED_INTERVAL_NANOS);
     }
   }
 
-  private void flush() {
-    if (waiting.isEmpty()) {
-      return;
+  private final class SiteStream {
+    private final String site;
+    private final long intervalNanos;
+    private final List<Frame> waiting = new ArrayList<>();
+    private UUID history = FeedMessage.NO_HISTORY;
+    private long waitingBytes;
+    private long sentNanos;
+    private long dueNanos = Long.MAX_VALUE;
+    private boolean ended;
+
+    SiteStream(String site) {
+      this.site = site;
+      // Clients at home also get timestamps from the database's own SQL port.
+      intervalNanos = site.equals(homeSite) ? HURRIED_INTERVAL_NANOS : USUAL_INTERVAL_NANOS;
+      sentNanos = scheduler.nowNanos() - intervalNanos;
     }
-    Frame frame = Frame.join(waiting);
-    waiting.clear();
-    waitingBytes = 0;
-    nextSendNanos = scheduler.nowNanos() + MIN_INTERVAL_NANOS;
-    Map<Long, byte[]> byWithheld = new HashMap<>();
-    for (Peer relay : leases.streaming()) {
-      FeedFault fault = faults.apply(relay.site());
-      if (!fault.stalled()) {
-        byte[] message = byWithheld.computeIfAbsent(fault.withheld(), bits -> encode(frame, bits));
-        sentBytes.add(message.length);
-        outbox.sendLive(relay, message);
+
+    void add(UUID frameHistory, Frame frame) {
+      int bytes = frame.encoded().length;
+      if (!waiting.isEmpty()
+          && (!frameHistory.equals(history)
+              || frame.afterTs() != waiting.getLast().closedTs()
+              || waitingBytes + bytes > MAX_FRAME_BYTES)) {
+        flush();
+      }
+      if (bytes <= MAX_FRAME_BYTES) {
+        history = frameHistory;
+        waiting.add(frame);
+        waitingBytes += bytes;
+        flushAfter(intervalNanos);
       }
     }
-  }
 
-  private byte[] encode(Frame frame, long withheld) {
-    return FeedCodec.encodeCompressed(
-        new Piece(history, FeedMessage.WHOLE_LOG, FeedMessage.PUSHED, frame.withholding(withheld)));
+    void flushAfter(long nanosSinceLast) {
+      long due = sentNanos + nanosSinceLast;
+      if (due <= scheduler.nowNanos()) {
+        flush();
+      } else if (due < dueNanos) {
+        dueNanos = due;
+        scheduler.schedule(
+            due - scheduler.nowNanos(),
+            () -> {
+              if (dueNanos == due) {
+                flush();
+              }
+            });
+      }
+    }
+
+    private void flush() {
+      Frame frame = Frame.join(waiting);
+      waiting.clear();
+      waitingBytes = 0;
+      sentNanos = scheduler.nowNanos();
+      dueNanos = Long.MAX_VALUE;
+      List<Peer> relays =
+          leases.streaming().stream().filter(relay -> relay.site().equals(site)).toList();
+      ended = relays.isEmpty();
+      FeedFault fault = faults.apply(site);
+      if (!ended && !fault.stalled()) {
+        byte[] message =
+            FeedCodec.encodeCompressed(
+                new Piece(
+                    history,
+                    FeedMessage.WHOLE_LOG,
+                    FeedMessage.PUSHED,
+                    frame.withholding(fault.withheld())));
+        for (Peer relay : relays) {
+          sentBytes.add(message.length);
+          outbox.sendLive(relay, message);
+        }
+      }
+    }
   }
 }

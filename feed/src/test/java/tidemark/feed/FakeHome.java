@@ -54,6 +54,7 @@ final class FakeHome {
   long keptMicros = Long.MAX_VALUE / 2;
   double writesPerMilli = 0.2;
   int leader;
+  boolean confirmsToTheSite;
 
   FakeHome(World world, FeedLimits limits) {
     this.world = world;
@@ -124,6 +125,9 @@ final class FakeHome {
       replica.listeners.forEach(listener -> listener.onFrame(frame));
     }
     proved.forEach(reply -> reply.succeed(frame.closedTs()));
+    if (confirmsToTheSite && writes > 0) {
+      replicas.get(leader).server.hurry(Scene.SITE);
+    }
   }
 
   /** About 130 bytes, a third of which do not compress. */

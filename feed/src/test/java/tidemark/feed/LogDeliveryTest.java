@@ -18,12 +18,34 @@ class LogDeliveryTest {
   private static final FeedLimits SMALL = new FeedLimits(16 << 10, 8 << 10, 1 << 20, 8 << 10);
 
   @Test
-  void aFrameReachesEveryNodeWithinMillisecondsOfTheDistance() {
+  void aHurriedFrameReachesEveryNodeWithinMillisecondsOfTheDistance() {
     Scene scene = Scene.of(20);
     scene.home.writesPerMilli = 2;
+    scene.home.confirmsToTheSite = true;
     scene.world.runFor(SECONDS);
     scene.runChecking(
         SECONDS, () -> scene.caches.forEach(cache -> assertTrue(cache.extraLagMillis() <= 6)));
+  }
+
+  @Test
+  void framesThatNobodyWaitsForAreJoinedAndComeAtMostEightMillisecondsLater() {
+    Scene scene = Scene.of(20);
+    scene.home.writesPerMilli = 2;
+    scene.world.runFor(SECONDS);
+    int[] frames = {0};
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, _, _, _, message) -> {
+              if (!from.site().equals(SITE)
+                  && FeedCodec.decode(message) instanceof FeedMessage.Piece) {
+                frames[0]++;
+              }
+            });
+    scene.runChecking(
+        SECONDS, () -> scene.caches.forEach(cache -> assertTrue(cache.extraLagMillis() <= 14)));
+    assertTrue(frames[0] >= 100 && frames[0] <= 125, "frames: " + frames[0]);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.api.Backend;
@@ -68,14 +69,22 @@ public final class HomeServer {
   private final Database database;
   private final Metrics metrics;
   private final HomeLimits limits;
+  private final Consumer<String> onAnswered;
   private final SharedFills fills;
   private final SharedLayouts layouts;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
   private long reassuredAtTs;
 
+  /** {@code onAnswered} is told the site of each cache that is sent an answer. */
   public HomeServer(
-      Scheduler scheduler, Network network, Database database, Metrics metrics, HomeLimits limits) {
+      Scheduler scheduler,
+      Network network,
+      Database database,
+      Metrics metrics,
+      HomeLimits limits,
+      Consumer<String> onAnswered) {
+    this.onAnswered = onAnswered;
     this.scheduler = scheduler;
     this.network = new LoopbackNetwork(scheduler, network);
     this.database = database;
@@ -297,6 +306,7 @@ public final class HomeServer {
 
     void send(ByteWriter out) {
       Lane lane = out.size() > BULK_REPLY_BYTES ? Lane.BULK : Lane.REQUEST;
+      onAnswered.accept(peer.site());
       network.send(peer, Service.HOME_REPLY, lane, out.toBytes());
     }
   }

@@ -70,7 +70,12 @@ public final class Replica {
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
       backend =
           new HomeServer(
-                  wiring.scheduler(), wiring.network(), store.database(), wiring.metrics(), limits)
+                  wiring.scheduler(),
+                  wiring.network(),
+                  store.database(),
+                  wiring.metrics(),
+                  limits,
+                  feed::hurry)
               .backend(settings.replicas(), wiring.random());
     }
 

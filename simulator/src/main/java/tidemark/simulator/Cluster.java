@@ -205,7 +205,8 @@ final class Cluster {
     machine.feed = new FeedServer(node, node, replica, metrics, scenario.feed());
     feedFaults.forEach(machine.feed::setFault);
     Database watched = new WatchedDatabase(replica, node, onRunning);
-    HomeServer server = new HomeServer(node, node, watched, metrics, scenario.home());
+    HomeServer server =
+        new HomeServer(node, node, watched, metrics, scenario.home(), machine.feed::hurry);
     return new Endpoint(node, server.backend(replicas, world.newRandom()), null);
   }
 
