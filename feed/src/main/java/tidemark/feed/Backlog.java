@@ -39,7 +39,8 @@ final class Backlog {
 
   /**
    * Whole frames from {@code afterTs} until they reach {@code throughTs} or about {@code maxBytes};
-   * null if the first is not here.
+   * null if the first is not here. All withhold the same partitions, or the reader would want
+   * repairs that nobody else in its site is getting.
    */
   @Nullable Frame read(long afterTs, long throughTs, int maxBytes) {
     List<Frame> frames = new ArrayList<>();
@@ -49,7 +50,9 @@ final class Backlog {
       boolean enough =
           frames.isEmpty()
               ? frame.afterTs() > afterTs
-              : frame.afterTs() >= throughTs || total > maxBytes;
+              : frame.afterTs() >= throughTs
+                  || total > maxBytes
+                  || frame.withheld() != frames.getFirst().withheld();
       if (enough) {
         break;
       }

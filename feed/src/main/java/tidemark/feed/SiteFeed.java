@@ -270,12 +270,13 @@ public final class SiteFeed implements Feed {
     }
     Catalog catalog = Catalog.decode(joined.catalog());
     LOG.info("Joining the log at {}: {}", joined.ts(), joinCause);
-    boolean again = log != null;
-    if (again) {
+    // A new history skips nothing: home still has its log for those that joined it earlier.
+    boolean skipped = log != null && log.history().equals(history);
+    if (log != null) {
       counters.rejoins().increment();
     }
     Listener cache = Objects.requireNonNull(listener);
-    log = new JoinedLog(scheduler, new Host(), cache, limits, history, joined.ts(), again);
+    log = new JoinedLog(scheduler, new Host(), cache, limits, history, joined.ts(), skipped);
     joinCause = null;
     proofsApply = true;
     cache.onJoin(joined.history(), joined.ts(), catalog);
