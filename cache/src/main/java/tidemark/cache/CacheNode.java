@@ -1,7 +1,9 @@
 package tidemark.cache;
 
 import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.List;
+import tidemark.core.KeyRange;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ import tidemark.core.SqlState;
 import tidemark.home.Floor;
 import tidemark.home.HomeClient;
 import tidemark.home.HomeRead;
+import tidemark.home.LogView;
 import tidemark.log.Frame;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
@@ -37,7 +40,10 @@ import tidemark.sql.Query;
  * home. All of it runs on the node's scheduler thread.
  */
 public final class CacheNode implements Backend {
-  private final Scheduler scheduler;
+  /** Each one's first range is worked out twice. */
+private static final int MISSES_WORTH_PREFETCHING = 3;
+
+private final Scheduler scheduler;
   private final Feed feed;
   private final CacheParts parts;
   private final Placement placement;
@@ -101,12 +107,25 @@ public final class CacheNode implements Backend {
 
   @Override
   public void expect(List<Call> calls) {
-    if (holdings != null) {
-      holdings.results.prefetch(calls);
-    }
-  }
+    Holdings held = holdings;
+if (held == null) { return; }
+List<Call> missing = held.results.prefetch(calls);
+if (missing.size() >= MISSES_WORTH_PREFETCHING) {
+  held.rows.expect(firstRanges(missing, held.log));
+}
+}
 
-  private void admit(ClientSink sink) {
+private static List<KeyRange> firstRanges(List<Call> calls, LogView log) {
+  List<KeyRange> ranges = new ArrayList<>(calls.size());
+  for (Call call : calls) {
+    Query query = log.query(call);
+    KeyRange first = query == null ? null : query.firstRange(call);
+    if (first != null) { ranges.add(first); }
+  }
+  return ranges;
+}
+
+private void admit(ClientSink sink) {
     Read read = sink.read;
     Holdings held = holdings;
     if (held != null && held.history.hasLost(read.token())) {

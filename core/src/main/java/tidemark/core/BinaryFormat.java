@@ -47,6 +47,15 @@ public final class BinaryFormat {
     }
   }
 
+  /** The same, for a value that is not null in an encoded row. Text need not be decoded. */
+  public static void writeStored(ByteWriter out, SqlType type, byte[] row, int position) {
+    if (Rows.isInteger(row, position)) {
+      write(out, type, Rows.integerAt(row, position));
+    } else if (!Rows.copyText(row, position, out)) {
+      write(out, type, Objects.requireNonNull(Rows.valueAt(row, position)));
+    }
+  }
+
   private static Object read(SqlType type, ByteBuffer in) {
     return switch (type) {
       case BOOLEAN -> in.get() != 0;

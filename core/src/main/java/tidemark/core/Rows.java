@@ -142,6 +142,35 @@ public final class Rows {
     };
   }
 
+  /** Whether the value is one that {@link #integerAt} can read. */
+  static boolean isInteger(byte[] row, int position) {
+    int tag = row[position] & 0xFF;
+    return tag < SHORT_TEXT || (tag >= INTEGER && tag < SMALL_NUMERIC);
+  }
+
+  static long integerAt(byte[] row, int position) {
+    int tag = row[position] & 0xFF;
+    return tag < SHORT_TEXT ? tag : readSigned(row, position + 1, tag - INTEGER + 1);
+  }
+
+  public static boolean isNull(byte[] row, int position) {
+    return (row[position] & 0xFF) == NULL;
+  }
+
+  /** Copies the value's UTF-8, if it is text. */
+  static boolean copyText(byte[] row, int position, ByteWriter out) {
+    int tag = row[position] & 0xFF;
+    if (tag >= SHORT_TEXT && tag < INTEGER) {
+      out.raw(row, position + 1, tag - SHORT_TEXT);
+      return true;
+    }
+    if (tag == LONG_TEXT) {
+      ByteReader body = body(row, position);
+      out.raw(row, body.position(), body.remaining());
+    }
+    return tag == LONG_TEXT;
+  }
+
   /** Whether the value is a numeric that {@link #unscaledAt} and {@link #scaleAt} can read. */
   public static boolean isSmallNumeric(byte[] row, int position) {
     int tag = row[position] & 0xFF;

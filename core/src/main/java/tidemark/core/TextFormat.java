@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /** PostgreSQL's text form of each type, with ISO dates and shortest exact doubles. */
@@ -71,6 +72,20 @@ public final class TextFormat {
       case NUMERIC -> write(out, ((BigDecimal) value).toPlainString());
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeWriter.write(out, type, (Long) value, zone);
       default -> ArrayText.write(out, type.element(), (List<?>) value, zone);
+    }
+  }
+
+  /** The same, for a value that is not null in an encoded row. Most need not be decoded. */
+  public static void writeStored(
+      ByteWriter out, SqlType type, byte[] row, int position, ZoneId zone) {
+    if (!Rows.isInteger(row, position)) {
+      if (!Rows.copyText(row, position, out)) {
+        write(out, type, Objects.requireNonNull(Rows.valueAt(row, position)), zone);
+      }
+    } else if (type == SqlType.DATE || type == SqlType.TIMESTAMP || type == SqlType.TIMESTAMPTZ) {
+      DateTimeWriter.write(out, type, Rows.integerAt(row, position), zone);
+    } else {
+      NumberText.writeInteger(out, Rows.integerAt(row, position));
     }
   }
 

@@ -1,9 +1,11 @@
 package tidemark.core;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,5 +127,21 @@ class FormatsTest {
     ByteWriter binary = new ByteWriter();
     BinaryFormat.write(binary, type, value);
     assertEquals(value, BinaryFormat.parse(type, binary.array(), 0, binary.size()));
+
+    byte[] row = Rows.encode(new Object[] {value});
+    ByteWriter stored = new ByteWriter();
+    BinaryFormat.writeStored(stored, type, row, 0);
+    assertArrayEquals(binary.toBytes(), stored.toBytes());
+    stored.clear();
+    TextFormat.writeStored(stored, type, row, 0, BERLIN);
+    assertEquals(TextFormat.format(type, value, BERLIN), TextFormat.utf8(stored.array(), 0, stored.size()));
+    assertEquals(value, TextFormat.parse(type, stored.array(), 0, stored.size(), BERLIN));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SMALLINT, 32768, 22003", "INTEGER, 2147483648, 22003", "BIGINT, 9223372036854775808, 22003", "INTEGER, '', 22P02", "INTEGER, 1:, 22P02"})
+  void integersAreCheckedWhenReadFromBytes(SqlType type, String text, String state) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    assertEquals(state, assertThrows(SqlException.class, () -> TextFormat.parse(type, bytes, 0, bytes.length, BERLIN)).state());
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.home;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,9 @@ public final class ResultStore {
   /**
    * Loads what hits on these calls will need into the CPU's cache. A look-up is a chain of loads,
    * each waiting for the last; a short loop for each link lets the CPU overlap many chains.
-   */
-  public void prefetch(List<Call> calls) {
+ *
+ * @return the calls that have no result
+ */ public List<Call> prefetch(List<Call> calls) {
     int[] hashes = new int[calls.size()];
     for (int i = 0; i < hashes.length; i++) {
       hashes[i] = ResultKey.hashOf(calls.get(i));
@@ -53,11 +55,8 @@ public final class ResultStore {
     }
     ProvenResult[] found = new ProvenResult[hashes.length];
     int count = 0;
-    for (int hash : hashes) {
-      ProvenResult result = tableOf(hash).guess(hash);
-      if (result != null) {
-        found[count++] = result;
-      }
+    List<Call> missing = new ArrayList<>();
+for (int i = 0; i < hashes.length; i++) { ProvenResult result = tableOf(hashes[i]).guess(hashes[i]); if (result != null) { found[count++] = result; } else { missing.add(calls.get(i)); }
     }
     for (int i = 0; i < count; i++) {
       loaded += found[i].throughTs() + found[i].rows().count();
@@ -66,6 +65,7 @@ public final class ResultStore {
       loaded += found[i].rows().touch();
     }
     prefetched = loaded;
+return missing;
   }
 
   /** Stores a result, unless it is too large or a newer one is there. */

@@ -87,6 +87,11 @@ public final class HeldRows {
     return index != null && index.bytes() > LARGE_INDEX_BYTES;
   }
 
+  /** Draws the first rows of these ranges into the processor's cache. */
+  public void expect(List<KeyRange> ranges) {
+    prefetch(ranges);
+  }
+
   /** Finds the pages where these ranges start. */
   Prefetcher prefetch(List<KeyRange> ranges) {
     Prefetcher prefetcher = new Prefetcher(ranges.size());

@@ -5,7 +5,9 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.sql.ResultColumn;
@@ -28,18 +30,23 @@ public final class LineWriter {
 
   public void writeHeader(ByteWriter out) {
     for (int i = 0; i < columns.size(); i++) {
-      writeField(SqlType.TEXT, columns.get(i).name(), out);
+      field.clear();
+TextFormat.write(field, SqlType.TEXT, columns.get(i).name(), zone);
+writeField(out);
       endField(i, out);
     }
   }
 
-  public void write(@Nullable Object[] row, ByteWriter out) {
-    for (int i = 0; i < columns.size(); i++) {
-      Object value = row[i];
-      if (value == null) {
+  /** Writes the next of a result's rows. */
+public void write(ByteReader rows, ByteWriter out) {
+byte[] row = rows.array();
+int position = rows.skip(rows.varInt());
+for (int i = 0; i < columns.size(); i++, position = Rows.skip(row, position)) { if (Rows.isNull(row, position)) {
         out.raw(nullText);
       } else {
-        writeField(columns.get(i).type(), value, out);
+        field.clear();
+TextFormat.writeStored(field, columns.get(i).type(), row, position, zone);
+writeField(out);
       }
       endField(i, out);
     }
@@ -49,9 +56,7 @@ public final class LineWriter {
     out.int8(column == columns.size() - 1 ? '\n' : options.delimiter());
   }
 
-  private void writeField(SqlType type, Object value, ByteWriter out) {
-    field.clear();
-    TextFormat.write(field, type, value, zone);
+  private void writeField(ByteWriter out) {
     if (!options.csv()) {
       writeEscaped(field.array(), field.size(), out);
     } else if (needsQuotes(field.array(), field.size())) {

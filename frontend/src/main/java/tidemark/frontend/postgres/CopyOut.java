@@ -29,7 +29,7 @@ final class CopyOut implements Transfer {
       if (out.size() >= Conversation.CHUNK_BYTES) {
         return Progress.MORE;
       }
-      lines.write(Answer.nextRow(rows), out.begin('d').body());
+      lines.write(rows, out.begin('d').body());
       out.end();
     }
     out.signal('c');

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
 import tidemark.core.ByteReader;
+import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.frontend.session.Answer;
@@ -20,21 +21,27 @@ final class RowFormat {
   private final List<ResultColumn> columns;
   private final Formats formats;
   private final ZoneId zone;
-  private final byte[] description;
+  private final SqlType[] types;
+private final boolean[] binary;
+private final byte[] description;
 
   private RowFormat(List<ResultColumn> columns, Formats formats, ZoneId zone) {
     this.columns = columns;
     this.formats = formats;
     this.zone = zone;
-    Output out = new Output(32 * columns.size());
+    types = new SqlType[columns.size()];
+binary = new boolean[columns.size()];
+Output out = new Output(32 * columns.size());
     if (columns.isEmpty()) {
       out.signal('n');
     } else {
       out.begin('T').int16(columns.size());
       for (int i = 0; i < columns.size(); i++) {
         SqlType type = columns.get(i).type();
+types[i] = type;
+binary[i] = formats.isBinary(i);
         out.string(columns.get(i).name()).int32(0).int16(0);
-        out.int32(type.oid()).int16(type.length()).int32(-1).int16(formats.isBinary(i) ? 1 : 0);
+        out.int32(type.oid()).int16(type.length()).int32(-1).int16(binary[i] ? 1 : 0);
       }
       out.end();
     }
@@ -68,17 +75,15 @@ final class RowFormat {
 
   /** Writes the next of a result's rows as a DataRow. */
   void writeRow(ByteReader rows, Output out) {
-    @Nullable Object[] values = Answer.nextRow(rows);
+    byte[] row = rows.array();
+int position = rows.skip(rows.varInt());
     out.begin('D').int16(columns.size());
-    for (int i = 0; i < columns.size(); i++) {
-      Object value = values[i];
-      out.int32(-1);
-      if (value != null) {
+    for (int i = 0; i < types.length; i++, position = Rows.skip(row, position)) {
+ out.int32(-1); if (!Rows.isNull(row, position)) {
         int start = out.size();
-        if (formats.isBinary(i)) {
-          BinaryFormat.write(out.body(), columns.get(i).type(), value);
+        if (binary[i]) { BinaryFormat.writeStored(out.body(), types[i], row, position);
         } else {
-          TextFormat.write(out.body(), columns.get(i).type(), value, zone);
+          TextFormat.writeStored(out.body(), types[i], row, position, zone);
         }
         out.setInt32(start - Integer.BYTES, out.size() - start);
       }

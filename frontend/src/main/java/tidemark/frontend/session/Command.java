@@ -18,6 +18,7 @@ import tidemark.sql.Statements;
  */
 public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
   private static final Parsed NOTHING = new Parsed(new Statement.Empty(), List.of(), 0);
+ private static final RecentCommands RECENT = new RecentCommands();
 
   /** The statements of a text that has no parameters. */
   public static List<Command> allOf(String sql) {
@@ -35,6 +36,10 @@ public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
 
   /** The one statement of a text that may have parameters. */
   public static Command of(String sql, List<SqlType> parameterTypes) {
+    return RECENT.get(sql, parameterTypes, Command::parse);
+  }
+
+  private static Command parse(String sql, List<SqlType> parameterTypes) {
     SystemQuery system = SystemQueries.recognize(sql, parameterTypes);
     return new Command(system == null ? Statements.prepared(sql, parameterTypes) : NOTHING, system);
   }

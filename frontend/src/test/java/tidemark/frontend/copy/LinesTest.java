@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -66,7 +67,7 @@ class LinesTest {
       for (int i = 0; i < 3; i++) {
         Object[] row = new Object[2];
         Arrays.setAll(row, _ -> random.nextInt(8) == 0 ? null : text(alphabet, random));
-        writer.write(row, out);
+        writer.write(new ByteReader(new ByteWriter().bytes(Rows.encode(row)).toBytes()), out);
         rows.add(Arrays.asList(row));
       }
       assertEquals(rows, read(options, out.toBytes(), 1 + random.nextInt(9)), "seed " + seed);

@@ -1,0 +1,37 @@
+package tidemark.frontend.session;
+
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
+
+/**
+ * Spares clients that send a statement's text each time from having it scanned each time. A
+ * collision only costs time, and threads may race on the slots, since what they hold is immutable.
+ */
+final class RecentCommands {
+  private static final int SLOTS = 256;
+  private static final int MAX_CHARS = 2048;
+
+  private record Known(String sql, List<SqlType> parameterTypes, Command command) {}
+
+  private final @Nullable Known[] slots = new Known[SLOTS];
+
+  Command get(
+      String sql, List<SqlType> parameterTypes, BiFunction<String, List<SqlType>, Command> parse) {
+    if (sql.length() > MAX_CHARS || parameterTypes.size() > MAX_CHARS) {
+      return parse.apply(sql, parameterTypes);
+    }
+    int slot = sql.hashCode() & (SLOTS - 1);
+    Known known = slots[slot];
+    if (known != null && known.sql.equals(sql) && known.parameterTypes.equals(parameterTypes)) {
+      return known.command;
+    }
+    Command command = parse.apply(sql, parameterTypes);
+    // A system query is compiled into closures, which are not made to be shared between threads.
+    if (command.systemQuery() == null) {
+      slots[slot] = new Known(sql, List.copyOf(parameterTypes), command);
+    }
+    return command;
+  }
+}
