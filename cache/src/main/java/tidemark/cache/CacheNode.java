@@ -1,9 +1,8 @@
 package tidemark.cache;
 
-import java.util.EnumMap;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import tidemark.core.KeyRange;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +20,7 @@ import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
+import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -41,9 +41,9 @@ import tidemark.sql.Query;
  */
 public final class CacheNode implements Backend {
   /** Each one's first range is worked out twice. */
-private static final int MISSES_WORTH_PREFETCHING = 3;
+  private static final int MISSES_WORTH_PREFETCHING = 3;
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Feed feed;
   private final CacheParts parts;
   private final Placement placement;
@@ -108,24 +108,28 @@ private final Scheduler scheduler;
   @Override
   public void expect(List<Call> calls) {
     Holdings held = holdings;
-if (held == null) { return; }
-List<Call> missing = held.results.prefetch(calls);
-if (missing.size() >= MISSES_WORTH_PREFETCHING) {
-  held.rows.expect(firstRanges(missing, held.log));
-}
-}
-
-private static List<KeyRange> firstRanges(List<Call> calls, LogView log) {
-  List<KeyRange> ranges = new ArrayList<>(calls.size());
-  for (Call call : calls) {
-    Query query = log.query(call);
-    KeyRange first = query == null ? null : query.firstRange(call);
-    if (first != null) { ranges.add(first); }
+    if (held == null) {
+      return;
+    }
+    List<Call> missing = held.results.prefetch(calls);
+    if (missing.size() >= MISSES_WORTH_PREFETCHING) {
+      held.rows.expect(firstRanges(missing, held.log));
+    }
   }
-  return ranges;
-}
 
-private void admit(ClientSink sink) {
+  private static List<KeyRange> firstRanges(List<Call> calls, LogView log) {
+    List<KeyRange> ranges = new ArrayList<>(calls.size());
+    for (Call call : calls) {
+      Query query = log.query(call);
+      KeyRange first = query == null ? null : query.firstRange(call);
+      if (first != null) {
+        ranges.add(first);
+      }
+    }
+    return ranges;
+  }
+
+  private void admit(ClientSink sink) {
     Read read = sink.read;
     Holdings held = holdings;
     if (held != null && held.history.hasLost(read.token())) {

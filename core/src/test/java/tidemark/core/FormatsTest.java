@@ -134,14 +134,25 @@ class FormatsTest {
     assertArrayEquals(binary.toBytes(), stored.toBytes());
     stored.clear();
     TextFormat.writeStored(stored, type, row, 0, BERLIN);
-    assertEquals(TextFormat.format(type, value, BERLIN), TextFormat.utf8(stored.array(), 0, stored.size()));
+    assertEquals(
+        TextFormat.format(type, value, BERLIN), TextFormat.utf8(stored.array(), 0, stored.size()));
     assertEquals(value, TextFormat.parse(type, stored.array(), 0, stored.size(), BERLIN));
   }
 
   @ParameterizedTest
-  @CsvSource({"SMALLINT, 32768, 22003", "INTEGER, 2147483648, 22003", "BIGINT, 9223372036854775808, 22003", "INTEGER, '', 22P02", "INTEGER, 1:, 22P02"})
+  @CsvSource({
+    "SMALLINT, 32768, 22003",
+    "INTEGER, 2147483648, 22003",
+    "BIGINT, 9223372036854775808, 22003",
+    "INTEGER, '', 22P02",
+    "INTEGER, 1:, 22P02"
+  })
   void integersAreCheckedWhenReadFromBytes(SqlType type, String text, String state) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    assertEquals(state, assertThrows(SqlException.class, () -> TextFormat.parse(type, bytes, 0, bytes.length, BERLIN)).state());
+    assertEquals(
+        state,
+        assertThrows(
+                SqlException.class, () -> TextFormat.parse(type, bytes, 0, bytes.length, BERLIN))
+            .state());
   }
 }

@@ -42,9 +42,10 @@ public final class ResultStore {
   /**
    * Loads what hits on these calls will need into the CPU's cache. A look-up is a chain of loads,
    * each waiting for the last; a short loop for each link lets the CPU overlap many chains.
- *
- * @return the calls that have no result
- */ public List<Call> prefetch(List<Call> calls) {
+   *
+   * @return the calls that have no result
+   */
+  public List<Call> prefetch(List<Call> calls) {
     int[] hashes = new int[calls.size()];
     for (int i = 0; i < hashes.length; i++) {
       hashes[i] = ResultKey.hashOf(calls.get(i));
@@ -56,7 +57,13 @@ public final class ResultStore {
     ProvenResult[] found = new ProvenResult[hashes.length];
     int count = 0;
     List<Call> missing = new ArrayList<>();
-for (int i = 0; i < hashes.length; i++) { ProvenResult result = tableOf(hashes[i]).guess(hashes[i]); if (result != null) { found[count++] = result; } else { missing.add(calls.get(i)); }
+    for (int i = 0; i < hashes.length; i++) {
+      ProvenResult result = tableOf(hashes[i]).guess(hashes[i]);
+      if (result != null) {
+        found[count++] = result;
+      } else {
+        missing.add(calls.get(i));
+      }
     }
     for (int i = 0; i < count; i++) {
       loaded += found[i].throughTs() + found[i].rows().count();
@@ -65,7 +72,7 @@ for (int i = 0; i < hashes.length; i++) { ProvenResult result = tableOf(hashes[i
       loaded += found[i].rows().touch();
     }
     prefetched = loaded;
-return missing;
+    return missing;
   }
 
   /** Stores a result, unless it is too large or a newer one is there. */

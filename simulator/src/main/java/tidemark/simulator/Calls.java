@@ -69,6 +69,8 @@ final class Calls {
                     referee.checkRefusal(asked, error);
                     then.fail(error);
                   });
+          // As a pipeline would, so that the hint meets every state that a node can be in.
+          endpoint.backend().expect(List.of(read.call(), read.call(), read.call()));
           endpoint.backend().read(read, 0, new Deadline<>(node, asked, () -> false, judged));
         });
   }

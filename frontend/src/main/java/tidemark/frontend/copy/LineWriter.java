@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
@@ -31,22 +30,23 @@ public final class LineWriter {
   public void writeHeader(ByteWriter out) {
     for (int i = 0; i < columns.size(); i++) {
       field.clear();
-TextFormat.write(field, SqlType.TEXT, columns.get(i).name(), zone);
-writeField(out);
+      TextFormat.write(field, SqlType.TEXT, columns.get(i).name(), zone);
+      writeField(out);
       endField(i, out);
     }
   }
 
   /** Writes the next of a result's rows. */
-public void write(ByteReader rows, ByteWriter out) {
-byte[] row = rows.array();
-int position = rows.skip(rows.varInt());
-for (int i = 0; i < columns.size(); i++, position = Rows.skip(row, position)) { if (Rows.isNull(row, position)) {
+  public void write(ByteReader rows, ByteWriter out) {
+    byte[] row = rows.array();
+    int position = rows.skip(rows.varInt());
+    for (int i = 0; i < columns.size(); i++, position = Rows.skip(row, position)) {
+      if (Rows.isNull(row, position)) {
         out.raw(nullText);
       } else {
         field.clear();
-TextFormat.writeStored(field, columns.get(i).type(), row, position, zone);
-writeField(out);
+        TextFormat.writeStored(field, columns.get(i).type(), row, position, zone);
+        writeField(out);
       }
       endField(i, out);
     }

@@ -9,7 +9,6 @@ import tidemark.core.ByteReader;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
-import tidemark.frontend.session.Answer;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 
@@ -22,24 +21,24 @@ final class RowFormat {
   private final Formats formats;
   private final ZoneId zone;
   private final SqlType[] types;
-private final boolean[] binary;
-private final byte[] description;
+  private final boolean[] binary;
+  private final byte[] description;
 
   private RowFormat(List<ResultColumn> columns, Formats formats, ZoneId zone) {
     this.columns = columns;
     this.formats = formats;
     this.zone = zone;
     types = new SqlType[columns.size()];
-binary = new boolean[columns.size()];
-Output out = new Output(32 * columns.size());
+    binary = new boolean[columns.size()];
+    Output out = new Output(32 * columns.size());
     if (columns.isEmpty()) {
       out.signal('n');
     } else {
       out.begin('T').int16(columns.size());
       for (int i = 0; i < columns.size(); i++) {
         SqlType type = columns.get(i).type();
-types[i] = type;
-binary[i] = formats.isBinary(i);
+        types[i] = type;
+        binary[i] = formats.isBinary(i);
         out.string(columns.get(i).name()).int32(0).int16(0);
         out.int32(type.oid()).int16(type.length()).int32(-1).int16(binary[i] ? 1 : 0);
       }
@@ -76,12 +75,14 @@ binary[i] = formats.isBinary(i);
   /** Writes the next of a result's rows as a DataRow. */
   void writeRow(ByteReader rows, Output out) {
     byte[] row = rows.array();
-int position = rows.skip(rows.varInt());
+    int position = rows.skip(rows.varInt());
     out.begin('D').int16(columns.size());
     for (int i = 0; i < types.length; i++, position = Rows.skip(row, position)) {
- out.int32(-1); if (!Rows.isNull(row, position)) {
+      out.int32(-1);
+      if (!Rows.isNull(row, position)) {
         int start = out.size();
-        if (binary[i]) { BinaryFormat.writeStored(out.body(), types[i], row, position);
+        if (binary[i]) {
+          BinaryFormat.writeStored(out.body(), types[i], row, position);
         } else {
           TextFormat.writeStored(out.body(), types[i], row, position, zone);
         }

@@ -18,7 +18,7 @@ import tidemark.sql.Statements;
  */
 public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
   private static final Parsed NOTHING = new Parsed(new Statement.Empty(), List.of(), 0);
- private static final RecentCommands RECENT = new RecentCommands();
+  private static final RecentCommands RECENT = new RecentCommands();
 
   /** The statements of a text that has no parameters. */
   public static List<Command> allOf(String sql) {
