@@ -3,8 +3,8 @@ package tidemark.core;
 import java.util.concurrent.Executor;
 
 /**
- * The one thread that owns a node's protocol state, and its clock. Only {@link #execute} may be
- * called from other threads.
+ * The one thread that owns a node's protocol state, and its clock. Only {@link #execute} and {@link
+ * #nowNanos} may be called from other threads.
  */
 public interface Scheduler extends Executor {
   /** Nanoseconds in a millisecond. */

@@ -6,17 +6,24 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
 import tidemark.core.Metrics;
@@ -29,8 +36,8 @@ import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
 
 /**
- * A node's two client ports. They run on the event loop that is the backend's thread; its methods
- * are called from any other.
+ * A node's two client ports. They run on the event loop that is the backend's thread, unless the
+ * SQL port is given loops of its own. Its methods are called from any other.
  */
 public final class Frontend {
   private static final int MAX_CONNECTIONS = 20_000;
@@ -44,7 +51,13 @@ public final class Frontend {
   /** Of up to 64 KiB each. Every other client waits while one is being read. */
   private static final int READS_PER_TURN = 2;
 
+  /** Event loops for SQL connections alone, and how sessions on each of them reach the backend. */
+  public record SqlLoops(EventLoopGroup group, Function<EventLoop, Backend> backend) {}
+
   private final EventLoopGroup loop;
+  private final EventLoopGroup sqlLoops;
+  private final Map<EventExecutor, SqlPort> sqlPorts = new HashMap<>();
+  private final Map<EventExecutor, Clients> allClients = new HashMap<>();
   private final Class<? extends ServerChannel> serverChannel;
   private final Backend backend;
   private final @Nullable Security security;
@@ -57,12 +70,14 @@ public final class Frontend {
    * Opens no port yet.
    *
    * @param loop a single event loop
+   * @param own null to serve SQL on that loop too
    * @param security null for neither TLS nor passwords
    */
   public Frontend(
       EventLoopGroup loop,
       Class<? extends ServerChannel> serverChannel,
       Backend backend,
+      @Nullable SqlLoops own,
       Metrics metrics,
       @Nullable Security security) {
     this.loop = loop;
@@ -70,7 +85,24 @@ public final class Frontend {
     this.backend = backend;
     this.security = security;
     sessions = new Sessions(backend, System::nanoTime);
-    clients = new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
+    sqlLoops = own == null ? loop : own.group;
+    long loopCount =
+        1 + (own == null ? 0 : StreamSupport.stream(sqlLoops.spliterator(), false).count());
+    clients =
+        new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4 / loopCount, metrics);
+    SqlPort first = new SqlPort(sessions, clients, security);
+    allClients.put(loop.next(), clients);
+    sqlPorts.put(loop.next(), first);
+    if (own != null) {
+      for (EventExecutor each : own.group) {
+        Clients share = clients.beside();
+        allClients.put(each, share);
+        sqlPorts.put(
+            each,
+            first.beside(
+                new Sessions(own.backend.apply((EventLoop) each), System::nanoTime), share));
+      }
+    }
   }
 
   private static int maxConnections() {
@@ -84,22 +116,34 @@ public final class Frontend {
 
   /** Gives the port that it has bound. */
   public int listenSql(InetSocketAddress address) throws IOException {
-    return listen(address, new SqlPort(sessions, clients, security), sqlListeners);
+    ChannelHandler port =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            channel.pipeline().addLast(sqlPorts.get(channel.eventLoop()));
+          }
+        };
+    return listen(address, sqlLoops, port, sqlListeners);
   }
 
   /** Serves {@code /healthz}, {@code /readyz}, {@code /v1/query} and the routes. Gives the port. */
   public int listenHttp(InetSocketAddress address, List<HttpRoute> routes) throws IOException {
     return listen(
         address,
+        loop,
         new HttpPort(sessions, clients, security, backend::isReady, routes),
         httpListeners);
   }
 
-  private int listen(InetSocketAddress address, ChannelHandler port, List<Channel> listeners)
+  private int listen(
+      InetSocketAddress address,
+      EventLoopGroup workers,
+      ChannelHandler port,
+      List<Channel> listeners)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loop)
+            .group(loop, workers)
             .channel(serverChannel)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -124,17 +168,23 @@ public final class Frontend {
    * Takes no more SQL connections, fails {@code /readyz}, and closes each connection when it is
    * between transactions. Those that are still busy after five seconds are closed anyway.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Void> drain() {
+    sqlListeners.forEach(Sockets::close);
+    return CompletableFuture.allOf(
+            allClients.entrySet().stream()
+                .map(each -> drain(each.getKey(), each.getValue()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> httpListeners.forEach(Sockets::close));
+  }
+
+  private static CompletableFuture<Void> drain(EventExecutor loop, Clients clients) {
     CompletableFuture<Void> drained = new CompletableFuture<>();
     loop.execute(
         () -> {
-          sqlListeners.forEach(Sockets::close);
           Future<?> deadline = loop.schedule(clients::evictAll, DRAIN_SECONDS, TimeUnit.SECONDS);
           clients.drain(
               () -> {
                 deadline.cancel(false);
-                httpListeners.forEach(Sockets::close);
                 drained.complete(null);
               });
         });

@@ -74,7 +74,8 @@ class SecurePortsTest {
             Files.writeString(folder.resolve("cert.pem"), certificate.getCertificatePEM()),
             Files.writeString(folder.resolve("key.pem"), certificate.getPrivateKeyPEM()),
             users);
-    frontend = new Frontend(loop, NioServerSocketChannel.class, backend, Metrics.NONE, security);
+    frontend =
+        new Frontend(loop, NioServerSocketChannel.class, backend, null, Metrics.NONE, security);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     sqlPort = frontend.listenSql(anyPort);
     httpPort = frontend.listenHttp(anyPort, List.of());

@@ -18,16 +18,22 @@ import tidemark.core.Scheduler;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
 
-/** Serves a database replica's own clients. Nothing is cached: the leader runs every statement. */
+/**
+ * Serves a database replica's own clients. Nothing is cached: the leader runs every statement. The
+ * methods that take no reply may be called on any thread.
+ */
 final class DirectBackend implements Backend, HomeRoute {
   /** A proof of freshness is reused for this part of a read's bound, at most. */
   private static final int PROOF_SHARE = 2;
+
+  /** The last frame, and when it came. */
+  private record Applied(long closedTs, Catalog catalog, long nanos) {}
 
   private final Scheduler scheduler;
   private final Database database;
   private final List<Peer> replicas;
   private final HomeClient home;
-  private long frameNanos;
+  private volatile @Nullable Applied applied;
   private long proofSentNanos;
   private @Nullable Floor proof;
 
@@ -41,12 +47,14 @@ final class DirectBackend implements Backend, HomeRoute {
     this.database = database;
     this.replicas = List.copyOf(replicas);
     this.home = new HomeClient(scheduler, network, this, () -> 1, random);
-    database.follow(_ -> frameNanos = scheduler.nowNanos());
+    database.follow(
+        _ -> applied = new Applied(database.closedTs(), database.catalog(), scheduler.nowNanos()));
   }
 
   @Override
   public @Nullable Catalog catalogAt(long token) {
-    return database.history() != null && token <= database.closedTs() ? database.catalog() : null;
+    Applied last = applied;
+    return last != null && token <= last.closedTs ? last.catalog : null;
   }
 
   @Override
@@ -129,11 +137,13 @@ final class DirectBackend implements Backend, HomeRoute {
 
   @Override
   public long silenceNanos() {
-    return frameNanos == 0 ? Long.MAX_VALUE : scheduler.nowNanos() - frameNanos;
+    Applied last = applied;
+    return last == null ? Long.MAX_VALUE : scheduler.nowNanos() - last.nanos;
   }
 
   @Override
   public long homeMicros() {
-    return frameNanos == 0 ? 0 : database.closedTs() + silenceNanos() / 1_000;
+    Applied last = applied;
+    return last == null ? 0 : last.closedTs + (scheduler.nowNanos() - last.nanos) / 1_000;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -22,6 +23,7 @@ import tidemark.api.WriteOutcome;
 import tidemark.core.Allowance;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Gathering;
 import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -46,6 +48,11 @@ public final class HomeClient {
 
   /** What a site sends while it hears no proofs. More could keep a choked link from clearing. */
   private static final double READS_PER_SECOND_ON_A_SILENT_LINK = 1_000;
+
+  /**
+   * Writes closer than this share a packet. The leader has only so many, and batches them anyway.
+   */
+  private static final long WRITE_SPACING_NANOS = Scheduler.MILLIS / 2;
 
   /** A large message is allowed time to cross at 2 MB/s. */
   private static final long NANOS_PER_BYTE = 500;
@@ -87,6 +94,8 @@ public final class HomeClient {
   private final Allowance trickle = new Allowance();
   private final Ration ration = new Ration();
   private final Sweeper sweeper;
+  private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
+  private long writesSentNanos;
   private long pendingBytes;
   private long nextId;
 
@@ -245,7 +254,17 @@ public final class HomeClient {
     request.attempts++;
     request.target = target;
     request.resendNanos = scheduler.nowNanos() + resendDelay(request);
-    network.send(target, Service.HOME, Lane.REQUEST, request.encoded);
+    if (request.kind == HomeProtocol.WRITE && !target.name().equals(network.self().name())) {
+      writes.execute(() -> network.send(target, Service.HOME, Lane.REQUEST, request.encoded));
+    } else {
+      network.send(target, Service.HOME, Lane.REQUEST, request.encoded);
+    }
+  }
+
+  private void whenWritesAreDue(Runnable send) {
+    long nowNanos = scheduler.nowNanos();
+    writesSentNanos = Math.max(nowNanos, writesSentNanos + WRITE_SPACING_NANOS);
+    scheduler.schedule(writesSentNanos - nowNanos, send);
   }
 
   private long resendDelay(Request<?> request) {

@@ -62,6 +62,7 @@ public final class Node {
             scheduler.eventLoop(),
             scheduler.serverChannelClass(),
             role.backend(),
+            role.sqlLoops(),
             metrics,
             security);
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));

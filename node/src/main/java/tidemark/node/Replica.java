@@ -8,13 +8,17 @@ import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
 import tidemark.api.Peer;
 import tidemark.feed.FeedServer;
+import tidemark.frontend.Frontend;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.store.DiskDatabase;
 import tidemark.store.StoreSettings;
+import tidemark.transport.EventLoopScheduler;
 
 /** A database replica: the store, and the servers through which caches reach it. */
 public final class Replica {
+  private static final int MAX_SQL_LOOPS = 4;
+
   private final Path dataDir;
   private final HomeLimits limits;
   private volatile @Nullable DiskDatabase store;
@@ -59,6 +63,7 @@ public final class Replica {
 
   private final class Serving implements Role {
     private final NodeSettings settings;
+    private final EventLoopScheduler scheduler;
     private final DiskDatabase store;
     private final FeedServer feed;
     private final Backend backend;
@@ -66,6 +71,7 @@ public final class Replica {
     Serving(Wiring wiring, DiskDatabase store) {
       this.store = store;
       settings = wiring.settings();
+      scheduler = wiring.scheduler();
       feed =
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
       backend =
@@ -82,6 +88,18 @@ public final class Replica {
     @Override
     public Backend backend() {
       return backend;
+    }
+
+    /**
+     * Most of what a commit costs here is its client's socket, which one thread cannot keep up
+     * with.
+     */
+    @Override
+    public Frontend.SqlLoops sqlLoops() {
+      int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SQL_LOOPS);
+      return new Frontend.SqlLoops(
+          scheduler.newLoops("sql", count),
+          loop -> new HandedOverBackend(backend, scheduler, scheduler.guarding(loop)));
     }
 
     @Override

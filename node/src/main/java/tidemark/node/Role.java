@@ -1,11 +1,18 @@
 package tidemark.node;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
+import tidemark.frontend.Frontend;
 import tidemark.node.status.Observed;
 
 /** What differs between a cache and a database replica. */
 interface Role extends Observed {
   Backend backend();
+
+  /** Null if SQL connections are served on the scheduler thread. Called once. */
+  default Frontend.@Nullable SqlLoops sqlLoops() {
+    return null;
+  }
 
   @Override
   default boolean isReady() {

@@ -1,7 +1,7 @@
 package tidemark.store;
 
+import java.util.concurrent.Executor;
 import tidemark.core.Reply;
-import tidemark.core.Scheduler;
 
 /** Bounds the requests of one kind that are under way. It belongs to the scheduler's thread. */
 final class Admission {
@@ -28,8 +28,8 @@ final class Admission {
     return true;
   }
 
-  /** A reply that any thread may give. It counts the request out on the scheduler's. */
-  <T> Reply<T> leaving(long size, Scheduler scheduler, Reply<T> reply) {
+  /** A reply that another thread gives. It counts the request out on the scheduler's. */
+  <T> Reply<T> leaving(long size, Executor scheduler, Reply<T> reply) {
     return Reply.of(
         value -> scheduler.execute(() -> leave(size, reply).succeed(value)),
         error -> scheduler.execute(() -> leave(size, reply).fail(error)));

@@ -16,6 +16,7 @@ import tidemark.api.Layout;
 import tidemark.api.Slice;
 import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
+import tidemark.core.Gathering;
 import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
@@ -48,6 +49,8 @@ public final class Replica implements Database {
   private final Scheduler scheduler;
   private final StoreLimits limits;
   private final Sequencer sequencer;
+  private final Executor toSequencer;
+  private final Executor fromSequencer;
   private final LongAdder commits;
   private final LongAdder reads;
   private final Admission writeQueue = new Admission("writes waiting", 65_536, 256 << 20);
@@ -73,6 +76,8 @@ public final class Replica implements Database {
     this.scheduler = environment.scheduler();
     this.limits = limits;
     this.sequencer = new Sequencer(environment, limits, metrics);
+    this.toSequencer = new Gathering(scheduler, sequencer::execute);
+    this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
     this.commits =
         metrics.counter("tidemark_db_commits_total", "Commits that this replica applied.");
     this.reads = metrics.counter("tidemark_db_reads_total", "Queries run and ranges fetched.");
@@ -233,8 +238,8 @@ public final class Replica implements Database {
   public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
     long bytes = Request.bytes(write);
     if (writeQueue.admit(bytes, reply)) {
-      Reply<WriteOutcome> back = writeQueue.leaving(bytes, scheduler, reply);
-      sequencer.execute(() -> sequencer.write(write, issuedTs, back));
+      Reply<WriteOutcome> back = writeQueue.leaving(bytes, fromSequencer, reply);
+      toSequencer.execute(() -> sequencer.write(write, issuedTs, back));
     }
   }
 

@@ -65,8 +65,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     executeOn(loop, task);
   }
 
+  /** More loops of the same kind, which the caller must stop. */
+  public EventLoopGroup newLoops(String threadName, int count) {
+    return Sockets.newLoops(threadName, count);
+  }
+
   /** Another of the node's loops, under the same rules as {@link #execute}. */
-  Executor guarding(EventLoop other) {
+  public Executor guarding(EventLoop other) {
     return task -> executeOn(other, task);
   }
 

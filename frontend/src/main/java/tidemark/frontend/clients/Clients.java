@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +18,7 @@ import tidemark.core.SqlException;
 /**
  * Bounds a node's client connections, in number and in the memory that they hold together. When
  * they hold too much, the one that holds most is closed, so a few greedy clients cannot crowd out
- * the rest.
+ * the rest. It belongs to one event loop.
  */
 public final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
@@ -24,6 +26,8 @@ public final class Clients {
   private final int maxConnections;
   private final long maxBytes;
   private final Set<Account> accounts = new LinkedHashSet<>();
+  private final List<Clients> loops;
+  private final AtomicInteger connections;
   private final LongAdder evicted;
   private final LongAdder refused;
   private long heldBytes;
@@ -65,6 +69,7 @@ public final class Clients {
         open = false;
         heldBytes -= bytes;
         accounts.remove(this);
+        connections.decrementAndGet();
         reportIfDrained();
       }
     }
@@ -73,11 +78,13 @@ public final class Clients {
   public Clients(int maxConnections, long maxBytes, Metrics metrics) {
     this.maxConnections = maxConnections;
     this.maxBytes = maxBytes;
-    metrics.gauge("tidemark_client_connections", "Open SQL and HTTP connections", accounts::size);
+    loops = new CopyOnWriteArrayList<>(List.of(this));
+    connections = new AtomicInteger();
+    metrics.gauge("tidemark_client_connections", "Open SQL and HTTP connections", connections::get);
     metrics.gauge(
         "tidemark_client_bytes",
         "Memory that connections hold: requests, prepared statements and unsent results",
-        () -> (double) heldBytes);
+        () -> loops.stream().mapToDouble(loop -> loop.heldBytes).sum());
     evicted =
         metrics.counter(
             "tidemark_client_evictions_total", "Connections closed for holding too much memory");
@@ -86,9 +93,28 @@ public final class Clients {
             "tidemark_client_refusals_total", "Connections refused because there were too many");
   }
 
+  private Clients(Clients first) {
+    maxConnections = first.maxConnections;
+    maxBytes = first.maxBytes;
+    loops = first.loops;
+    connections = first.connections;
+    evicted = first.evicted;
+    refused = first.refused;
+  }
+
+  /**
+   * For another event loop. It has as much memory again, and the limit on connections is shared.
+   */
+  public Clients beside() {
+    Clients other = new Clients(this);
+    loops.add(other);
+    return other;
+  }
+
   /** Null if there is no room for another connection. */
   public @Nullable Account admit(Client client) {
-    if (accounts.size() >= maxConnections) {
+    if (connections.incrementAndGet() > maxConnections) {
+      connections.decrementAndGet();
       refused.increment();
       return null;
     }

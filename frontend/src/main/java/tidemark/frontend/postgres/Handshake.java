@@ -110,9 +110,8 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void onOpening(Fields fields, boolean moreFollows) {
     int code = fields.int32();
     if (code == CANCEL_REQUEST) {
-      port.cancel(fields.int32(), fields.int32());
+      port.cancelKeys.cancel(fields.int32(), fields.int32(), () -> Sockets.close(channel));
       over = true;
-      Sockets.close(channel);
     } else if ((code == SSL_REQUEST || code == GSS_REQUEST) && encryptionRequests.add(code)) {
       onEncryptionRequest(code == SSL_REQUEST, moreFollows);
     } else if (code >>> 16 == 3) {
@@ -203,12 +202,12 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     }
     Clients.Account admitted = Objects.requireNonNull(account);
 
-    Identity identity = new Identity(options.user, mayWrite, port.newProcessId());
+    Identity identity = new Identity(options.user, mayWrite, port.cancelKeys.newProcessId());
     Connection connection = new Connection(port, channel, admitted, identity);
     connection.parameters().startWith(options.settings);
     deadline.cancel(false);
     admitted.handOver(connection);
-    connection.greet(port.register(connection, channel));
+    connection.greet(port.cancelKeys.register(connection, channel));
     channel.pipeline().addLast(connection).remove(this);
   }
 

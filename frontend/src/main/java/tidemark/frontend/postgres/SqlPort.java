@@ -3,9 +3,6 @@ package tidemark.frontend.postgres;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
@@ -21,45 +18,29 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final Shortcut shortcut = new Shortcut();
   final RowFormat.Recent rowFormats = new RowFormat.Recent();
 
-  private final SecureRandom random = new SecureRandom();
-  private final Map<Integer, Cancellable> byProcessId = new HashMap<>();
-  private int lastProcessId;
-
-  private record Cancellable(Connection connection, int secretKey) {}
+  final CancelKeys cancelKeys;
 
   /** Without security, anyone may connect in the clear under any name, and write. */
   public SqlPort(Sessions sessions, Clients clients, @Nullable Security security) {
+    this(sessions, clients, security, new CancelKeys());
+  }
+
+  private SqlPort(
+      Sessions sessions, Clients clients, @Nullable Security security, CancelKeys cancelKeys) {
     this.sessions = sessions;
     this.clients = clients;
     this.security = security;
+    this.cancelKeys = cancelKeys;
+  }
+
+  /** The same port for another thread. A connection of either can cancel one of the other. */
+  public SqlPort beside(Sessions otherSessions, Clients otherClients) {
+    return new SqlPort(otherSessions, otherClients, security, cancelKeys);
   }
 
   @Override
   protected void initChannel(Channel channel) {
     channel.pipeline().addLast(new Handshake(this, channel));
-  }
-
-  int newProcessId() {
-    do {
-      lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
-    } while (byProcessId.containsKey(lastProcessId));
-    return lastProcessId;
-  }
-
-  /** Lets the connection be cancelled until its channel closes, with the key that this gives. */
-  int register(Connection connection, Channel channel) {
-    int processId = connection.parameters().identity().processId();
-    int secretKey = random.nextInt();
-    byProcessId.put(processId, new Cancellable(connection, secretKey));
-    channel.closeFuture().addListener(closed -> byProcessId.remove(processId));
-    return secretKey;
-  }
-
-  void cancel(int processId, int secretKey) {
-    Cancellable target = byProcessId.get(processId);
-    if (target != null && target.secretKey == secretKey) {
-      target.connection.cancel("user request");
-    }
   }
 
   static ByteBuf fatal(Channel channel, SqlException reason) {

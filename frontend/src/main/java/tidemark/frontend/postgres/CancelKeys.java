@@ -1,0 +1,51 @@
+package tidemark.frontend.postgres;
+
+import io.netty.channel.Channel;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The keys with which a node's SQL connections can be cancelled, from any of its event loops. */
+final class CancelKeys {
+  private record Cancellable(Connection connection, Channel channel, int secretKey) {}
+
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Integer, Cancellable> byProcessId = new ConcurrentHashMap<>();
+  private int lastProcessId;
+
+  synchronized int newProcessId() {
+    do {
+      lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
+    } while (byProcessId.containsKey(lastProcessId));
+    return lastProcessId;
+  }
+
+  /** Lets the connection be cancelled until its channel closes, with the key that this gives. */
+  int register(Connection connection, Channel channel) {
+    int processId = connection.parameters().identity().processId();
+    int secretKey = random.nextInt();
+    byProcessId.put(processId, new Cancellable(connection, channel, secretKey));
+    channel.closeFuture().addListener(closed -> byProcessId.remove(processId));
+    return secretKey;
+  }
+
+  /**
+   * Runs {@code then} when the request has had its effect. A client that waits for that may send
+   * its next statement without fear for it.
+   */
+  void cancel(int processId, int secretKey, Runnable then) {
+    Cancellable target = byProcessId.get(processId);
+    if (target == null || target.secretKey != secretKey) {
+      then.run();
+      return;
+    }
+    target
+        .channel
+        .eventLoop()
+        .execute(
+            () -> {
+              target.connection.cancel("user request");
+              then.run();
+            });
+  }
+}

@@ -1,0 +1,104 @@
+package tidemark.frontend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tidemark.core.Metrics;
+
+/** A SQL port on two loops of its own, which take connections in turn. */
+@Timeout(30)
+class SqlLoopsTest {
+  private final EventLoopGroup main = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup own = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final Map<EventLoop, FakeBackend> backends = new HashMap<>();
+  private Frontend frontend;
+  private int port;
+
+  @BeforeEach
+  void start() throws IOException {
+    Frontend.SqlLoops loops =
+        new Frontend.SqlLoops(
+            own, loop -> backends.computeIfAbsent(loop, _ -> FakeBackend.withHotels()));
+    frontend =
+        new Frontend(
+            main,
+            NioServerSocketChannel.class,
+            FakeBackend.withHotels(),
+            loops,
+            Metrics.NONE,
+            null);
+    port = frontend.listenSql(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  @AfterEach
+  void stop() {
+    own.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    main.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void aCancelRequestOnOneLoopReachesAStatementOnTheOther() throws Exception {
+    backends.values().forEach(backend -> backend.holding = true);
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      FutureTask<Boolean> query = new FutureTask<>(() -> statement.execute("SELECT * FROM hotels"));
+      Thread.ofPlatform().start(query);
+      while (backends.keySet().stream().allMatch(this::holdsNothing)) {
+        Thread.sleep(5);
+      }
+      statement.cancel();
+      Throwable cause = assertThrows(ExecutionException.class, query::get).getCause();
+      assertEquals("57014", assertInstanceOf(SQLException.class, cause).getSQLState());
+    }
+  }
+
+  @Test
+  void drainingWaitsForATransactionOnEitherLoop() throws Exception {
+    try (Connection idle = connect();
+        Connection busy = connect();
+        Statement statement = busy.createStatement()) {
+      busy.setAutoCommit(false);
+      statement.execute("DELETE FROM hotels");
+      CompletableFuture<Void> drained = frontend.drain();
+      while (idle.isValid(0)) {
+        Thread.sleep(5);
+      }
+      assertFalse(drained.isDone());
+      busy.commit();
+      drained.get();
+    }
+  }
+
+  private boolean holdsNothing(EventLoop loop) {
+    return loop.submit(() -> backends.get(loop).held.isEmpty()).syncUninterruptibly().getNow();
+  }
+
+  private Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://localhost:" + port + "/tidemark?user=u&sslmode=disable");
+  }
+}
