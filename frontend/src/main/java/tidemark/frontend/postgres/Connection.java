@@ -142,7 +142,10 @@ final class Connection extends ByteToMessageDecoder implements Client {
     running = true;
     try {
       converse();
-      flush();
+      write();
+      if (!conversation.canHoldOutput() || !channel.isWritable()) {
+        flush();
+      }
     } catch (RuntimeException bug) {
       closeAfter(bug);
     } finally {
@@ -183,6 +186,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
       flushIsDue = false;
       channel.flush();
     }
+    conversation.onFlushed();
   }
 
   /** Decides what the connection waits for next. */

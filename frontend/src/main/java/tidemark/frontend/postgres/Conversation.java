@@ -52,6 +52,10 @@ final class Conversation implements Script {
 
   private boolean skipsToSync;
   private boolean ready = true;
+
+  /** Whether the output has something that the client may be waiting for. */
+  private boolean isAwaited;
+
   private long statementsStarted;
 
   Conversation(Session session, Inbox inbox, Output out, RowFormat.Recent rowFormats) {
@@ -90,6 +94,15 @@ final class Conversation implements Script {
   /** Whether a statement is under way, so that there is something to cancel. */
   boolean isBusy() {
     return query != null || execute != null || session.scope().awaitsCatalog();
+  }
+
+  /** Whether what has been written can leave with the answer that an Execute is waiting for. */
+  boolean canHoldOutput() {
+    return execute != null && transfer == null && !isAwaited;
+  }
+
+  void onFlushed() {
+    isAwaited = false;
   }
 
   /** Whether the last word was ReadyForQuery, outside a transaction. */
@@ -169,6 +182,7 @@ final class Conversation implements Script {
   void readyForQuery() {
     status.reportChanges(out);
     ready = true;
+    isAwaited = true;
     if (session.isInTransaction()) {
       out.readyForQuery(session.hasFailed() ? 'E' : 'T');
     } else {
@@ -184,6 +198,7 @@ final class Conversation implements Script {
     }
     if (skipsToSync || message == Message.FLUSH) {
       session.onFlush();
+      isAwaited = true;
       return true;
     }
     // What is left of a COPY that failed is dropped.

@@ -107,13 +107,14 @@ class ShortcutTest extends WireTest {
   void readsBehindOneThatWaitsAreIssuedWithIt() {
     client.parse("id", BY_ID).sync().send();
     backend.holding = true;
-    assertEquals("2", client.call("id", "1").call("id", "2").call("id", "3").sync().send());
+    assertEquals("", client.call("id", "1").call("id", "2").call("id", "3").sync().send());
     assertEquals(3, backend.announced);
     assertEquals(3, backend.held.size());
 
     backend.release();
     assertEquals(
-        "D(Ritz) C(SELECT 1) 2 D(Savoy) C(SELECT 1) 2 D(Adlon) C(SELECT 1) Z(I)", client.receive());
+        "2 D(Ritz) C(SELECT 1) 2 D(Savoy) C(SELECT 1) 2 D(Adlon) C(SELECT 1) Z(I)",
+        client.receive());
     assertEquals(3, backend.reads.size());
   }
 

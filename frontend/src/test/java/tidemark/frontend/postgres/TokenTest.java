@@ -109,9 +109,19 @@ class TokenTest extends WireTest {
     assertEquals("", client.receive());
     backend.release();
     assertEquals(
-        "D(Ritz) C(SELECT 1) 2 D(Savoy) C(SELECT 1) Z(I) 2 D(Adlon) C(SELECT 1) Z(I)",
+        "2 D(Ritz) C(SELECT 1) 2 D(Savoy) C(SELECT 1) Z(I) 2 D(Adlon) C(SELECT 1) Z(I)",
         client.receive());
     assertEquals(3, backend.reads.size());
+  }
+
+  @Test
+  void whatTheClientMayAwaitIsSentThoughALaterStatementWaits() {
+    backend.holding = true;
+    assertEquals("1 Z(I) 2", client.parse("s", BY_ID).sync().call("s", "1").sync().send());
+    backend.release();
+    client.receive();
+    backend.holding = true;
+    assertEquals("2", client.bind("", "s", "1").flush().execute("", 0).sync().send());
   }
 
   @Test
@@ -122,7 +132,7 @@ class TokenTest extends WireTest {
     backend.held.removeLast().run();
     backend.commit("UPDATE hotels SET name = 'new'");
     backend.release();
-    assertEquals("D(new) C(SELECT 1) 2 D(new) C(SELECT 1) Z(I)", client.receive());
+    assertEquals("2 D(new) C(SELECT 1) 2 D(new) C(SELECT 1) Z(I)", client.receive());
     assertEquals(backend.lastTs(), backend.reads.getLast().token());
   }
 
