@@ -11,7 +11,10 @@ import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.home.ResultKey;
 import tidemark.log.ProvenResult;
+import tidemark.sql.Call;
 import tidemark.sql.Query;
+import tidemark.sql.Ranker;
+import tidemark.sql.Ranking;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
 
@@ -26,10 +29,12 @@ final class LocalRuns {
   private final Refills refills;
   private final Popularity popularity = new Popularity();
   private final LongAdder recomputes;
+  private final LongAdder patches;
 
   LocalRuns(Refills refills, Metrics metrics) {
     this.refills = refills;
     this.recomputes = metrics.counter("tidemark_recomputes_total", "Queries run over held rows");
+    this.patches = metrics.counter("tidemark_patches_total", "Kept results patched from held rows");
   }
 
   /**
@@ -46,9 +51,17 @@ final class LocalRuns {
     HeldSnapshot snapshot =
         held.rows.snapshot(ts, () -> refills.wouldGather(held, query, key, demand));
     List<Scanned> scanned = new ArrayList<>();
+    Ranking ranking = rank(query, demand.call, snapshot, scanned);
     ResultRows rows;
     try {
-      rows = query.execute(demand.call, snapshot, scanned);
+      if (ranking != null) {
+        rows = ranking.rows();
+      } else if (snapshot.isComplete()) {
+        scanned.clear();
+        rows = query.execute(demand.call, snapshot, scanned);
+      } else {
+        return snapshot.gaps();
+      }
     } catch (SqlException error) {
       if (!snapshot.isComplete()) {
         return snapshot.gaps();
@@ -68,10 +81,49 @@ final class LocalRuns {
       // Checking the log is worth no more steps than running the query again takes.
       int checkSteps = COSTLY_ROWS + snapshot.cost();
       held.results.put(
-          key, new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps));
+          key,
+          ranking != null && ranking.isPatchable()
+              ? new ProvenResult(query, demand.call, ranking, scanned, fromTs, ts, checkSteps)
+              : new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps));
     }
     demand.deliver(
         new Fill(rows, demand.wantsProof ? scanned : List.of(), catalogVersion, fromTs, ts));
     return null;
+  }
+
+  /**
+   * Redoes those parts of a kept result that writes have touched, and keeps the outcome. Null if
+   * there are none, or it cannot be done.
+   */
+  @Nullable ProvenResult patch(Holdings held, ResultKey key, ProvenResult kept) {
+    List<byte[]> touched = kept.touchedRows(held.log.changes());
+    if (touched == null || touched.isEmpty()) {
+      return null;
+    }
+    long ts = held.log.provenTs();
+    HeldSnapshot snapshot = held.rows.snapshot(ts, /* wantsGaps= */ () -> false);
+    ProvenResult patched;
+    try {
+      patched = kept.patched(touched, snapshot, ts, snapshot::changedTs);
+    } catch (SqlException _) {
+      // Rows are missing, or the query may fail. A whole run tells which.
+      return null;
+    }
+    if (patched != null) {
+      patches.increment();
+      held.results.put(key, patched);
+    }
+    return patched;
+  }
+
+  /** Null if the query cannot be ranked, or must be run plainly to see whether it fails. */
+  private static @Nullable Ranking rank(
+      Query query, Call call, HeldSnapshot snapshot, List<Scanned> scanned) {
+    Ranker ranker = query.ranker();
+    try {
+      return ranker == null ? null : ranker.run(call, snapshot, scanned);
+    } catch (SqlException _) {
+      return null;
+    }
   }
 }

@@ -106,17 +106,21 @@ final class Resolver {
     return sheds;
   }
 
-  /** The kept result, if any, with its interval brought up to date. */
+  /** The kept result, if any, checked against the log and if possible patched. */
   private @Nullable ProvenResult check(Holdings held, ResultKey key, Demand demand) {
     ProvenResult kept = held.results.get(key);
+    if (kept == null) {
+      return null;
+    }
     RecentChanges changes = held.log.changes();
-    if (kept != null && kept.extend(changes, demand.floor.ts())) {
+    ProvenResult patched = demand.pinnedTs == 0 ? localRuns.patch(held, key, kept) : null;
+    if (patched != null || kept.extend(changes, demand.floor.ts())) {
       RecentChanges.Match cause = changes.takeLastMatch();
       if (cause != null) {
         activity.onInvalidation(demand.call, cause);
       }
     }
-    return kept;
+    return patched != null ? patched : kept;
   }
 
   private static void deliver(Demand demand, LogView log, ProvenResult result) {

@@ -60,6 +60,7 @@ final class Scene {
   private final RecordedMetrics dbMetrics = new RecordedMetrics();
   private final Map<Integer, SimNode> processes = new HashMap<>();
   private final Map<Integer, CacheNode> caches = new HashMap<>();
+  private final Map<Integer, RecordedMetrics> metrics = new HashMap<>();
   private final CacheSettings settings;
   private final List<Peer> replicas;
   private final Backend direct;
@@ -116,8 +117,13 @@ final class Scene {
             new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
     SiteFeed feed = new SiteFeed(process, process, replicas, world.newRandom(), Metrics.NONE);
     processes.put(node, process);
+    metrics.put(node, new RecordedMetrics());
     caches.put(
-        node, new CacheNode(process, process, feed, world.newRandom(), Metrics.NONE, settings));
+        node, new CacheNode(process, process, feed, world.newRandom(), metrics(node), settings));
+  }
+
+  RecordedMetrics metrics(int node) {
+    return metrics.get(node);
   }
 
   SimNode process(int node) {

@@ -73,6 +73,13 @@ final class ChangeArena {
     return position >>> 32 >= firstChunk;
   }
 
+  /** Reads a byte of an entry, forgotten or not, so that the wait for it overlaps others. */
+  int touch(long position) {
+    byte[] chunk = chunk(position);
+    int key = (int) position + HEADER_BYTES;
+    return key < chunk.length ? chunk[(int) position] + chunk[key] : 0;
+  }
+
   long previousTs(long position, int chain) {
     return (long) LONGS.get(chunk(position), (int) position + chain);
   }

@@ -1,13 +1,17 @@
 package tidemark.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.Call;
 import tidemark.sql.Query;
+import tidemark.sql.Ranking;
 import tidemark.sql.ResultRows;
+import tidemark.sql.RowSource;
 import tidemark.sql.Scanned;
 
 /**
@@ -16,6 +20,7 @@ import tidemark.sql.Scanned;
  */
 public final class ProvenResult {
   private static final int OBJECT_OVERHEAD_BYTES = 400;
+  private static final int SPARE_RANGES = 8;
 
   private final Query query;
   private final Call call;
@@ -26,11 +31,11 @@ public final class ProvenResult {
   private final ResultRows rows;
   private final long fromTs;
 
-  /** The scanned ranges, encoded: a search has hundreds, and few are ever looked at again. */
-  private final byte[] ranges;
+  private final ReadRanges ranges;
+  private final @Nullable Ranking ranking;
 
-  /** For each range, its group and then its offset in {@link #ranges}. */
-  private final int[] directory;
+  /** A patch leaves behind the ranges that it no longer reads, so their number is bounded. */
+  private final int maxRanges;
 
   /** How many changes are worth looking at, in one check, before the result is given up. */
   private final int maxSteps;
@@ -46,21 +51,50 @@ public final class ProvenResult {
       long fromTs,
       long throughTs,
       int maxSteps) {
-    this.maxSteps = maxSteps;
+    this(query, call, rows, null, new ReadRanges(scanned), 0, fromTs, throughTs, maxSteps);
+  }
+
+  /** A result that {@link #patched} can bring up to date. */
+  public ProvenResult(
+      Query query,
+      Call call,
+      Ranking ranking,
+      List<Scanned> scanned,
+      long fromTs,
+      long throughTs,
+      int maxSteps) {
+    this(
+        query,
+        call,
+        ranking.rows(),
+        ranking,
+        new ReadRanges(scanned),
+        SPARE_RANGES + scanned.size() * 3 / 2,
+        fromTs,
+        throughTs,
+        maxSteps);
+  }
+
+  private ProvenResult(
+      Query query,
+      Call call,
+      ResultRows rows,
+      @Nullable Ranking ranking,
+      ReadRanges ranges,
+      int maxRanges,
+      long fromTs,
+      long throughTs,
+      int maxSteps) {
     this.query = query;
     this.call = call;
     this.arguments = call.arguments();
     this.rows = rows;
+    this.ranking = ranking;
+    this.ranges = ranges;
+    this.maxRanges = maxRanges;
     this.fromTs = fromTs;
     this.throughTs = throughTs;
-    this.directory = new int[2 * scanned.size()];
-    ByteWriter out = new ByteWriter(24 * scanned.size());
-    for (int i = 0; i < scanned.size(); i++) {
-      directory[2 * i] = RecentChanges.group(scanned.get(i).range());
-      directory[2 * i + 1] = out.size();
-      scanned.get(i).writeTo(out);
-    }
-    this.ranges = out.toBytes();
+    this.maxSteps = maxSteps;
   }
 
   /**
@@ -77,34 +111,73 @@ public final class ProvenResult {
       throughTs = changes.closedTs();
       return false;
     }
-    int[] suspects = new int[directory.length / 2];
-    int count = 0;
-    for (int i = 0; i < directory.length; i += 2) {
-      if (changes.mayHaveChanged(directory[i], throughTs)) {
-        suspects[count++] = i;
-      }
-    }
+    int[] suspects = changes.suspects(ranges, throughTs);
     long needed = Math.min(neededTs, changes.closedTs());
     throughTs =
-        count == 0
+        suspects.length == 0
             ? changes.knownThrough(throughTs)
             : changes.unchangedThrough(
-                count, i -> range(suspects[i]), query.filters(call), throughTs, needed, maxSteps);
+                suspects.length,
+                i -> ranges.get(suspects[i]),
+                query.filters(call),
+                throughTs,
+                needed,
+                maxSteps);
     closed = throughTs < changes.closedTs();
     return closed;
   }
 
-  public List<Scanned> scanned() {
-    List<Scanned> scanned = new ArrayList<>();
-    for (int i = 0; i < directory.length; i += 2) {
-      scanned.add(range(i));
+  /**
+   * Checks the log beyond the interval for a patch. Gives, in ascending order, the keys of the
+   * driving rows to redo, and extends the interval if there are none. Null if a patch will not do.
+   */
+  public @Nullable List<byte[]> touchedRows(RecentChanges changes) {
+    if (ranking == null) {
+      return null;
     }
-    return scanned;
+    if (throughTs >= changes.closedTs()) {
+      return List.of();
+    }
+    List<byte[]> touched =
+        changes.isQuietSince(throughTs)
+            ? List.of()
+            : TouchedRows.find(
+                changes,
+                ranges,
+                query.filters(call),
+                throughTs,
+                ranking.maxPatchedRows(),
+                maxSteps);
+    if (touched != null && touched.isEmpty()) {
+      throughTs = changes.closedTs();
+      closed = false;
+    }
+    return touched;
   }
 
-  private Scanned range(int entry) {
-    int offset = directory[entry + 1];
-    return Scanned.readFrom(new ByteReader(ranges, offset, ranges.length - offset));
+  /**
+   * Redoes the {@link #touchedRows}, or gives null if that is not enough.
+   *
+   * @param source the rows at {@code ts}, where the log stands
+   * @param changedTs gives, afterwards, a time since which nothing that was read has changed
+   */
+  public @Nullable ProvenResult patched(
+      List<byte[]> touched, RowSource source, long ts, LongSupplier changedTs) {
+    List<Scanned> scanned = new ArrayList<>();
+    Ranking patched =
+        requireNonNull(query.ranker())
+            .patch(requireNonNull(ranking), touched, call, source, scanned);
+    ReadRanges all = ranges.with(scanned);
+    if (patched == null || !patched.isPatchable() || all.size() > maxRanges) {
+      return null;
+    }
+    long from = Math.max(fromTs, changedTs.getAsLong());
+    return new ProvenResult(
+        query, call, patched.rows(), patched, all, maxRanges, from, ts, maxSteps);
+  }
+
+  public List<Scanned> scanned() {
+    return ranges.toList();
   }
 
   public boolean isOf(Query otherQuery, byte[] otherArguments) {
@@ -137,7 +210,7 @@ public final class ProvenResult {
     return OBJECT_OVERHEAD_BYTES
         + arguments.length
         + 4 * rows.bytes().length
-        + ranges.length
-        + Integer.BYTES * directory.length;
+        + ranges.weight()
+        + (ranking == null ? 0 : ranking.weight());
   }
 }

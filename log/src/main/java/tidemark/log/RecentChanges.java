@@ -28,7 +28,7 @@ import tidemark.sql.Scanned;
  * good. Every doubt counts as a match. One thread at a time may use it.
  */
 public final class RecentChanges {
-  /** The group of a range that spans several first columns. */
+  /** The group of a range that spans several first columns. No other is negative. */
   static final int NO_GROUP = -1;
 
   private static final int MAX_BULKS_PER_INDEX = 128;
@@ -37,7 +37,7 @@ public final class RecentChanges {
   public record Match(int indexId, long changedColumns) {}
 
   /** Follows a chain from its newest change. Returns false to stop. */
-  private interface Walker {
+  interface Walker {
     boolean visit(KeyChange change);
   }
 
@@ -60,6 +60,9 @@ public final class RecentChanges {
   private long lastBulkTs;
   private int stepsLeft;
   private @Nullable Match lastMatch;
+
+  /** Read by nothing. It keeps the compiler from leaving out reads that only warm the cache. */
+  int touchedSum;
 
   public RecentChanges(long startTs, long budgetBytes) {
     this.startTs = startTs;
@@ -214,11 +217,24 @@ public final class RecentChanges {
     return ts >= startTs && ts >= lastChangeTs;
   }
 
-  /** False only if no row change after the timestamp, and no bulk change, is in the group. */
-  boolean mayHaveChanged(int group, long afterTs) {
-    return group == NO_GROUP
-        || lastBulkTs > afterTs
-        || groupHeads[2 * (group & groupMask)] > afterTs;
+  /** The positions of the ranges that a change after the timestamp may be in. */
+  int[] suspects(ReadRanges ranges, long afterTs) {
+    int[] suspects = new int[ranges.size()];
+    int count = 0;
+    // A branch on each stamp would keep the processor from reading the next ones meanwhile.
+    for (int i = 0; i < suspects.length; i++) {
+      int group = ranges.group(i);
+      long newestTs = Math.max(lastBulkTs, groupHeads[2 * (group & groupMask)]);
+      suspects[count] = i;
+      count += (int) (((afterTs - newestTs) | group) >>> 63);
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      long newest = groupHeads[2 * (ranges.group(suspects[i]) & groupMask) + 1];
+      sum += ranges.touch(suspects[i]) + arena.touch(newest);
+    }
+    touchedSum += sum;
+    return Arrays.copyOf(suspects, count);
   }
 
   /** The bulk changes of an index after a timestamp, oldest first; null if some are forgotten. */
@@ -268,6 +284,39 @@ public final class RecentChanges {
       }
     }
     return rows;
+  }
+
+  /**
+   * Visits the changes that matter to a scan, newest first, for up to so many steps along their
+   * chain. Returns whether it came to the last.
+   */
+  boolean walkMatches(Scanned one, ScanFilters filters, long afterTs, int maxSteps, Walker walker) {
+    stepsLeft = maxSteps;
+    return walk(
+        one.range(),
+        afterTs,
+        change -> {
+          if (!change.affects(filters, one.scan())) {
+            return true;
+          }
+          lastMatch = new Match(change.indexId(), change.changedColumns());
+          return walker.visit(change);
+        });
+  }
+
+  /** False only if no bulk change after the timestamp matters to a scan. */
+  boolean bulkMayAffect(Scanned one, ScanFilters filters, long afterTs) {
+    List<IndexBulk> bulks = bulksAfter(one.range().indexId(), afterTs);
+    if (bulks == null) {
+      return true;
+    }
+    for (IndexBulk bulk : bulks) {
+      if (bulk.affects(one, filters)) {
+        lastMatch = new Match(one.range().indexId(), bulk.changedColumns());
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Visits the changes in a range after a timestamp. Returns whether it came to the last. */

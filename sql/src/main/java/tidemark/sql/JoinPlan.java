@@ -80,7 +80,27 @@ final class JoinPlan {
   }
 
   Source joined() {
-    return sources.stream().reduce(Source::join).orElseThrow();
+    return joinedTo(sources.getFirst());
+  }
+
+  /** The join, with other rows in place of the driver's. */
+  Source joinedTo(Source driving) {
+    Source joined = driving;
+    for (int i = 1; i < sources.size(); i++) {
+      joined = joined.join(sources.get(i));
+    }
+    return joined;
+  }
+
+  /**
+   * Whether a table drives it with several rows, and the statement reads nothing else but ranges
+   * for one of those rows at a time.
+   */
+  boolean readsAllPerDrivingRow() {
+    return sources.getFirst() instanceof TableScan driver
+        && !(driver.access().isLookUp() && driver.access().hasOneRange())
+        && compilation.scans().size() == steps.size()
+        && steps.stream().allMatch(step -> step.access() != null && !step.hashed());
   }
 
   private Source build(Step step, @Nullable Access next) {

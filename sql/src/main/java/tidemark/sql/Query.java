@@ -12,6 +12,9 @@ public non-sealed interface Query extends Plan {
   /** Runs a query that reads no table, which alone may call the session's functions. */
   ResultRows executeInSession(Call call, SessionFunctions session);
 
+  /** Another way to run it, whose results can be patched. Null unless that is possible and pays. */
+  @Nullable Ranker ranker();
+
   ScanFilters filters(Call call);
 
   /** The range that the call reads first, or null if it reads none. */

@@ -13,16 +13,19 @@ final class QueryPlan implements Query {
   private final Statement.Kind kind;
   private final boolean isVolatile;
   private final boolean usesTimeZone;
+  private final @Nullable Ranker ranker;
 
   /** The first scan whose ranges follow from the call alone. */
   private final @Nullable TableScan leadingScan;
 
   QueryPlan(Compilation compilation, Command.Select select, Statement.Kind kind) {
     this.kind = kind;
-    selection = new SelectPlanner(compilation, new Scope(null), select).plan(List.of());
+    SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
+    selection = planner.plan(List.of());
     program = compilation.finish();
     isVolatile = compilation.isVolatile;
     usesTimeZone = compilation.usesTimeZone;
+    ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
   }
@@ -47,6 +50,11 @@ final class QueryPlan implements Query {
     Run run = new Run(program, call);
     run.useSession(session);
     return execute(run);
+  }
+
+  @Override
+  public @Nullable Ranker ranker() {
+    return ranker;
   }
 
   @Override

@@ -12,6 +12,11 @@ public interface RowCursor extends AutoCloseable {
 
   int length();
 
+  /** The current row's key in the index, if that is at hand. */
+  default byte @Nullable [] key() {
+    return null;
+  }
+
   /**
    * A second cursor over the current row and those after it that cost nothing to reach, or null. It
    * does not count as reading them.

@@ -32,6 +32,11 @@ final class Run {
   /** For building one key at a time. */
   final ByteWriter key = new ByteWriter(32);
 
+  /** For a {@link Ranker}: the key of the current driving row, and how many there have been. */
+  byte @Nullable [] drivingKey;
+
+  int drivingRows;
+
   private final List<Scanned> scanned;
   private final int[] rangeCounts;
   private int @Nullable [] overflowPositions;
@@ -102,7 +107,7 @@ final class Run {
     int count = rangeCounts[scan];
     if (count < Limits.RANGES_PER_SCAN) {
       rangeCounts[scan]++;
-      scanned.add(new Scanned(scan, range));
+      scanned.add(new Scanned(scan, range, drivingKey));
       return scanned.size() - 1;
     }
     if (overflowPositions == null) {

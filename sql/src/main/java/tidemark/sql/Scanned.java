@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
@@ -8,8 +9,13 @@ import tidemark.core.KeyRange;
  * A range that a statement read, even if it was empty.
  *
  * @param scan which of the plan's table scans read it
+ * @param drivingKey the row for which a {@link Ranker} read it, if any. It is not sent.
  */
-public record Scanned(int scan, KeyRange range) {
+public record Scanned(int scan, KeyRange range, byte @Nullable [] drivingKey) {
+  public Scanned(int scan, KeyRange range) {
+    this(scan, range, null);
+  }
+
   public void writeTo(ByteWriter out) {
     range.writeTo(out.varLong(scan));
   }

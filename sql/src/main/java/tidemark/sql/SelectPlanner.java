@@ -3,6 +3,8 @@ package tidemark.sql;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -21,6 +23,7 @@ final class SelectPlanner {
   private final List<Expr> values = new ArrayList<>();
 
   private List<ResultColumn> columns = List.of();
+  private Function<Program, @Nullable Ranker> ranker = _ -> null;
 
   /** The scope is empty, and receives the query's relations. */
   SelectPlanner(Compilation compilation, Scope scope, Command.Select select) {
@@ -68,7 +71,38 @@ final class SelectPlanner {
         join != null && join.isOrdered()
             ? List.of()
             : order.stream().map(JoinOrder.Term::key).toList();
-    return new Selection(columns, source, values, select.distinct(), sortKeys, limit, offset);
+    Selection selection =
+        new Selection(columns, source, values, select.distinct(), sortKeys, limit, offset);
+    if (join != null && suitsRanker(join, grouped, !sortKeys.isEmpty())) {
+      TableScan driver = (TableScan) join.sources().getFirst();
+      UnaryOperator<Source> rest =
+          driving ->
+              grouped ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
+      ranker = program -> new Ranker(program, selection, driver, rest);
+    }
+    return selection;
+  }
+
+  /** For a whole statement that has been planned; null unless its results are worth patching. */
+  @Nullable Ranker ranker(Program program) {
+    return ranker.apply(program);
+  }
+
+  /**
+   * Each output row must stem from one driving row, and every driving row be read. There must also
+   * be work to save: other rows' joins, or rows beyond the limit.
+   */
+  private boolean suitsRanker(JoinPlan join, boolean grouped, boolean sorts) {
+    boolean limited = select.limit() != null;
+    return join.readsAllPerDrivingRow()
+        && !select.distinct()
+        && (!grouped || groupsByRowOf(join.driver()))
+        && (limited ? sorts : join.sources().size() > 1);
+  }
+
+  private Source perDriverRow(Source driving, JoinPlan join) {
+    List<Source> sources = join.sources();
+    return Grouping.perDriverRow(driving, sources.subList(1, sources.size()), aggregates);
   }
 
   private JoinPlan join(FromClause from, List<Expr> where, List<Expr> results, boolean grouped) {
@@ -97,9 +131,7 @@ final class SelectPlanner {
       return Grouping.whole(rows, aggregates);
     }
     if (join != null && groupsByRowOf(join.driver())) {
-      List<Source> sources = join.sources();
-      return Grouping.perDriverRow(
-          sources.getFirst(), List.copyOf(sources.subList(1, sources.size())), aggregates);
+      return perDriverRow(join.sources().getFirst(), join);
     }
     BitSet carried = new BitSet();
     Expr.slotsOf(results).stream()

@@ -1,12 +1,17 @@
 package tidemark.sql;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
+import tidemark.core.SqlType;
 
 /**
  * A planned {@code SELECT}: computes each row's values, then applies DISTINCT, order and limits.
@@ -45,6 +50,18 @@ final class Selection {
       List<SortKey> sortKeys,
       Expr limit,
       Expr offset) {
+    this(columns, source, values, distinct, sortKeys, limit, offset, _ -> true);
+  }
+
+  private Selection(
+      List<ResultColumn> columns,
+      Source source,
+      List<Expr> values,
+      boolean distinct,
+      List<SortKey> sortKeys,
+      Expr limit,
+      Expr offset,
+      Predicate<Expr> mayDefer) {
     this.columns = List.copyOf(columns);
     this.source = source;
     this.values = values.toArray(Expr[]::new);
@@ -54,8 +71,10 @@ final class Selection {
     this.offset = offset;
     BitSet sorted = new BitSet();
     sortKeys.forEach(key -> sorted.set(key.position()));
-    if (distinct || sortKeys.isEmpty()) {
-      sorted.set(0, values.size());
+    for (int i = 0; i < values.size(); i++) {
+      if (distinct || sortKeys.isEmpty() || !mayDefer.test(values.get(i))) {
+        sorted.set(i);
+      }
     }
     deciding = sorted.stream().toArray();
     deferred = IntStream.range(0, values.size()).filter(i -> !sorted.get(i)).toArray();
@@ -63,6 +82,47 @@ final class Selection {
 
   List<ResultColumn> columns() {
     return columns;
+  }
+
+  /**
+   * The same with each row's {@link #drivingKey}. It computes for every row whatever could fail, so
+   * that whether it fails does not depend on the order in which the rows are met.
+   */
+  Selection withDrivingKeys() {
+    List<Expr> keyed = new ArrayList<>(List.of(values));
+    keyed.add(new DrivingKey());
+    return new Selection(
+        columns,
+        source,
+        keyed,
+        distinct,
+        List.of(sortKeys),
+        limit,
+        offset,
+        value -> value instanceof Expr.Slot || value instanceof DrivingKey);
+  }
+
+  static byte[] drivingKey(@Nullable Object[] row) {
+    return (byte[]) Objects.requireNonNull(row[row.length - 1]);
+  }
+
+  void appendSortKeys(@Nullable Object[] row, ByteWriter out) {
+    for (SortKey key : sortKeys) {
+      key.appendTo(out, row);
+    }
+  }
+
+  long offset(Run run) {
+    return count(offset, run, 0, "2201X", "OFFSET");
+  }
+
+  long limit(Run run) {
+    return count(limit, run, Long.MAX_VALUE, "2201W", "LIMIT");
+  }
+
+  /** How many rows come before the first that is beyond the limit. */
+  static long end(long skipped, long wanted) {
+    return skipped + Math.min(wanted, Long.MAX_VALUE - skipped);
   }
 
   /** Its rows as those of a relation with slots of its own. */
@@ -81,8 +141,11 @@ final class Selection {
 
   /** False if the sink stopped it. */
   boolean forEach(Run run, RowSink sink) {
-    long skipped = count(offset, run, 0, "2201X", "OFFSET");
-    long wanted = count(limit, run, Long.MAX_VALUE, "2201W", "LIMIT");
+    return forEach(source, run, offset(run), limit(run), sink);
+  }
+
+  /** The same over other rows, with another offset and limit. */
+  boolean forEach(Source source, Run run, long skipped, long wanted, RowSink sink) {
     if (wanted == 0) {
       return true;
     }
@@ -93,8 +156,7 @@ final class Selection {
     if (sortKeys.length == 0) {
       source.forEach(run, () -> !isNew(row, seen, run, memory) || window.accept(row));
     } else {
-      Sorter sorter =
-          new Sorter(sortKeys, skipped + Math.min(wanted, Long.MAX_VALUE - skipped), memory);
+      Sorter sorter = new Sorter(sortKeys, end(skipped, wanted), memory);
       source.forEach(
           run,
           () -> {
@@ -138,6 +200,18 @@ final class Selection {
       throw new SqlException(state, name + " must not be negative");
     }
     return count;
+  }
+
+  private record DrivingKey() implements Expr {
+    @Override
+    public SqlType type() {
+      return SqlType.UNKNOWN;
+    }
+
+    @Override
+    public @Nullable Object eval(Run run) {
+      return run.drivingKey;
+    }
   }
 
   /** Applies OFFSET and LIMIT, and asks for no row beyond the last that it passes on. */

@@ -2,6 +2,7 @@ package tidemark.sql;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 
@@ -79,30 +80,60 @@ final class TableScan implements Source {
     return first[0];
   }
 
+  boolean isDescending() {
+    return descending;
+  }
+
+  /** The key, in its index, of the row that it has just passed on. */
+  byte[] currentKey(Run run) {
+    RowCursor row = (RowCursor) Objects.requireNonNull(run.slots[cursorSlot]);
+    byte[] key = row.key();
+    return key != null ? key : table.key(access.index(), row.array(), row.offset(), row.length());
+  }
+
+  /**
+   * Its rows at some keys, given in ascending order. They must lie in its ranges, and are not
+   * recorded.
+   */
+  Source only(List<byte[]> keys) {
+    return (run, sink) -> {
+      try (RowCursor rows =
+          PickedRows.at(access.index().id(), descending ? keys.reversed() : keys, run.source)) {
+        return pass(rows, run, sink);
+      }
+    };
+  }
+
   private boolean read(KeyRange range, Run run, Sink sink) {
     int recorded = run.record(number, range);
-    @Nullable Object[] slots = run.slots;
     try (RowCursor rows =
         isLookUp ? run.source.lookUp(range) : run.source.scan(range, descending)) {
-      slots[cursorSlot] = rows;
-      Lookahead ahead = lookahead != null && lookahead.helps(run) ? lookahead : null;
-      for (long count = 0, announced = 0; rows.next(); count++) {
-        run.visitRow();
-        if (ahead != null && count == announced) {
-          announced += ahead.announce(rows, count == 0, run);
-        }
-        byte[] row = rows.array();
-        int offset = rows.offset();
-        int length = rows.length();
-        beforeConditions.load(row, offset, length, slots);
-        if (Expr.allHold(conditions, run)) {
-          afterConditions.load(row, offset, length, slots);
-          if (!sink.accept()) {
-            if (!isLookUp) {
-              run.narrow(recorded, upTo(table.key(access.index(), row, offset, length), range));
-            }
-            return false;
-          }
+      boolean finished = pass(rows, run, sink);
+      if (!finished && !isLookUp) {
+        byte[] last = table.key(access.index(), rows.array(), rows.offset(), rows.length());
+        run.narrow(recorded, upTo(last, range));
+      }
+      return finished;
+    }
+  }
+
+  private boolean pass(RowCursor rows, Run run, Sink sink) {
+    @Nullable Object[] slots = run.slots;
+    slots[cursorSlot] = rows;
+    Lookahead ahead = lookahead != null && lookahead.helps(run) ? lookahead : null;
+    for (long count = 0, announced = 0; rows.next(); count++) {
+      run.visitRow();
+      if (ahead != null && count == announced) {
+        announced += ahead.announce(rows, count == 0, run);
+      }
+      byte[] row = rows.array();
+      int offset = rows.offset();
+      int length = rows.length();
+      beforeConditions.load(row, offset, length, slots);
+      if (Expr.allHold(conditions, run)) {
+        afterConditions.load(row, offset, length, slots);
+        if (!sink.accept()) {
+          return false;
         }
       }
     }

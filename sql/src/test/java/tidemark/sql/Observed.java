@@ -6,6 +6,8 @@ import tidemark.core.KeyRange;
 
 /** A query's result with what it read, against which writes are judged as a cache judges them. */
 record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters filters) {
+  record Hit(Scanned range, byte[] key) {}
+
   static Observed of(Hotels database, String sql) {
     Call call = database.call(sql);
     Query query = (Query) database.tables.plan(call.shape());
@@ -16,8 +18,13 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
 
   /** Runs a write, and tells whether any of its changes may have altered this result. */
   boolean isHitBy(Hotels database, String write) {
+    return !hitsOf(database, write).isEmpty();
+  }
+
+  /** Runs a write, and gives those of its changes that may have altered this result. */
+  List<Hit> hitsOf(Hotels database, String write) {
     MemoryTables tables = database.tables;
-    boolean[] hit = {false};
+    List<Hit> hits = new ArrayList<>();
     Workspace watching =
         new Workspace() {
           @Override
@@ -28,7 +35,8 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
           @Override
           public void change(Table table, byte[] oldRow, byte[] newRow) {
             long changed = table.changedColumns(oldRow, newRow);
-            hit[0] |= matches(table, oldRow, changed) || matches(table, newRow, changed);
+            match(table, oldRow, changed, hits);
+            match(table, newRow, changed, hits);
             tables.change(table, oldRow, newRow);
           }
 
@@ -39,20 +47,19 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
         };
     Call mutation = database.call(write);
     ((Mutation) tables.plan(mutation.shape())).execute(mutation, watching, new ArrayList<>());
-    return hit[0];
+    return hits;
   }
 
-  private boolean matches(Table table, byte[] row, long changedColumns) {
+  private void match(Table table, byte[] row, long changedColumns, List<Hit> hits) {
     for (Scanned each : row == null ? List.<Scanned>of() : scanned) {
       for (Index index : table.indexes()) {
         if (index.id() == each.range().indexId()
             && each.range().contains(table.key(index, row, 0, row.length))
             && (filters.columns(each.scan()) & changedColumns) != 0
             && filters.mayKeep(each.scan(), row, 0, row.length)) {
-          return true;
+          hits.add(new Hit(each, table.key(index, row, 0, row.length)));
         }
       }
     }
-    return false;
   }
 }

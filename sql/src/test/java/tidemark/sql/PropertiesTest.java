@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,6 +44,46 @@ class PropertiesTest {
       }
     }
     assertTrue(changed > 10 && spared > 750, changed + " changed, " + spared + " spared");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPatchedRankingHasTheRowsOfAWholeRun(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels database = filled(seed, true);
+    int changed = 0;
+    for (int ranked = 0; ranked < 40; ) {
+      Call call = database.call(random.query(false));
+      Query query = (Query) database.tables.plan(call.shape());
+      if (query.ranker() != null) {
+        changed += patchThroughWrites(database, call, query, random);
+        ranked++;
+      }
+    }
+    assertTrue(changed > 10, changed + " changed");
+  }
+
+  /** Gives how many patches changed the rows. */
+  private static int patchThroughWrites(
+      Hotels database, Call call, Query query, RandomStatements random) {
+    Ranker ranker = query.ranker();
+    List<Scanned> scanned = new ArrayList<>();
+    Ranking ranking = ranker.run(call, database.tables, scanned);
+    int changed = 0;
+    for (int i = 0; i < 30 && ranking != null; i++) {
+      ResultRows rows = ranking.rows();
+      assertArrayEquals(database.tables.execute(call).bytes(), rows.bytes(), call.shape().sql());
+      Set<byte[]> touched = new TreeSet<>(Arrays::compareUnsigned);
+      for (Observed.Hit hit :
+          new Observed(call, rows, scanned, query.filters(call))
+              .hitsOf(database, random.smallWrite())) {
+        touched.add(
+            hit.range().scan() == Ranker.DRIVING_SCAN ? hit.key() : hit.range().drivingKey());
+      }
+      ranking = ranker.patch(ranking, List.copyOf(touched), call, database.tables, scanned);
+      changed += ranking == null || Arrays.equals(ranking.rows().bytes(), rows.bytes()) ? 0 : 1;
+    }
+    return changed;
   }
 
   @ParameterizedTest

@@ -217,6 +217,11 @@ public final class HeldSnapshot implements RowSource {
     }
 
     @Override
+    public final byte[] key() {
+      return entry.key();
+    }
+
+    @Override
     public final byte[] array() {
       return entry.data;
     }

@@ -3,11 +3,13 @@ package tidemark.cache.rows;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,21 +19,34 @@ import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.home.LogView;
+import tidemark.home.ResultKey;
+import tidemark.home.ResultStore;
 import tidemark.log.Frame;
+import tidemark.log.ProvenResult;
 import tidemark.log.RowChange;
 import tidemark.sql.Call;
 import tidemark.sql.MemoryTables;
 import tidemark.sql.Query;
+import tidemark.sql.Ranking;
+import tidemark.sql.Scanned;
 
 /**
  * Prints the thread CPU time of queries and of log following over held rows that far exceed the
- * processor's caches. It is a program, not a test. Its argument is the number of hotels.
+ * processor's caches. It is a program, not a test. Its argument is the number of hotels. A second
+ * one, a number of searches a second, times skewed searches with kept results under 3,000 writes a
+ * second.
  */
 final class Timings {
   private static final int NIGHTS = 365;
   private static final int HOTELS_PER_CITY = 100;
   private static final int TICKETS_PER_HOTEL = 50;
   private static final int WRITES_PER_FRAME = 60;
+  private static final int FRAMES_PER_SECOND = 300;
+  private static final String SEARCH =
+      """
+      SELECT h.id, h.name, sum(n.price) AS total FROM hotels h JOIN nights n ON n.hotel = h.id
+      WHERE h.city = $1 AND n.night >= $2 AND n.night < $3 AND n.rooms > 0
+      GROUP BY h.id, h.name HAVING count(*) = $4 ORDER BY total, h.id LIMIT 20""";
   private static final int ROUNDS = 300;
   private static final long FIRST_NIGHT = 10_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -103,7 +118,64 @@ final class Timings {
   }
 
   public static void main(String[] arguments) {
-    new Timings(Integer.parseInt(arguments[0])).run();
+    Timings timings = new Timings(Integer.parseInt(arguments[0]));
+    if (arguments.length > 1) {
+      timings.runKept(Integer.parseInt(arguments[1]));
+    } else {
+      timings.run();
+    }
+  }
+
+  private void runKept(int searchesPerSecond) {
+    ResultStore results = new ResultStore(2L << 30);
+    int perFrame = searchesPerSecond / FRAMES_PER_SECOND;
+    for (int round = 1; round <= 8; round++) {
+      long nanos = 0;
+      int[] outcomes = new int[3];
+      for (int i = 0; i < 4 * FRAMES_PER_SECOND; i++) {
+        frame(all, 3_000 / FRAMES_PER_SECOND, this::skewedHotel).run();
+        List<Call> calls = Stream.generate(this::skewedSearch).limit(perFrame).toList();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        calls.forEach(call -> outcomes[serve(call, results)]++);
+        nanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+      }
+      System.out.printf(
+          "%6d ns a search; hits, patches and runs %s; %d MB%n",
+          nanos / IntStream.of(outcomes).sum(), Arrays.toString(outcomes), results.bytes() >> 20);
+    }
+  }
+
+  /** Gives 0 for a hit, 1 for a patch and 2 for a whole run. */
+  private int serve(Call call, ResultStore results) {
+    Query query = log.query(call);
+    ResultKey key = new ResultKey(query, call);
+    ProvenResult kept = results.get(key);
+    List<byte[]> touched = kept == null ? null : kept.touchedRows(log.changes());
+    if (touched != null && touched.isEmpty()) {
+      return 0;
+    }
+    HeldSnapshot snapshot = all.snapshot(ts, () -> false);
+    ProvenResult patched =
+        touched == null ? null : kept.patched(touched, snapshot, ts, snapshot::changedTs);
+    if (patched != null) {
+      results.put(key, patched);
+      return 1;
+    }
+    List<Scanned> scanned = new ArrayList<>();
+    Ranking ranking = query.ranker().run(call, snapshot, scanned);
+    results.put(key, new ProvenResult(query, call, ranking, scanned, ts, ts, snapshot.cost()));
+    return 2;
+  }
+
+  private long skewedHotel() {
+    return (long) (hotels * Math.pow(random.nextDouble(), 1 / 0.3));
+  }
+
+  private Call skewedSearch() {
+    long city = (long) Math.pow(2.0 * hotels / HOTELS_PER_CITY, random.nextDouble()) / 2;
+    long night = checkIn();
+    long stay = 1 + random.nextLong(7);
+    return tables.call(SEARCH, city, night, night + stay, stay);
   }
 
   private void run() {
@@ -135,14 +207,17 @@ final class Timings {
   }
 
   private Runnable frame(HeldRows rows) {
+    return frame(rows, WRITES_PER_FRAME, () -> random.nextLong(hotels));
+  }
+
+  private Runnable frame(HeldRows rows, int count, LongSupplier hotel) {
     long afterTs = ts;
-    List<RowChange> writes = Stream.generate(this::write).limit(WRITES_PER_FRAME).toList();
+    List<RowChange> writes = Stream.generate(() -> write(hotel.getAsLong())).limit(count).toList();
     Frame frame = Frame.of(afterTs, ts, writes);
     return () -> log.apply(frame, rows::apply);
   }
 
-  private RowChange write() {
-    long hotel = random.nextLong(hotels);
+  private RowChange write(long hotel) {
     long night = checkIn();
     byte[] key = Keys.of(hotel, night);
     byte[] row = Rows.encode(new Object[] {hotel, night, price(), random.nextLong(20)});
@@ -161,15 +236,7 @@ final class Timings {
 
   private Runnable search() {
     long night = checkIn();
-    return query(
-        """
-        SELECT h.id, h.name, sum(n.price) AS total FROM hotels h JOIN nights n ON n.hotel = h.id
-        WHERE h.city = $1 AND n.night >= $2 AND n.night < $3 AND n.rooms > 0
-        GROUP BY h.id, h.name HAVING count(*) = $4 ORDER BY total, h.id LIMIT 20""",
-        random.nextLong(hotels / HOTELS_PER_CITY),
-        night,
-        night + 4,
-        4);
+    return query(SEARCH, random.nextLong(hotels / HOTELS_PER_CITY), night, night + 4, 4);
   }
 
   private Runnable ticket() {
