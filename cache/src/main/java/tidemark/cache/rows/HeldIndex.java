@@ -72,8 +72,8 @@ public final class HeldIndex {
 
   /** The page that holds a key, brought up to date, or null. */
   @Nullable Page pageAt(byte[] key) {
-    Page page = pages.floor(key);
-    return page != null && page.endsAfter(key) && catchUp(page, Long.MAX_VALUE) ? page : null;
+    Page page = pages.holder(key);
+    return page != null && catchUp(page, Long.MAX_VALUE) ? page : null;
   }
 
   /** The page that holds the keys just below one, brought up to date, or null. */

@@ -18,7 +18,7 @@ final class Page {
   private static final int SLACK_BYTES = 24;
 
   /** This object, its low key, the headers of its arrays, and its place in the directory. */
-  private static final int OVERHEAD_BYTES = 168;
+  private static final int OVERHEAD_BYTES = 192;
 
   private static final int MARKS = 4;
   private static final int MAX_MARK = 0xFFFF;
@@ -45,6 +45,12 @@ final class Page {
   @Nullable Page previous;
   @Nullable Page next;
 
+  /** Its number in {@link PageHints}. */
+  int number;
+
+  /** Spares most searches a look at {@link #low}. */
+  private final long lowPrefix;
+
   /** Spares most searches a look at {@link #high}. */
   private long highPrefix;
 
@@ -59,6 +65,7 @@ final class Page {
   Page(byte[] low, byte[] high, byte[] source, int from, int to, long snapshotTs) {
     this.low = low;
     this.high = high;
+    this.lowPrefix = SortedRun.prefix(low, 0);
     this.highPrefix = SortedRun.prefix(high, 0);
     this.shared = Math.max(0, Arrays.mismatch(low, high));
     this.changedTs = snapshotTs;
@@ -70,6 +77,25 @@ final class Page {
 
   int weight() {
     return OVERHEAD_BYTES + low.length + data.length;
+  }
+
+  /** This page, or its neighbour if the key lies to that side. */
+  @Nullable Page towards(byte[] key) {
+    return startsAfter(key) ? previous : endsAfter(key) ? this : next;
+  }
+
+  boolean holds(byte[] key) {
+    return endsAfter(key) && !startsAfter(key);
+  }
+
+  private boolean startsAfter(byte[] key) {
+    long prefix = SortedRun.prefix(key, 0);
+    return prefix < lowPrefix || (prefix == lowPrefix && Arrays.compareUnsigned(key, low) < 0);
+  }
+
+  /** Reads both ends of this object, for the {@link Prefetcher}. */
+  int touch() {
+    return size + (next == null ? 0 : 1);
   }
 
   boolean endsAfter(byte[] key) {

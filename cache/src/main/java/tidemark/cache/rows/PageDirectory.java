@@ -9,6 +9,8 @@ final class PageDirectory {
   /** Each leaf under a key that none of its pages is below. Only the first may be empty. */
   private final SortedRun<SortedRun<Page>> leaves = new SortedRun<>();
 
+  final PageHints hints = new PageHints();
+
   private @Nullable Page first;
 
   PageDirectory() {
@@ -17,6 +19,21 @@ final class PageDirectory {
 
   SortedRun<Page> leafOf(byte[] key) {
     return leaves.value(leaves.floor(key));
+  }
+
+  /** The page that holds a key, or null. */
+  @Nullable Page holder(byte[] key) {
+    int slot = hints.slotOf(key);
+    Page page = hints.at(slot);
+    page = page == null ? null : page.towards(key);
+    if (page != null && page.holds(key)) {
+      hints.onRight();
+      return page;
+    }
+    page = floor(key);
+    page = page != null && page.endsAfter(key) ? page : null;
+    hints.onWrong(slot, page);
+    return page;
   }
 
   /** The last page that starts at or below a key. */
@@ -33,6 +50,7 @@ final class PageDirectory {
   }
 
   void insert(Page page) {
+    hints.add(page);
     Page before = floor(page.low);
     link(page, before == null ? first : before.next);
     link(before, page);
@@ -47,6 +65,7 @@ final class PageDirectory {
 
   /** The page keeps its own links, so that a walk can go on from it. */
   void remove(Page page) {
+    hints.remove(page);
     link(page.previous, page.next);
     int leafPosition = leaves.floor(page.low);
     SortedRun<Page> leaf = leaves.value(leafPosition);

@@ -34,28 +34,80 @@ final class Prefetcher {
 
   /** Returns a sum of what it read. Keep it, or the compiler may leave the reads out. */
   int fetch() {
-    SortedRun<?>[] leaves = new SortedRun<?>[count];
+    return followHints() + searchForRest() + readPages();
+  }
+
+  /** Leaves each key's slot among the hints in {@link #positions}. */
+  private int followHints() {
     for (int i = 0; i < count; i++) {
-      leaves[i] = indexes[i].directory().leafOf(keys[i]);
+      positions[i] = hints(i).slotOf(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      pages[i] = hints(i).at(positions[i]);
+    }
+    int sum = touchPages();
+    for (int i = 0; i < count; i++) {
+      Page page = pages[i];
+      pages[i] = page == null ? null : page.towards(keys[i]);
+    }
+    sum += touchPages();
+    for (int i = 0; i < count; i++) {
+      Page page = pages[i];
+      if (page != null && page.holds(keys[i])) {
+        hints(i).onRight();
+      } else {
+        pages[i] = null;
+      }
+    }
+    return sum;
+  }
+
+  private int searchForRest() {
+    int[] rest = new int[count];
+    int restCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (pages[i] == null) {
+        rest[restCount++] = i;
+      }
+    }
+    SortedRun<?>[] leaves = new SortedRun<?>[restCount];
+    for (int j = 0; j < restCount; j++) {
+      leaves[j] = indexes[rest[j]].directory().leafOf(keys[rest[j]]);
     }
     int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += leaves[i].touch();
+    for (int j = 0; j < restCount; j++) {
+      sum += leaves[j].touch();
     }
-    for (int i = 0; i < count; i++) {
-      positions[i] = leaves[i].floor(keys[i]);
+    int[] floors = new int[restCount];
+    for (int j = 0; j < restCount; j++) {
+      floors[j] = leaves[j].floor(keys[rest[j]]);
     }
-    for (int i = 0; i < count; i++) {
-      pages[i] = positions[i] < 0 ? null : (Page) leaves[i].value(positions[i]);
+    for (int j = 0; j < restCount; j++) {
+      pages[rest[j]] = floors[j] < 0 ? null : (Page) leaves[j].value(floors[j]);
     }
-    return sum + readPages();
+    for (int j = 0; j < restCount; j++) {
+      int i = rest[j];
+      Page page = pages[i];
+      pages[i] = page != null && page.endsAfter(keys[i]) ? page : null;
+      hints(i).onWrong(positions[i], pages[i]);
+    }
+    return sum;
+  }
+
+  private PageHints hints(int i) {
+    return indexes[i].directory().hints;
+  }
+
+  private int touchPages() {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      Page page = pages[i];
+      sum += page == null ? 0 : page.touch();
+    }
+    return sum;
   }
 
   private int readPages() {
-    for (int i = 0; i < count; i++) {
-      Page page = pages[i];
-      pages[i] = page != null && page.endsAfter(keys[i]) ? page : null;
-    }
     int sum = 0;
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
