@@ -34,12 +34,15 @@ class PatchedResultsTest {
   private static final long FORGETFUL = 1 << 19;
 
   private static final String JOIN = " FROM shops s JOIN sales d ON d.shop = s.id ";
+  private static final String LOWEST =
+      "SELECT s.id, s.name, sum(d.units) AS total"
+          + JOIN
+          + "WHERE s.town = 0 AND d.day BETWEEN %d AND %d AND d.units > 0"
+          + " GROUP BY s.id HAVING count(*) = 2 ORDER BY total LIMIT 4";
   private static final List<String> QUERIES =
       List.of(
-          "SELECT s.id, s.name, sum(d.units) AS total"
-              + JOIN
-              + "WHERE s.town = 0 AND d.day BETWEEN 1 AND 2 AND d.units > 0"
-              + " GROUP BY s.id HAVING count(*) = 2 ORDER BY total LIMIT 4",
+          LOWEST.formatted(1, 2),
+          LOWEST.formatted(3, 5),
           "SELECT s.id, sum(d.weight), avg(d.price)"
               + JOIN
               + "WHERE s.town IN (0, 1) GROUP BY s.id ORDER BY 2 DESC, 3 LIMIT 3 OFFSET 2",

@@ -80,6 +80,12 @@ final class ChangeArena {
     return key < chunk.length ? chunk[(int) position] + chunk[key] : 0;
   }
 
+  int mark(long position) {
+    byte[] chunk = chunk(position);
+    int at = (int) position;
+    return ReadRanges.mark(chunk, at + HEADER_BYTES, (int) INTS.get(chunk, at + KEY_LENGTH));
+  }
+
   long previousTs(long position, int chain) {
     return (long) LONGS.get(chunk(position), (int) position + chain);
   }

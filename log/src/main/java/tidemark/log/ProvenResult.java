@@ -34,6 +34,9 @@ public final class ProvenResult {
   private final ReadRanges ranges;
   private final @Nullable Ranking ranking;
 
+  /** The group of its range, if it has just one. Most checks then need not load the ranges. */
+  private final int onlyGroup;
+
   /** A patch leaves behind the ranges that it no longer reads, so their number is bounded. */
   private final int maxRanges;
 
@@ -91,6 +94,7 @@ public final class ProvenResult {
     this.rows = rows;
     this.ranking = ranking;
     this.ranges = ranges;
+    this.onlyGroup = ranges.size() == 1 ? ranges.entries()[0] : RecentChanges.NO_GROUP;
     this.maxRanges = maxRanges;
     this.fromTs = fromTs;
     this.throughTs = throughTs;
@@ -111,18 +115,21 @@ public final class ProvenResult {
       throughTs = changes.closedTs();
       return false;
     }
+    if (!changes.mayHaveChanged(onlyGroup, throughTs)) {
+      throughTs = changes.knownThrough(throughTs);
+      closed = throughTs < changes.closedTs();
+      return closed;
+    }
     int[] suspects = changes.suspects(ranges, throughTs);
     long needed = Math.min(neededTs, changes.closedTs());
     throughTs =
-        suspects.length == 0
-            ? changes.knownThrough(throughTs)
-            : changes.unchangedThrough(
-                suspects.length,
-                i -> ranges.get(suspects[i]),
-                query.filters(call),
-                throughTs,
-                needed,
-                maxSteps);
+        changes.unchangedThrough(
+            suspects.length,
+            i -> ranges.get(suspects[i]),
+            query.filters(call),
+            throughTs,
+            needed,
+            maxSteps);
     closed = throughTs < changes.closedTs();
     return closed;
   }
@@ -174,6 +181,18 @@ public final class ProvenResult {
     long from = Math.max(fromTs, changedTs.getAsLong());
     return new ProvenResult(
         query, call, patched.rows(), patched, all, maxRanges, from, ts, maxSteps);
+  }
+
+  /** Reads what a hit starts with, so that the waits for it overlap others. Keep the result. */
+  public int touch(RecentChanges changes) {
+    int checked =
+        onlyGroup == RecentChanges.NO_GROUP
+            ? ranges.touch()
+            : changes.mayHaveChanged(onlyGroup, throughTs) ? 1 : 0;
+    return arguments.length
+        + rows.touch()
+        + checked
+        + (ranking == null ? 0 : ranking.maxPatchedRows());
   }
 
   public List<Scanned> scanned() {

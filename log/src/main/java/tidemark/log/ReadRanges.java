@@ -3,30 +3,59 @@ package tidemark.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Keys;
 import tidemark.sql.Scanned;
 
 /**
- * The ranges that a result was made from, in two arrays. A search has hundreds, and few are ever
+ * The ranges that a result was made from, in a few arrays. A search has hundreds, and few are ever
  * looked at again.
  */
 final class ReadRanges {
   private static final byte[] NO_DRIVING_KEY = new byte[0];
 
-  /** Each range's group, and after all those, where each starts in {@link #encoded}. */
+  /** An entry's group takes its low bits, and its scan those above. Later scans count as one. */
+  private static final int GROUP_BITS = 24;
+
+  private static final int MAX_SCAN = 127;
+  private static final int MARK_BYTES = 4;
+
+  /** Each range's group and scan, or {@link RecentChanges#NO_GROUP}. */
+  private int[] entries;
+
+  /**
+   * For each scan, the lowest and highest {@link #mark} that a key in any of its ranges can have.
+   * Then where each range starts in {@link #encoded}.
+   */
   private final int[] directory;
+
+  private @Nullable Watch watch;
 
   private final byte[] encoded;
 
   ReadRanges(List<Scanned> scanned) {
-    int count = scanned.size();
-    directory = new int[2 * count];
-    ByteWriter out = new ByteWriter(32 * count);
-    for (int i = 0; i < count; i++) {
+    int scans = 0;
+    for (Scanned one : scanned) {
+      scans = Math.max(scans, scanOf(one) + 1);
+    }
+    directory = new int[2 * scans + scanned.size()];
+    for (int scan = 0; scan < scans; scan++) {
+      directory[2 * scan] = Integer.MAX_VALUE;
+    }
+    entries = new int[scanned.size()];
+
+    ByteWriter out = new ByteWriter(32 * scanned.size());
+    for (int i = 0; i < entries.length; i++) {
       Scanned one = scanned.get(i);
-      directory[i] = RecentChanges.group(one.range());
-      directory[count + i] = out.size();
+      entries[i] = entryOf(one);
+      int lowest = 2 * scanOf(one);
+      byte[] low = one.range().low();
+      byte[] high = one.range().high();
+      directory[lowest] = Math.min(directory[lowest], mark(low, 0, low.length));
+      directory[lowest + 1] = Math.max(directory[lowest + 1], mark(high, 0, high.length));
+      directory[2 * scans + i] = out.size();
       one.writeTo(out);
       byte[] drivingKey = one.drivingKey();
       out.bytes(drivingKey == null ? NO_DRIVING_KEY : drivingKey);
@@ -34,25 +63,78 @@ final class ReadRanges {
     encoded = out.toBytes();
   }
 
-  int size() {
-    return directory.length / 2;
+  /**
+   * The first 31 bits of a key after its first column. Among the keys of a group, it is not lower
+   * for a higher one.
+   */
+  static int mark(byte[] key, int offset, int length) {
+    int from = Keys.firstColumnLength(key, offset, length);
+    int mark = 0;
+    for (int i = from; i < from + MARK_BYTES; i++) {
+      mark = mark << Byte.SIZE | (i < length ? key[offset + i] & 0xFF : 0);
+    }
+    return mark >>> 1;
   }
 
-  int group(int position) {
-    return directory[position];
+  private static int scanOf(Scanned one) {
+    return Math.min(one.scan(), MAX_SCAN);
+  }
+
+  private static int entryOf(Scanned one) {
+    int group = RecentChanges.group(one.range());
+    return group == RecentChanges.NO_GROUP
+        ? group
+        : scanOf(one) << GROUP_BITS | (group & ((1 << GROUP_BITS) - 1));
+  }
+
+  int size() {
+    return entries.length;
+  }
+
+  int[] entries() {
+    return entries;
+  }
+
+  /** False only if no key of its group with this mark is in the range. */
+  boolean mayHold(int position, int mark) {
+    int lowest = 2 * (entries[position] >>> GROUP_BITS);
+    return directory[lowest] <= mark && mark <= directory[lowest + 1];
+  }
+
+  /** Tells apart most results that read the same groups. */
+  int hashOfBounds() {
+    return Arrays.hashCode(directory);
+  }
+
+  @Nullable Watch watch() {
+    return watch;
+  }
+
+  void share(Watch same) {
+    watch = same;
+    entries = same.entries;
+  }
+
+  /** Reads what a check starts with, so that the waits for it overlap others. */
+  int touch() {
+    return directory.length + encoded.length + (watch == null || watch.retired ? 0 : 1);
   }
 
   Scanned get(int position) {
-    int offset = directory[size() + position];
+    int offset = offset(position);
     ByteReader in = new ByteReader(encoded, offset, encoded.length - offset);
     Scanned one = Scanned.readFrom(in);
     byte[] drivingKey = in.bytes();
     return drivingKey.length == 0 ? one : new Scanned(one.scan(), one.range(), drivingKey);
   }
 
-  /** Reads the start of a range, so that the wait for it overlaps others. */
+  /** Likewise for one range. */
   int touch(int position) {
-    return encoded[directory[size() + position]];
+    return encoded[offset(position)];
+  }
+
+  private int offset(int position) {
+    return directory[directory.length - entries.length + position];
   }
 
   List<Scanned> toList() {
@@ -76,9 +158,9 @@ final class ReadRanges {
   }
 
   private boolean contains(Scanned wanted) {
-    int group = RecentChanges.group(wanted.range());
+    int entry = entryOf(wanted);
     for (int i = 0; i < size(); i++) {
-      if (directory[i] == group) {
+      if (entries[i] == entry) {
         Scanned one = get(i);
         if (one.scan() == wanted.scan()
             && one.range().equals(wanted.range())
@@ -91,6 +173,6 @@ final class ReadRanges {
   }
 
   int weight() {
-    return encoded.length + Integer.BYTES * directory.length;
+    return encoded.length + Integer.BYTES * (entries.length + directory.length);
   }
 }

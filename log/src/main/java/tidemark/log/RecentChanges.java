@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -51,6 +52,7 @@ public final class RecentChanges {
   private final ChangeArena arena;
   private final long[] groupHeads;
   private final int groupMask;
+  private final Suspects suspects;
 
   /** Nothing is known of the time before this: the start, or the last schema change. */
   private long startTs;
@@ -61,9 +63,6 @@ public final class RecentChanges {
   private int stepsLeft;
   private @Nullable Match lastMatch;
 
-  /** Read by nothing. It keeps the compiler from leaving out reads that only warm the cache. */
-  int touchedSum;
-
   public RecentChanges(long startTs, long budgetBytes) {
     this.startTs = startTs;
     this.closedTs = startTs;
@@ -71,6 +70,7 @@ public final class RecentChanges {
     this.groupMask = groups - 1;
     this.groupHeads = new long[2 * groups];
     this.arena = new ChangeArena(budgetBytes - 16L * groups);
+    this.suspects = new Suspects(groupHeads, arena, budgetBytes / 8);
   }
 
   /** Adds the next record. A schema change matches everything that was read before it. */
@@ -217,24 +217,18 @@ public final class RecentChanges {
     return ts >= startTs && ts >= lastChangeTs;
   }
 
+  /** False only if no row change after the timestamp, and no bulk change, is in the group. */
+  boolean mayHaveChanged(int group, long afterTs) {
+    return group == NO_GROUP
+        || lastBulkTs > afterTs
+        || groupHeads[2 * (group & groupMask)] > afterTs;
+  }
+
   /** The positions of the ranges that a change after the timestamp may be in. */
   int[] suspects(ReadRanges ranges, long afterTs) {
-    int[] suspects = new int[ranges.size()];
-    int count = 0;
-    // A branch on each stamp would keep the processor from reading the next ones meanwhile.
-    for (int i = 0; i < suspects.length; i++) {
-      int group = ranges.group(i);
-      long newestTs = Math.max(lastBulkTs, groupHeads[2 * (group & groupMask)]);
-      suspects[count] = i;
-      count += (int) (((afterTs - newestTs) | group) >>> 63);
-    }
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      long newest = groupHeads[2 * (ranges.group(suspects[i]) & groupMask) + 1];
-      sum += ranges.touch(suspects[i]) + arena.touch(newest);
-    }
-    touchedSum += sum;
-    return Arrays.copyOf(suspects, count);
+    return lastBulkTs > afterTs
+        ? IntStream.range(0, ranges.size()).toArray()
+        : suspects.among(ranges, afterTs, closedTs);
   }
 
   /** The bulk changes of an index after a timestamp, oldest first; null if some are forgotten. */

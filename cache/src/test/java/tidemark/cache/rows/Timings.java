@@ -129,7 +129,7 @@ final class Timings {
   private void runKept(int searchesPerSecond) {
     ResultStore results = new ResultStore(2L << 30);
     int perFrame = searchesPerSecond / FRAMES_PER_SECOND;
-    for (int round = 1; round <= 8; round++) {
+    for (int round = 1; round <= 12; round++) {
       long nanos = 0;
       int[] outcomes = new int[3];
       for (int i = 0; i < 4 * FRAMES_PER_SECOND; i++) {
