@@ -111,7 +111,7 @@ public final class CacheNode implements Backend {
     if (held == null) {
       return;
     }
-    List<Call> missing = held.results.prefetch(calls);
+    List<Call> missing = held.results.prefetch(calls, held.log.changes());
     if (missing.size() >= MISSES_WORTH_PREFETCHING) {
       held.rows.expect(firstRanges(missing, held.log));
     }

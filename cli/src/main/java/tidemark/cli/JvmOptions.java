@@ -19,25 +19,28 @@ public final class JvmOptions {
   public static List<String> forCache(long memoryBytes, int caches) {
     // A concurrent collector needs room to work in beyond what is live.
     long heapBytes = memoryBytes * 3 / 2 + 512 * ByteSize.MIB;
-    return withHeap(heapBytes, memoryBytes >= GIB && fits(heapBytes * caches) ? heapBytes : 0);
+    if (memoryBytes >= GIB) {
+      return withHeap(heapBytes, heapBytes * caches <= machineBytes() * 3 / 4 ? heapBytes : 0);
+    }
+    // Small caches are often a trial, which should leave most of the machine alone.
+    long claimedBytes = heapBytes - 256 * ByteSize.MIB;
+    return withHeap(heapBytes, claimedBytes * caches <= machineBytes() / 4 ? claimedBytes : 0);
   }
 
   /** The budget is mostly RocksDB's, outside the heap. The heap takes the writes in progress. */
   public static List<String> forDatabase(long memoryBytes) {
-    return withHeap(
-        memoryBytes + 3 * GIB, memoryBytes > GIB && fits(memoryBytes + 3 * GIB) ? 3 * GIB : 0);
+    long heapBytes = memoryBytes + 3 * GIB;
+    boolean claims = memoryBytes > GIB && heapBytes <= machineBytes() * 3 / 4;
+    return withHeap(heapBytes, claims ? 3 * GIB : 0);
   }
 
-  private static boolean fits(long bytes) {
-    return bytes
-        <= ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            * 3
-            / 4;
+  private static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /**
    * {@code claimedBytes} of the heap are touched at the start, since a heap that grows under load
-   * takes its page faults on the event loop. Nodes of a trial's size claim none, and start sooner.
+   * takes its page faults on the event loop.
    */
   private static List<String> withHeap(long heapBytes, long claimedBytes) {
     List<String> overrides =
@@ -53,6 +56,10 @@ public final class JvmOptions {
     options.add("-XX:+PerfDisableSharedMem");
     // The JVM sizes its helpers for the whole machine, but a machine runs one node for each core.
     options.add("-XX:CICompilerCount=2");
+    // Less inlining gives code as quick as the default's, for three fifths of the compiler's time.
+    options.addAll(
+        List.of("-XX:MaxInlineLevel=7", "-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1200"));
+    options.add("-XX:+UseCompactObjectHeaders");
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=2"));
     }

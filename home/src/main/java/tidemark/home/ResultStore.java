@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
+import tidemark.log.RecentChanges;
 import tidemark.sql.Call;
 
 /**
@@ -45,7 +46,7 @@ public final class ResultStore {
    *
    * @return the calls that have no result
    */
-  public List<Call> prefetch(List<Call> calls) {
+  public List<Call> prefetch(List<Call> calls, RecentChanges changes) {
     int[] hashes = new int[calls.size()];
     for (int i = 0; i < hashes.length; i++) {
       hashes[i] = ResultKey.hashOf(calls.get(i));
@@ -69,7 +70,7 @@ public final class ResultStore {
       loaded += found[i].throughTs() + found[i].rows().count();
     }
     for (int i = 0; i < count; i++) {
-      loaded += found[i].rows().touch();
+      loaded += found[i].touch(changes);
     }
     prefetched = loaded;
     return missing;
