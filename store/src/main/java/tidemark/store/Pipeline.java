@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,12 @@ final class Pipeline {
   private boolean isSealQueued;
   private boolean isClosed;
 
-  Pipeline(long tenure, View start, Environment environment, Consumer<byte[]> log) {
+  Pipeline(
+      long tenure,
+      View start,
+      Environment environment,
+      Consumer<byte[]> log,
+      BooleanSupplier isBacklogged) {
     this.tenure = tenure;
     this.view = start.retain();
     this.environment = environment;
@@ -81,7 +87,7 @@ final class Pipeline {
     this.sealedTs = start.closedTs();
     this.timestamps = new Timestamps(environment, sealedTs);
     this.sealedNanos = environment.nanos().getAsLong() - IDLE_NANOS;
-    this.stager = new Stager(start.progress().lastRunId());
+    this.stager = new Stager(start.progress().lastRunId(), isBacklogged);
     this.recent = inherit(start);
     restack();
   }

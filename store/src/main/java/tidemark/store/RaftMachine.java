@@ -26,6 +26,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
 
 /**
  * A replica and its RocksDB, as Ratis sees them.
@@ -99,6 +100,7 @@ final class RaftMachine extends BaseStateMachine {
       setLastAppliedTermIndex(last);
     }
     isCaughtUp = false;
+    prepared = null;
     replica.load(opened, log);
     state = LifeCycle.State.RUNNING;
   }
@@ -188,6 +190,10 @@ final class RaftMachine extends BaseStateMachine {
     return failure;
   }
 
+  long appliedIndex() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
   long bytesSinceSnapshot() {
     return bytesSinceSnapshot.get();
   }
@@ -207,7 +213,7 @@ final class RaftMachine extends BaseStateMachine {
 
   long entriesSinceSnapshot() {
     SnapshotInfo latest = snapshot;
-    return getLastAppliedTermIndex().getIndex() - (latest == null ? 0 : latest.getIndex());
+    return appliedIndex() - (latest == null ? 0 : latest.getIndex());
   }
 
   /** Makes a checkpoint of everything applied so far, in a new directory. */
@@ -219,30 +225,55 @@ final class RaftMachine extends BaseStateMachine {
     current.checkpoint(target);
   }
 
-  /** Does the slow part of a snapshot, for {@link #takeSnapshot} to finish. */
-  void prepareSnapshot() throws IOException {
-    prepared = null;
+  boolean hasPreparedSnapshot() {
+    return prepared != null;
+  }
+
+  /**
+   * Does the slow part of a snapshot, for {@link #takeSnapshot} to finish. False if the state is
+   * being replaced by the leader's.
+   */
+  boolean prepareSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
-    bytesSinceSnapshot.set(0);
-    Path path = directory.scratch("snapshot");
-    checkpoint(path);
-    prepared = new Checkpoint(path, last);
+    RocksStorage current = storage;
+    if (current == null || state != LifeCycle.State.RUNNING) {
+      return false;
+    }
+    if (prepared == null) {
+      bytesSinceSnapshot.set(0);
+      Path path = directory.scratch("snapshot");
+      try {
+        current.checkpoint(path);
+      } catch (SqlException closed) {
+        return false;
+      }
+      prepared = new Checkpoint(path, last);
+    }
+    return true;
   }
 
   @Override
   public synchronized long takeSnapshot() throws IOException {
     Checkpoint checkpoint = prepared;
-    prepared = null;
     SnapshotInfo latest = snapshot;
     long latestIndex = latest == null ? -1 : latest.getIndex();
-    if (checkpoint == null
-        || state != LifeCycle.State.RUNNING
-        || checkpoint.last.getIndex() <= latestIndex) {
+    if (checkpoint == null) {
       return latestIndex;
     }
-    DataDirectory.move(checkpoint.path, directory.snapshot(checkpoint.last));
-    describe(checkpoint.last);
-    return checkpoint.last.getIndex();
+    try {
+      if (state != LifeCycle.State.RUNNING || checkpoint.last.getIndex() <= latestIndex) {
+        return latestIndex;
+      }
+      DataDirectory.move(checkpoint.path, directory.snapshot(checkpoint.last));
+      describe(checkpoint.last);
+      return checkpoint.last.getIndex();
+    } catch (IOException e) {
+      // Ratis would only log it.
+      failure = e;
+      throw e;
+    } finally {
+      prepared = null;
+    }
   }
 
   void deleteOldSnapshots() throws IOException {

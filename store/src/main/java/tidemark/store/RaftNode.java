@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
@@ -22,6 +24,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -36,12 +39,16 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final RaftGroupId GROUP = RaftGroupId.valueOf(DataDirectory.GROUP);
   private static final long SNAPSHOT_BYTES = 128 << 20;
   private static final long SNAPSHOT_ENTRIES = 200_000;
-  private static final long SNAPSHOT_TIMEOUT_MILLIS = 10_000;
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 2_000;
 
   /** How many times longer the log may grow while a follower still needs it, or the snapshot. */
   private static final int PATIENCE = 6;
 
   private static final int LAGGING_ENTRIES = 1_000;
+
+  /** An entry carries up to a megabyte of bulk rows. */
+  private static final int BACKLOG_ENTRIES = 200;
+
   private static final long HAND_OVER_MILLIS = 500;
   private static final long SILENT_MILLIS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
@@ -73,7 +80,8 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RaftConfiguration.properties(settings, directory))
             .setParameters(
-                RaftConfiguration.parameters(settings, new ReplicaFilter(isCutOff, newcomer)))
+                RaftConfiguration.parameters(
+                    settings, new ReplicaFilter(isCutOff, newcomer, machine::appliedIndex)))
             .build();
   }
 
@@ -127,6 +135,21 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isBacklogged() {
+    try {
+      OptionalLong furthest =
+          server.getDivision(GROUP).getCommitInfos().stream()
+              .filter(info -> !info.getServer().getId().equals(server.getId().toByteString()))
+              .mapToLong(CommitInfoProto::getCommitIndex)
+              .max();
+      return furthest.isPresent()
+          && furthest.getAsLong() < machine.appliedIndex() - BACKLOG_ENTRIES;
+    } catch (IOException closed) {
+      return false;
+    }
+  }
+
   private void allowCandidacy(boolean isAllowed) {
     long call = calls.incrementAndGet();
     try {
@@ -151,7 +174,8 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
     segments.releaseDeleted();
     int patience = hasLaggingFollower(info) ? PATIENCE : 1;
-    if (machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
+    if (machine.hasPreparedSnapshot()
+        || machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
         || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES
         || machine.bytesHeldBySnapshot() > patience * 2L * SNAPSHOT_BYTES) {
       snapshot();
@@ -210,12 +234,20 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
             .anyMatch(next -> next < info.getLastAppliedIndex() - LAGGING_ENTRIES);
   }
 
+  /** If the replica is too busy to finish it, or is being sent one, it is left for later. */
   void snapshot() throws IOException {
-    machine.prepareSnapshot();
+    if (!machine.prepareSnapshot()) {
+      return;
+    }
     segments.hold();
-    server.snapshotManagement(
-        SnapshotManagementRequest.newCreate(
-            client, server.getId(), GROUP, calls.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS, 1));
+    try {
+      server.snapshotManagement(
+          SnapshotManagementRequest.newCreate(
+              client, server.getId(), GROUP, calls.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS, 1));
+    } catch (TimeoutIOException e) {
+      LOG.info("This replica is far behind in applying the log, so its snapshot waits");
+      return;
+    }
     machine.deleteOldSnapshots();
   }
 

@@ -11,4 +11,9 @@ public interface ReplicatedLog {
    * @param onDoubt is called, on any thread, if the entry may not arrive
    */
   void append(byte[] entry, Runnable onDoubt);
+
+  /** Whether every other replica has many entries yet to apply, so that bulk work should wait. */
+  default boolean isBacklogged() {
+    return false;
+  }
 }

@@ -77,9 +77,8 @@ final class RocksStorage implements Storage, AutoCloseable {
             .setAllowFAllocate(false)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
+    // Insert hints must stay off: they corrupt the memtable when a batch also deletes a range.
     unlogged = own(new WriteOptions()).setDisableWAL(true);
-    // The keys of a batch are sorted, so each is found near the one before.
-    unlogged.setMemtableInsertHintPerBatch(true);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db = own(RocksDB.open(options, directory.toString(), descriptors, handles));
@@ -147,6 +146,21 @@ final class RocksStorage implements Storage, AutoCloseable {
     enter();
     try {
       check(() -> db.deleteFilesInRanges(family(space), List.of(new byte[1], belowKey), false));
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  public void awaitRoom() {
+    enter();
+    try {
+      while (RocksPressure.isHigh(db, families.values())) {
+        LockSupport.parkNanos(10 * Scheduler.MILLIS);
+        checkOpen();
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
     } finally {
       leave();
     }

@@ -114,7 +114,13 @@ final class Sequencer {
       tenure.pipeline().onApplied(view);
     } else {
       long id = tenureId;
-      Pipeline pipeline = new Pipeline(id, view, environment, bytes -> append(id, bytes));
+      Pipeline pipeline =
+          new Pipeline(
+              id,
+              view,
+              environment,
+              bytes -> append(id, bytes),
+              Objects.requireNonNull(log)::isBacklogged);
       tenure = new Tenure(pipeline, environment, limits, retries);
       LOG.info("Leading the database from timestamp {}", view.closedTs());
       tenure.onTick(environment.nanos().getAsLong());
@@ -130,6 +136,11 @@ final class Sequencer {
     long waitedNanos =
         tenure == null ? nowNanos - openedNanos : tenure.pipeline().stalledNanos(nowNanos);
     if (waitedNanos > STALL_NANOS) {
+      if (tenure != null) {
+        LOG.warn(
+            "A batch of commits is not durable and applied after {} s: starting afresh",
+            STALL_NANOS / Scheduler.SECONDS);
+      }
       endTenure();
     }
     if (tenure == null) {

@@ -175,15 +175,22 @@ final class StagedRuns {
   }
 
   private void foldInBackground() {
+    try {
+      storage.awaitRoom();
+      foldAndGoOn();
+    } catch (RuntimeException e) {
+      // The applier meets the same closed or failed storage, and the replica starts afresh.
+      LOG.debug("Folding stopped", e);
+    }
+  }
+
+  private void foldAndGoOn() {
     lock.lock();
     try {
       folding = foldSlice();
       if (folding) {
         folder.execute(this::foldInBackground);
       }
-    } catch (RuntimeException e) {
-      // The applier meets the same closed or failed storage, and the replica starts afresh.
-      LOG.debug("Folding stopped", e);
     } finally {
       lock.unlock();
     }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Feeds the chunks of runs into batches, a few to each, so that small commits flow between them.
@@ -25,9 +26,11 @@ final class Stager {
   }
 
   private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
+  private final BooleanSupplier isBacklogged;
   private long lastRunId;
 
-  Stager(long lastRunId) {
+  Stager(long lastRunId, BooleanSupplier isBacklogged) {
+    this.isBacklogged = isBacklogged;
     this.lastRunId = lastRunId;
   }
 
@@ -40,11 +43,12 @@ final class Stager {
     uploads.removeIf(upload -> upload.runId == runId);
   }
 
-  /** Whether there is a chunk to send, and the folder is not too far behind. */
+  /** Whether there is a chunk to send, and neither the folder nor the followers are far behind. */
   boolean canSend(View view) {
     return !uploads.isEmpty()
         && view.runs().size() < StagedRuns.BACKLOG_RUNS
-        && view.runs().stream().mapToLong(Run::bytes).sum() < StagedRuns.BACKLOG_BYTES;
+        && view.runs().stream().mapToLong(Run::bytes).sum() < StagedRuns.BACKLOG_BYTES
+        && !isBacklogged.getAsBoolean();
   }
 
   /** The next batch's chunks. The callback of each run that they complete goes into the list. */

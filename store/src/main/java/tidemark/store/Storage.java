@@ -45,6 +45,9 @@ public interface Storage {
 
   Snapshot snapshot();
 
+  /** Blocks while more edits would risk holding up those of every other thread. */
+  default void awaitRoom() {}
+
   /** Lets the storage discard keys below this one whenever it likes, even from snapshots. */
   void trim(Space space, byte[] belowKey);
 }

@@ -19,8 +19,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -45,6 +48,10 @@ final class DiskCluster implements AutoCloseable, Scheduler {
   StoreLimits limits = StoreLimits.DEFAULT;
   StoreSettings.Tls tls;
   long cacheBytes = 16 << 20;
+
+  /** Is called with a replica's name on the thread that applies its log, once for each batch. */
+  volatile Consumer<String> onApply = _ -> {};
+
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
   private final Path root;
@@ -67,7 +74,26 @@ final class DiskCluster implements AutoCloseable, Scheduler {
     running.put(
         name,
         DiskDatabase.open(
-            settings, this, Metrics.NONE, limits, () -> usableBytes.applyAsLong(name)));
+            settings, this, watchingCommits(name), limits, () -> usableBytes.applyAsLong(name)));
+  }
+
+  private Metrics watchingCommits(String replica) {
+    return new Metrics() {
+      @Override
+      public LongAdder counter(String name, String help, String... labels) {
+        return !name.equals("tidemark_db_commits_total")
+            ? new LongAdder()
+            : new LongAdder() {
+              @Override
+              public void add(long commits) {
+                onApply.accept(replica);
+              }
+            };
+      }
+
+      @Override
+      public void gauge(String name, String help, DoubleSupplier value, String... labels) {}
+    };
   }
 
   void startAll() throws IOException {

@@ -1,6 +1,7 @@
 package tidemark.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
@@ -94,6 +96,36 @@ class ReplicationTest {
         cluster.<Long>ask(old, (database, reply) -> reply.succeed(database.closedTs())) < label);
     cluster.running.values().forEach(replica -> replica.setUnreachable(Set.of()));
     assertEquals("kept", cluster.select(old, label, "SELECT pad FROM t"));
+  }
+
+  @Test
+  void followersThatApplySlowlyHoldBackOnlyBulkCommitsAndDoNotFail() throws IOException {
+    String leader = cluster.leader();
+    String follower = cluster.follower();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    cluster.onApply =
+        name -> {
+          if (!name.equals(leader)) {
+            resumed.join();
+          }
+        };
+    CompletableFuture<WriteOutcome> load;
+    try {
+      for (int i = 0; i < 250; i++) {
+        cluster.<Long>ask(leader, Database::prove);
+      }
+      List<Object[]> rows = IntStream.range(0, 3_000).mapToObj(i -> new Object[] {i}).toList();
+      load =
+          CompletableFuture.supplyAsync(
+              () -> cluster.write(whole(Sql.copy("INSERT INTO t VALUES ($1, '')", rows))),
+              Thread.ofPlatform()::start);
+      cluster.running.get(follower).snapshot();
+      cluster.run("INSERT INTO t VALUES (-1, '')");
+      assertFalse(load.isDone());
+    } finally {
+      resumed.complete(null);
+    }
+    assertEquals("3001", cluster.select(follower, load.join().label(), "SELECT count(*) FROM t"));
   }
 
   @Test

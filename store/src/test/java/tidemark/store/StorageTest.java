@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.api.Database;
@@ -29,6 +31,34 @@ class StorageTest {
   private static final int INDEX = 7;
 
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void editsThatPutAndDeleteRangesSurviveOtherWriters(@TempDir Path directory) throws IOException {
+    try (RocksStorage storage = new RocksStorage(directory, 1 << 20)) {
+      IntStream.range(0, 4)
+          .mapToObj(
+              writer ->
+                  CompletableFuture.runAsync(
+                      () -> replaceRepeatedly(storage, writer), Thread.ofPlatform()::start))
+          .toList()
+          .forEach(CompletableFuture::join);
+      storage.flush();
+      Storage.Snapshot stored = storage.snapshot();
+      for (long key = 0; key < 4 * 4_000; key++) {
+        assertEquals(key % 2 == 1, stored.get(Space.STAGED, StorageKeys.ofNumber(key)) != null);
+      }
+    }
+  }
+
+  private static void replaceRepeatedly(Storage storage, int writer) {
+    for (long key = writer * 4_000L; key < (writer + 1) * 4_000L; key += 2) {
+      try (Storage.Edits edits = storage.edit()) {
+        edits.deleteRange(Space.STAGED, StorageKeys.ofNumber(key), StorageKeys.ofNumber(key + 1));
+        edits.put(Space.STAGED, StorageKeys.ofNumber(key + 1), new byte[] {0});
+        edits.commit();
+      }
+    }
+  }
 
   @Test
   void rocksDbShowsWhatAMapWould(@TempDir Path directory) throws IOException {
