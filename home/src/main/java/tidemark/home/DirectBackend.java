@@ -34,6 +34,10 @@ final class DirectBackend implements Backend, HomeRoute {
   private final List<Peer> replicas;
   private final HomeClient home;
   private volatile @Nullable Applied applied;
+
+  /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
+  private volatile @Nullable Long leaderOffset;
+
   private long proofSentNanos;
   private @Nullable Floor proof;
 
@@ -49,6 +53,16 @@ final class DirectBackend implements Backend, HomeRoute {
     this.home = new HomeClient(scheduler, network, this, () -> 1, random);
     database.follow(
         _ -> applied = new Applied(database.closedTs(), database.catalog(), scheduler.nowNanos()));
+    scheduler.repeat(Scheduler.SECONDS, () -> askTheTime(network.self()));
+  }
+
+  /** A follower may be far behind in the log, and a write dated by that would be too old to run. */
+  private void askTheTime(Peer self) {
+    if (self.name().equals(database.leader())) {
+      leaderOffset = null;
+    } else {
+      home.time(Reply.of(ts -> leaderOffset = ts - scheduler.nowNanos() / 1_000, _ -> {}));
+    }
   }
 
   @Override
@@ -144,6 +158,12 @@ final class DirectBackend implements Backend, HomeRoute {
   @Override
   public long homeMicros() {
     Applied last = applied;
-    return last == null ? 0 : last.closedTs + (scheduler.nowNanos() - last.nanos) / 1_000;
+    if (last == null) {
+      return 0;
+    }
+    long nowNanos = scheduler.nowNanos();
+    long byLog = last.closedTs + (nowNanos - last.nanos) / 1_000;
+    Long offset = leaderOffset;
+    return offset == null ? byLog : Math.max(byLog, offset + nowNanos / 1_000);
   }
 }

@@ -194,6 +194,11 @@ public final class HomeClient {
         reply);
   }
 
+  /** A timestamp that the leader closes after this call. */
+  void time(Reply<Long> reply) {
+    submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, defaultDeadline(), reply);
+  }
+
   public boolean isLinkDown() {
     return route.silenceNanos() > LINK_DOWN_NANOS + route.roundTripNanos();
   }

@@ -14,6 +14,7 @@ final class HomeProtocol {
   static final int CATALOG = 2;
   static final int FETCH = 3;
   static final int LAYOUT = 4;
+  static final int TIME = 5;
 
   static final int DONE = 0;
 

@@ -126,6 +126,8 @@ public final class HomeServer {
         reach(floor, history, reply, _ -> reply.succeed(database.catalog()));
       }
       case HomeProtocol.FETCH -> fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
+      case HomeProtocol.TIME ->
+          database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
       case HomeProtocol.LAYOUT -> {
         int indexId = in.varInt();
         layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));
