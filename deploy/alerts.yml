@@ -42,7 +42,9 @@ groups:
           description: The status page shows the busiest queries and what invalidates them.
 
       - alert: TidemarkHomeOverloaded
-        expr: sum by (site) (rate(tidemark_home_shed_total[1m])) > 1
+        expr: >
+          sum by (site) (rate(tidemark_home_rationed_total[1m])) > 1
+          or sum by (site) (rate(tidemark_home_shed_total[1m])) > 1
         for: 1m
         labels:
           severity: critical
@@ -57,7 +59,7 @@ groups:
           severity: critical
         annotations:
           summary: Reads are refused at {{ $labels.site }}.
-          description: The site can neither prove its results fresh nor reach home.
+          description: The site cannot reach home, is over its budget there, or is out of CPU.
 
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0

@@ -49,6 +49,17 @@ tests:
           - { labels: '{alertname="TidemarkReadsGoingHome", site="ap"}', value: 1 }
           - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
 
+  - name: a site keeps to its budget by refusing reads itself
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_home_rationed_total{site="ap"}', values: 0+80000x18 }
+      - { series: 'tidemark_home_shed_total{site="ap"}', values: 0+0x18 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
+
   - name: a site is cut off and a node is down
     interval: 10s
     input_series:

@@ -30,12 +30,12 @@ class OverloadTest {
     scene.loadHotels();
     List<Pending<ReadResult>> reads = missFor(1_000, 2);
     long forwardedBefore = scene.forwardedReads();
-    long shedBefore = scene.readsShedByHome();
+    long rationedBefore = scene.rationedReads();
     reads.addAll(missFor(5_000, 2));
     long forwarded = scene.forwardedReads() - forwardedBefore;
+    assertEquals(forwarded, scene.rationedReads() - rationedBefore);
     scene.pass(400);
 
-    assertEquals(0, shedBefore);
     assertEquals(0, scene.readsShedByHome());
     assertTrue(forwarded <= 5 * BUDGET && forwarded >= 4.5 * BUDGET, "forwarded " + forwarded);
     reads.stream()

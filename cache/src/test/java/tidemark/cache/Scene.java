@@ -146,6 +146,10 @@ final class Scene {
     return (long) dbMetrics.value("tidemark_home_requests_total", "site", SITE);
   }
 
+  long rationedReads() {
+    return (long) dbMetrics.value("tidemark_home_rationed_total", "site", SITE);
+  }
+
   long readsShedByHome() {
     return (long) dbMetrics.value("tidemark_home_shed_total", "site", SITE);
   }

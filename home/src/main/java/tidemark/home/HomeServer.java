@@ -50,6 +50,7 @@ public final class HomeServer {
     final LongAdder admitted;
     final LongAdder fetched;
     final LongAdder shed;
+    final LongAdder rationed;
 
     SiteBudget(Metrics metrics, String site, int readsPerSecond) {
       reads = new ReadBudget(readsPerSecond);
@@ -58,6 +59,12 @@ public final class HomeServer {
       fetched =
           metrics.counter(
               "tidemark_home_fetches_total", "Ranges fetched for a site to hold", "site", site);
+      rationed =
+          metrics.counter(
+              "tidemark_home_rationed_total",
+              "Forwarded reads taken on while the site was refusing others",
+              "site",
+              site);
       shed =
           metrics.counter(
               "tidemark_home_shed_total", "Forwarded reads refused as over budget", "site", site);
@@ -230,6 +237,9 @@ public final class HomeServer {
     }
 
     budget.admitted.increment();
+    if (budget.reads.grant() != Ration.UNLIMITED) {
+      budget.rationed.increment();
+    }
     return true;
   }
 
