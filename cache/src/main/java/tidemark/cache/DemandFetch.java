@@ -160,7 +160,6 @@ final class DemandFetch {
     fetcher.fromHome(
         ranges,
         MAX_RANGE_BYTES,
-        HeldRows.UNPLANNED,
         installed -> {
           ranges.forEach(underWay::remove);
           byteAllowance.take(-advance * ranges.size());

@@ -36,7 +36,10 @@ final class FetchAhead {
   /** Blocks asked of neighbours in one step. */
   private static final int MAX_COPIES_PER_STEP = 2;
 
-  /** Ranges that a whole site keeps in flight to home. More would queue there until they expire. */
+  /**
+   * Ranges that a whole site keeps in flight to each replica. More would queue there until they
+   * expire.
+   */
   private static final int SITE_RANGES = 256;
 
   private static final int MAX_HOME_REQUESTS = 24;
@@ -44,12 +47,12 @@ final class FetchAhead {
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
   private static final int MAX_QUEUED = 128;
-  private static final long BACK_OFF_NANOS = 200 * Scheduler.MILLIS;
 
   private final CacheParts parts;
   private final HeldRows rows;
   private final HoldingPlan plan;
   private final RowFetcher fetcher;
+  private final ReplicaTurns replicas;
   private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
 
   /** Where the gaps that are queued or in flight end, so that none is asked for twice. */
@@ -67,13 +70,17 @@ final class FetchAhead {
   private int stride = 1;
   private int copiesLeft;
   private int workLeft;
-  private long pausedUntilNanos;
 
   FetchAhead(CacheParts parts, HeldRows rows, HoldingPlan plan, RowFetcher fetcher) {
     this.parts = parts;
     this.rows = rows;
     this.plan = plan;
     this.fetcher = fetcher;
+    this.replicas =
+        new ReplicaTurns(
+            parts.scheduler(),
+            parts.route().replicas(),
+            Long.hashCode(parts.scheduler().nowNanos()));
   }
 
   /** Pages that were planned in this round or a later one are still wanted. */
@@ -113,9 +120,13 @@ final class FetchAhead {
 
   private void advance(long untilNanos) {
     rows.takeWork();
+    // A machine's nodes share its network, and reads queue behind whatever they have in flight.
+    SiteSize site = parts.placement().siteSize();
+    int sharers = site.machines() > 1 ? site.nodesHere() : 1;
+    int window = Math.max(1, stride * MAX_NEIGHBOUR_REQUESTS / sharers);
     while (workLeft > 0
         && copiesLeft > 0
-        && neighbourRequests < stride * MAX_NEIGHBOUR_REQUESTS
+        && neighbourRequests < window
         && forHome.size() < MAX_QUEUED
         && parts.scheduler().nowNanos() < untilNanos) {
       if (position >= route.size()) {
@@ -195,28 +206,39 @@ final class FetchAhead {
   }
 
   private void sendHome(boolean evenIfFew) {
-    int ownRanges = Math.ceilDiv(SITE_RANGES, parts.placement().size());
+    int ownRanges = Math.ceilDiv(SITE_RANGES * replicas.count(), parts.placement().size());
     int perRequest = Math.min(RANGES_PER_REQUEST, ownRanges);
-    int window = Math.min(MAX_HOME_REQUESTS, ownRanges / perRequest);
+    int window = Math.min(MAX_HOME_REQUESTS * replicas.count(), ownRanges / perRequest);
     while (homeRequests < window
         && forHome.size() >= (evenIfFew ? 1 : perRequest)
-        && parts.scheduler().nowNanos() >= pausedUntilNanos
         && !parts.home().isLinkDown()) {
+      Peer replica = replicas.next();
+      if (replica == null) {
+        return;
+      }
       List<KeyRange> ranges = new ArrayList<>();
       while (ranges.size() < perRequest && !forHome.isEmpty()) {
         ranges.add(forHome.removeFirst());
       }
       homeRequests++;
-      fetcher.fromHome(ranges, MAX_RANGE_BYTES, round, installed -> onHome(ranges, installed));
+      long askedNanos = parts.scheduler().nowNanos();
+      fetcher.fromReplica(
+          replica,
+          ranges,
+          MAX_RANGE_BYTES,
+          round,
+          installed -> {
+            if (installed.isEmpty()) {
+              replicas.rest(replica, askedNanos);
+            }
+            onHome(ranges, installed);
+          });
     }
   }
 
   private void onHome(List<KeyRange> asked, List<Slice> installed) {
     homeRequests--;
     wake();
-    if (installed.isEmpty()) {
-      pausedUntilNanos = parts.scheduler().nowNanos() + BACK_OFF_NANOS;
-    }
     for (KeyRange gap : asked) {
       KeyRange rest =
           installed.stream()

@@ -93,7 +93,7 @@ final class HoleRefresh {
         (owner, keys) ->
             fetcher.fromNeighbour(owner, keys, HeldRows.UNPLANNED, _ -> release(keys)));
     if (!forHome.isEmpty()) {
-      fetcher.fromHome(forHome, MAX_ROW_BYTES, HeldRows.UNPLANNED, _ -> release(forHome));
+      fetcher.fromHome(forHome, MAX_ROW_BYTES, _ -> release(forHome));
     }
   }
 

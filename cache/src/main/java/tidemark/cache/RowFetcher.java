@@ -59,9 +59,18 @@ final class RowFetcher {
             installing(round, done));
   }
 
-  /** Likewise from home, where each range counts as a read of the database. */
-  void fromHome(List<KeyRange> ranges, int maxBytesEach, int round, Consumer<List<Slice>> done) {
-    parts.home().fetch(ranges, maxBytesEach, installing(round, done));
+  /** Likewise from the leader, for rows that are not planned. Each range is a database read. */
+  void fromHome(List<KeyRange> ranges, int maxBytesEach, Consumer<List<Slice>> done) {
+    fromReplica(parts.route().leader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+  }
+
+  void fromReplica(
+      Peer replica,
+      List<KeyRange> ranges,
+      int maxBytesEach,
+      int round,
+      Consumer<List<Slice>> done) {
+    parts.home().fetch(replica, ranges, maxBytesEach, installing(round, done));
   }
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {

@@ -176,8 +176,10 @@ public final class HomeClient {
         reply);
   }
 
-  public void fetch(List<KeyRange> ranges, int maxBytesEach, Reply<Fetched> reply) {
-    submit(
+  /** A replica that does not lead may answer with an older snapshot. */
+  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, Reply<Fetched> reply) {
+    submitTo(
+        replica,
         HomeProtocol.FETCH,
         out -> out.varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
         Fetched::decompress,
@@ -219,6 +221,16 @@ public final class HomeClient {
       Function<ByteReader, T> decoder,
       long deadlineNanos,
       Reply<T> reply) {
+    submitTo(route.leader(), kind, body, decoder, deadlineNanos, reply);
+  }
+
+  private <T> void submitTo(
+      Peer first,
+      int kind,
+      Consumer<ByteWriter> body,
+      Function<ByteReader, T> decoder,
+      long deadlineNanos,
+      Reply<T> reply) {
     if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES) {
       reply.fail(
           kind != HomeProtocol.WRITE && isLinkDown()
@@ -244,7 +256,7 @@ public final class HomeClient {
     }
     pending.put(id, request);
     sweeper.wake();
-    maybeSend(request, route.leader());
+    maybeSend(request, first);
   }
 
   /** A write is held back while the link is down: unsent, it can still fail for certain. */
