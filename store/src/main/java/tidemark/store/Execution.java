@@ -200,7 +200,8 @@ final class Execution implements Workspace {
         LayeredRows written =
             new LayeredRows(
                 List.of(transaction.changes().rows()), observer::onRow, observer::onCheckpoint)) {
-      Vacancies vacancies = new Vacancies(snapshot);
+      // The real clock, even in a simulation: it decides only how a row is found to be absent.
+      Vacancies vacancies = new Vacancies(snapshot, System::nanoTime);
       sources = range -> vacancies.isVacant(range) ? written : rows;
       long count = mutate(mutation, first, 0, scanned).rowCount();
       int argumentRow = 1;

@@ -3,7 +3,9 @@ package tidemark.store;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import tidemark.core.KeyRange;
+import tidemark.core.Scheduler;
 
 /**
  * Spares a load most of its uniqueness checks. Rows mostly arrive in key order and land between the
@@ -11,6 +13,9 @@ import tidemark.core.KeyRange;
  */
 final class Vacancies {
   private static final int MAX_PATIENCE = 4_096;
+
+  /** About what a check costs without a look ahead. Looking may take no more than that in all. */
+  private static final long NANOS_PER_CHECK = 2_000;
 
   /** Keys of one index among which the snapshot has none. */
   private static final class Gap {
@@ -26,20 +31,29 @@ final class Vacancies {
 
   private final LayeredRows snapshot;
   private final Map<Integer, Gap> gaps = new TreeMap<>();
+  private final LongSupplier nanos;
 
-  Vacancies(LayeredRows snapshot) {
+  /**
+   * A look steps over every key ahead that is newer than the snapshot, and those may be millions.
+   */
+  private long creditNanos = Scheduler.MILLIS;
+
+  Vacancies(LayeredRows snapshot, LongSupplier nanos) {
+    this.nanos = nanos;
     this.snapshot = snapshot;
   }
 
   /** True only if the snapshot has no row in the range. */
   boolean isVacant(KeyRange range) {
+    creditNanos += NANOS_PER_CHECK;
     Gap gap = gaps.computeIfAbsent(range.indexId(), _ -> new Gap());
     if (Arrays.compareUnsigned(gap.low, range.low()) <= 0
         && Arrays.compareUnsigned(range.high(), gap.high) <= 0) {
       gap.hits++;
       return true;
     }
-    if (++gap.misses >= gap.patience) {
+    if (++gap.misses >= gap.patience && creditNanos > 0) {
+      long startNanos = nanos.getAsLong();
       gap.patience = gap.hits > gap.misses ? 1 : Math.min(2 * gap.patience, MAX_PATIENCE);
       gap.misses = 0;
       gap.hits = 0;
@@ -48,6 +62,7 @@ final class Vacancies {
         gap.high = ahead.next() ? StorageKeys.indexKey(ahead.key()) : StorageKeys.LAST;
         gap.low = range.low();
       }
+      creditNanos -= nanos.getAsLong() - startNanos;
     }
     return false;
   }
