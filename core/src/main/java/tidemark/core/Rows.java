@@ -143,12 +143,12 @@ public final class Rows {
   }
 
   /** Whether the value is one that {@link #integerAt} can read. */
-  static boolean isInteger(byte[] row, int position) {
+  public static boolean isInteger(byte[] row, int position) {
     int tag = row[position] & 0xFF;
     return tag < SHORT_TEXT || (tag >= INTEGER && tag < SMALL_NUMERIC);
   }
 
-  static long integerAt(byte[] row, int position) {
+  public static long integerAt(byte[] row, int position) {
     int tag = row[position] & 0xFF;
     return tag < SHORT_TEXT ? tag : readSigned(row, position + 1, tag - INTEGER + 1);
   }

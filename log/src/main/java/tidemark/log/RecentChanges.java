@@ -112,6 +112,7 @@ public final class RecentChanges {
 
   private void append(KeyChange change, int slot) {
     arena.append(change, groupHeads, slot, index(change.indexId()).head);
+    suspects.onChange(slot / 2, change.commitTs());
     lastChangeTs = change.commitTs();
     close(lastChangeTs);
   }
@@ -219,9 +220,7 @@ public final class RecentChanges {
 
   /** False only if no row change after the timestamp, and no bulk change, is in the group. */
   boolean mayHaveChanged(int group, long afterTs) {
-    return group == NO_GROUP
-        || lastBulkTs > afterTs
-        || groupHeads[2 * (group & groupMask)] > afterTs;
+    return group == NO_GROUP || lastBulkTs > afterTs || suspects.isStampedAfter(group, afterTs);
   }
 
   /** The positions of the ranges that a change after the timestamp may be in. */

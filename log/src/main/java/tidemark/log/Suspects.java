@@ -13,11 +13,16 @@ final class Suspects {
   /** A longer chain gets one note, which makes its range a suspect in every result. */
   private static final int MAX_NOTED_STEPS = 16;
 
+  private static final int MAX_COARSE_STAMPS = 1 << 12;
   private static final int SIGHTINGS = 1 << 12;
 
   private final long[] groupHeads;
   private final int groupMask;
   private final ChangeArena arena;
+
+  /** The newest stamp of many groups each, in a table that stays in the processor's cache. */
+  private final long[] coarseStamps;
+
   private final long budgetBytes;
 
   /** By the hash of their groups, oldest first. */
@@ -35,7 +40,17 @@ final class Suspects {
     this.groupHeads = groupHeads;
     this.groupMask = groupHeads.length / 2 - 1;
     this.arena = arena;
+    this.coarseStamps = new long[Math.min(groupMask + 1, MAX_COARSE_STAMPS)];
     this.budgetBytes = budgetBytes;
+  }
+
+  void onChange(int group, long ts) {
+    coarseStamps[coarseSlot(group)] = ts;
+  }
+
+  /** False only if no row change after the timestamp is in the group. */
+  boolean isStampedAfter(int group, long ts) {
+    return coarseStamps[coarseSlot(group)] > ts && groupHeads[slot(group)] > ts;
   }
 
   /**
@@ -61,12 +76,23 @@ final class Suspects {
   private int[] stamped(int[] entries, long afterTs) {
     int[] positions = new int[entries.length];
     int count = 0;
-    // A branch on each stamp would keep the processor from reading the next ones meanwhile.
+
     for (int i = 0; i < entries.length; i++) {
       positions[count] = i;
-      count += (int) (((afterTs - groupHeads[slot(entries[i])]) | entries[i]) >>> 63);
+      count += oneIfSuspect(entries[i], coarseStamps[coarseSlot(entries[i])], afterTs);
     }
-    return Arrays.copyOf(positions, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = entries[positions[i]];
+      positions[kept] = positions[i];
+      kept += oneIfSuspect(entry, groupHeads[slot(entry)], afterTs);
+    }
+    return Arrays.copyOf(positions, kept);
+  }
+
+  /** A branch would keep the processor from reading the next stamps meanwhile. */
+  private static int oneIfSuspect(int entry, long stamp, long afterTs) {
+    return (int) (((afterTs - stamp) | entry) >>> 63);
   }
 
   private int touchNewest(int[] entries, int[] positions) {
@@ -75,6 +101,10 @@ final class Suspects {
       sum += arena.touch(groupHeads[slot(entries[position]) + 1]);
     }
     return sum;
+  }
+
+  private int coarseSlot(int entry) {
+    return entry & (coarseStamps.length - 1);
   }
 
   private int slot(int entry) {

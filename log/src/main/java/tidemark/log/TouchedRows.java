@@ -12,7 +12,7 @@ import tidemark.sql.Scanned;
 /** Finds the driving rows of a ranked result that the log may have touched. */
 final class TouchedRows {
   /** Redoing a driving row costs about as much as looking at this many changes. */
-  private static final int STEPS_PER_JOINED_RANGE = 16;
+  private static final int STEPS_PER_JOINED_RANGE = 8;
 
   private TouchedRows() {}
 

@@ -44,10 +44,12 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     }
   }
 
-  /** The slot that it adds up, if it is a plain sum or average of a numeric column; else -1. */
-  int summedNumericSlot() {
+  /** The slot that it adds up, if it is a plain sum or average of an exact column; else -1. */
+  int summedSlot() {
     boolean adds = (kind == Kind.SUM || kind == Kind.AVG) && !distinct;
-    return adds && argument instanceof Expr.Slot(int slot, SqlType type) && type == SqlType.NUMERIC
+    return adds
+            && argument instanceof Expr.Slot(int slot, SqlType type)
+            && (type == SqlType.NUMERIC || type.isInteger())
         ? slot
         : -1;
   }
@@ -79,7 +81,7 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     }
 
     void add(Run run, Run.Memory memory) {
-      if (aggregate.argument instanceof StoredNumeric stored && stored.addIfSmall(run, this)) {
+      if (aggregate.argument instanceof StoredNumber stored && stored.addIfSmall(run, this)) {
         count++;
         return;
       }

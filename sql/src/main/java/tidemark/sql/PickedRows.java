@@ -20,10 +20,15 @@ final class PickedRows implements RowCursor {
   static PickedRows at(int indexId, List<byte[]> keys, RowSource source) {
     List<byte[]> found = new ArrayList<>(keys.size());
     List<byte[]> rows = new ArrayList<>(keys.size());
-    for (byte[] key : keys) {
-      try (RowCursor row = source.lookUp(KeyRange.prefix(indexId, key))) {
+    List<KeyRange> ranges = new ArrayList<>(keys.size());
+    keys.forEach(key -> ranges.add(KeyRange.prefix(indexId, key)));
+    if (keys.size() > 1 && source.prefetches(indexId)) {
+      source.prefetch(ranges);
+    }
+    for (KeyRange range : ranges) {
+      try (RowCursor row = source.lookUp(range)) {
         if (row.next()) {
-          found.add(key);
+          found.add(range.low());
           rows.add(Arrays.copyOfRange(row.array(), row.offset(), row.offset() + row.length()));
         }
       }

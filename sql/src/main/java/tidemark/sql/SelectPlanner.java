@@ -109,8 +109,7 @@ final class SelectPlanner {
     BitSet read = Expr.slotsOf(results);
     read.or(Expr.slotsOf(groupKeys));
     BitSet summed = new BitSet();
-    aggregates.forEach(
-        each -> each.argument().addSlots(each.summedNumericSlot() < 0 ? read : summed));
+    aggregates.forEach(each -> each.argument().addSlots(each.summedSlot() < 0 ? read : summed));
     boolean streams = !grouped || scope.relations().stream().anyMatch(this::groupsByRowOf);
     JoinOrder problem = new JoinOrder(from.inputs, where, order, select.limit() != null && streams);
     JoinPlan join = new JoinPlan(compilation, problem, read, summed);
@@ -119,11 +118,11 @@ final class SelectPlanner {
   }
 
   private static Aggregate readingStoredRows(Aggregate aggregate, JoinPlan join) {
-    int slot = aggregate.summedNumericSlot();
+    int slot = aggregate.summedSlot();
     Relation table = join.underCursor(slot);
     return table == null
         ? aggregate
-        : new Aggregate(aggregate.kind(), false, StoredNumeric.of(table, slot), aggregate.result());
+        : new Aggregate(aggregate.kind(), false, StoredNumber.of(table, slot), aggregate.result());
   }
 
   private Source group(Source rows, @Nullable JoinPlan join, List<Expr> results) {

@@ -7,7 +7,9 @@ import java.util.Arrays;
  * but only a summary of its last change has arrived.
  */
 final class Entries {
-  byte[] data = new byte[0];
+  private static final byte[] NO_DATA = new byte[0];
+
+  byte[] data = NO_DATA;
   int start;
   int keyOffset;
   int keyLength;

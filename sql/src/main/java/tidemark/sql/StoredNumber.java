@@ -6,19 +6,17 @@ import tidemark.core.Rows;
 import tidemark.core.SqlType;
 
 /**
- * A numeric column that only a sum uses. It is read from the row under its scan's cursor, as digits
- * and a scale, since making a {@code BigDecimal} of each value is most of what a sum would cost.
+ * An integer or numeric column that only a sum uses. It is read from the row under its scan's
+ * cursor, as digits and a scale, since making an object of each value is most of what a sum would
+ * cost.
  */
-record StoredNumeric(int cursorSlot, int column, @Nullable Object missingValue) implements Expr {
+record StoredNumber(int cursorSlot, int column, SqlType type, @Nullable Object missingValue)
+    implements Expr {
   static Expr of(Relation relation, int slot) {
     int column = slot - relation.firstSlot();
     Object missingValue = relation.requireTable().columns().get(column).missingValue();
-    return new StoredNumeric(relation.cursorSlot(), column, missingValue);
-  }
-
-  @Override
-  public SqlType type() {
-    return SqlType.NUMERIC;
+    return new StoredNumber(
+        relation.cursorSlot(), column, relation.slot(column).type(), missingValue);
   }
 
   @Override
@@ -33,11 +31,15 @@ record StoredNumeric(int cursorSlot, int column, @Nullable Object missingValue) 
     return (ways & ON_ROW) != 0;
   }
 
-  /** Adds the value if it is a small numeric, and tells whether it was. */
+  /** Adds the value if it is an integer or a small numeric, and tells whether it was. */
   boolean addIfSmall(Run run, Aggregate.Accumulator sum) {
     RowCursor cursor = cursor(run);
     int position = position(cursor);
     byte[] row = cursor.array();
+    if (position >= 0 && Rows.isInteger(row, position)) {
+      sum.addDigits(Rows.integerAt(row, position), 0);
+      return true;
+    }
     if (position < 0 || !Rows.isSmallNumeric(row, position)) {
       return false;
     }
