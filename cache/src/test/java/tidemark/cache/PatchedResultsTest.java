@@ -103,6 +103,19 @@ class PatchedResultsTest {
   }
 
   @Test
+  void aResultTooLargeToPatchIsStillWhole() {
+    start(0, ROOMY);
+    apply(newShop(1000));
+    String sql =
+        "SELECT d.day, d.note" + JOIN + "WHERE s.id >= 70 ORDER BY d.day DESC LIMIT 80 OFFSET 3";
+    assertEquals(model.execute(sql).toString(), Scene.text(scene.read(0, sql, write(newShop(0)))));
+    long before = patches();
+    long token = write("DELETE FROM sales WHERE shop = 1000 AND day = 90");
+    assertEquals(model.execute(sql).toString(), Scene.text(scene.read(0, sql, token)));
+    assertEquals(before, patches());
+  }
+
+  @Test
   void onlyAnErrorThatAWholeRunRaisesReachesTheClient() {
     start(0, ROOMY);
     String spared = "SELECT 10 / (5 - id) FROM shops WHERE id >= 0 ORDER BY id % 100 LIMIT 1";

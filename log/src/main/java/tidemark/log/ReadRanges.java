@@ -2,7 +2,9 @@ package tidemark.log;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -147,29 +149,25 @@ final class ReadRanges {
 
   /** These and some more. Usually it has them all already. */
   ReadRanges with(List<Scanned> more) {
-    List<Scanned> all = null;
-    for (Scanned one : more) {
-      if (!contains(one)) {
-        all = all == null ? toList() : all;
-        all.add(one);
+    Set<Scanned> missing = new LinkedHashSet<>(more);
+    int[] wanted = new int[more.size()];
+    Arrays.setAll(wanted, i -> entryOf(more.get(i)));
+    Arrays.sort(wanted);
+    long wantedBits = 0;
+    for (int entry : wanted) {
+      wantedBits |= 1L << entry;
+    }
+    for (int i = 0; i < entries.length && !missing.isEmpty(); i++) {
+      if ((wantedBits & (1L << entries[i])) != 0 && Arrays.binarySearch(wanted, entries[i]) >= 0) {
+        missing.remove(get(i));
       }
     }
-    return all == null ? this : new ReadRanges(all);
-  }
-
-  private boolean contains(Scanned wanted) {
-    int entry = entryOf(wanted);
-    for (int i = 0; i < size(); i++) {
-      if (entries[i] == entry) {
-        Scanned one = get(i);
-        if (one.scan() == wanted.scan()
-            && one.range().equals(wanted.range())
-            && Arrays.equals(one.drivingKey(), wanted.drivingKey())) {
-          return true;
-        }
-      }
+    if (missing.isEmpty()) {
+      return this;
     }
-    return false;
+    List<Scanned> all = toList();
+    all.addAll(missing);
+    return new ReadRanges(all);
   }
 
   int weight() {

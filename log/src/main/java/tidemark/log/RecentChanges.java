@@ -297,6 +297,11 @@ public final class RecentChanges {
         });
   }
 
+  /** What the last walk left of its steps. */
+  int stepsLeft() {
+    return stepsLeft;
+  }
+
   /** False only if no bulk change after the timestamp matters to a scan. */
   boolean bulkMayAffect(Scanned one, ScanFilters filters, long afterTs) {
     List<IndexBulk> bulks = bulksAfter(one.range().indexId(), afterTs);

@@ -19,7 +19,7 @@ final class TouchedRows {
   /**
    * Their keys in ascending order, or null if they are unknown or too many.
    *
-   * @param maxSteps how many changes to look at for each range of the driving table
+   * @param maxSteps how many changes to look at in the driving table
    */
   static @Nullable List<byte[]> find(
       RecentChanges changes,
@@ -37,13 +37,15 @@ final class TouchedRows {
           keys.add(change.key());
           return keys.size() <= maxRows;
         };
+    int stepsLeft = maxSteps;
     for (int position : changes.suspects(ranges, afterTs)) {
       Scanned one = ranges.get(position);
       boolean byBulk = changes.bulkMayAffect(one, filters, afterTs);
       if (one.scan() == Ranker.DRIVING_SCAN) {
-        if (byBulk || !changes.walkMatches(one, filters, afterTs, maxSteps, noteKey)) {
+        if (byBulk || !changes.walkMatches(one, filters, afterTs, stepsLeft, noteKey)) {
           return null;
         }
+        stepsLeft = changes.stepsLeft();
       } else if (byBulk
           || !changes.walkMatches(one, filters, afterTs, STEPS_PER_JOINED_RANGE, _ -> false)) {
         // A chain that is long, or partly forgotten, costs only its own driving row.

@@ -42,10 +42,23 @@ public final class Ranker {
     long skipped = selection.offset(run);
     long limit = selection.limit(run);
     long end = limit == 0 ? 0 : Selection.end(skipped, limit);
-    List<Ranking.Entry> entries = rank(driver, run, Ranking.capacity(end));
+    Ranking.Builder built = new Ranking.Builder(skipped, end, selection.columns().size(), 0);
+    ByteWriter out = new ByteWriter();
+    rank(
+        driver,
+        run,
+        Ranking.capacity(end),
+        row -> {
+          if (built.isTooLarge()) {
+            built.addUnranked(row);
+          } else {
+            built.add(entry(row, out));
+          }
+          return true;
+        });
     // Merged ranges cover rows that the query's conditions leave out.
     boolean isExact = scanned.size() < Limits.RANGES_PER_SCAN;
-    return Ranking.of(entries, skipped, end, isExact ? 1 + run.drivingRows / PATCH_COST_FACTOR : 0);
+    return built.finishRun(isExact ? 1 + run.drivingRows / PATCH_COST_FACTOR : 0);
   }
 
   /**
@@ -58,11 +71,21 @@ public final class Ranker {
   public @Nullable Ranking patch(
       Ranking old, List<byte[]> drivingKeys, Call call, RowSource source, List<Scanned> scanned) {
     Run run = new Run(program, call, source, scanned);
-    List<Ranking.Entry> fresh = rank(driver.only(drivingKeys), run, Long.MAX_VALUE);
+    List<Ranking.Entry> fresh = new ArrayList<>();
+    ByteWriter out = new ByteWriter();
+    Run.Memory memory = run.memory();
+    rank(
+        driver.only(drivingKeys),
+        run,
+        Long.MAX_VALUE,
+        row -> {
+          memory.hold(row);
+          return fresh.add(entry(row, out));
+        });
     return old.replacing(drivingKeys, fresh);
   }
 
-  private List<Ranking.Entry> rank(Source drivingRows, Run run, long capacity) {
+  private void rank(Source drivingRows, Run run, long capacity, Selection.RowSink rows) {
     Source keyed =
         (_, sink) ->
             drivingRows.forEach(
@@ -74,16 +97,11 @@ public final class Ranker {
                   run.drivingKey = null;
                   return more;
                 });
-    List<Ranking.Entry> entries = new ArrayList<>();
-    ByteWriter out = new ByteWriter();
-    Run.Memory memory = run.memory();
-    selection.forEach(
-        rest.apply(keyed), run, 0, capacity, row -> entries.add(entry(row, out, memory)));
-    return entries;
+    selection.forEach(rest.apply(keyed), run, 0, capacity, rows);
   }
 
   /** Rows that tie keep the order in which they were found, which is that of their driving rows. */
-  private Ranking.Entry entry(@Nullable Object[] row, ByteWriter out, Run.Memory memory) {
+  private Ranking.Entry entry(@Nullable Object[] row, ByteWriter out) {
     byte[] drivingKey = Selection.drivingKey(row);
     out.clear();
     selection.appendSortKeys(row, out);
@@ -96,7 +114,9 @@ public final class Ranker {
     out.clear();
     for (int i = 0; i < selection.columns().size(); i++) {
       Rows.append(out, row[i]);
-      memory.hold(Run.Memory.sizeOfValue(row[i]));
+      if (out.size() > Limits.RESULT_BYTES) {
+        throw Errors.limit("row is too large to rank");
+      }
     }
     return new Ranking.Entry(order, drivingKey, out.toBytes());
   }

@@ -14,6 +14,9 @@ public final class Ranking {
   /** Rows kept beyond the limit, to take the place of those that leave. */
   private static final int MIN_SPARE_ROWS = 8;
 
+  /** A longer result is seldom small enough to patch. */
+  private static final int MAX_SPARED_END = 2_000;
+
   /** A patch copies the whole ranking, and a ranking doubles its result's size. */
   private static final int MAX_PATCHED_BYTES = 64 << 10;
 
@@ -47,17 +50,7 @@ public final class Ranking {
 
   /** How many rows to rank, for a result that ends after so many. */
   static long capacity(long end) {
-    return end == 0 || end > Integer.MAX_VALUE ? end : end + Math.max(MIN_SPARE_ROWS, end / 2);
-  }
-
-  /** The ranking of a query's first rows, up to the {@link #capacity}. */
-  static Ranking of(List<Entry> first, long skipped, long end, int maxPatchedRows) {
-    Builder built = new Builder(skipped, end, 48 * first.size());
-    first.forEach(built::add);
-    if (!first.isEmpty() && first.size() == capacity(end)) {
-      built.cutOff = first.getLast().order;
-    }
-    return new Ranking(built, maxPatchedRows, built.result.finish());
+    return end == 0 || end > MAX_SPARED_END ? end : end + Math.max(MIN_SPARE_ROWS, end / 2);
   }
 
   public ResultRows rows() {
@@ -90,7 +83,7 @@ public final class Ranking {
     if (entering == 0 && !hasAny(drivingKeys)) {
       return this;
     }
-    Builder built = new Builder(skipped, end, entries.length + 128);
+    Builder built = new Builder(skipped, end, 0, entries.length);
     built.cutOff = cutOff;
     int next = 0;
     for (Stored old = new Stored(entries); old.next(); ) {
@@ -179,25 +172,45 @@ public final class Ranking {
   }
 
   /** Takes entries in order, and writes those within the offset and limit to the result too. */
-  private static final class Builder {
-    final long skipped;
-    final long end;
-    final ByteWriter entries;
-    final ResultWriter result;
-    byte @Nullable [] cutOff;
-    long count;
+  static final class Builder {
+    private final long skipped;
+    private final long end;
+    private final ByteWriter entries;
+    private final ResultWriter result;
+    private byte @Nullable [] cutOff;
+    private long count;
 
     /** More than a run gives, so that rows which come and go do not keep lowering the cut-off. */
     private final long maxCount;
 
     private int lastStart;
 
-    Builder(long skipped, long end, int expectedBytes) {
+    Builder(long skipped, long end, int width, int expectedBytes) {
       this.skipped = skipped;
       this.end = end;
       this.maxCount = capacity(capacity(end));
-      this.entries = new ByteWriter(expectedBytes);
-      this.result = new ResultWriter(0, expectedBytes);
+      this.entries = new ByteWriter(expectedBytes + 256);
+      this.result = new ResultWriter(width, expectedBytes / 2 + 128);
+    }
+
+    boolean isTooLarge() {
+      return entries.size() > MAX_PATCHED_BYTES;
+    }
+
+    /** For the rest of a ranking that {@link #isTooLarge}, of which only the result is wanted. */
+    void addUnranked(@Nullable Object[] row) {
+      if (isInResult()) {
+        result.accept(row);
+      }
+      count++;
+    }
+
+    /** Once it has a query's first rows, up to the {@link #capacity}. */
+    Ranking finishRun(int maxPatchedRows) {
+      if (count > 0 && count == capacity(end)) {
+        cutOffAtLast();
+      }
+      return new Ranking(this, maxPatchedRows, result.finish());
     }
 
     void add(Entry entry) {
@@ -206,7 +219,7 @@ public final class Ranking {
       }
     }
 
-    void add(Stored entry) {
+    private void add(Stored entry) {
       int entryEnd = entry.in.position();
       if (admits(entry.bytes, entry.rowStart, entryEnd - entry.rowStart)) {
         entries.raw(entry.bytes, entry.start, entryEnd - entry.start);
@@ -215,15 +228,23 @@ public final class Ranking {
 
     private boolean admits(byte[] row, int offset, int length) {
       if (count == maxCount) {
-        cutOff = new ByteReader(entries.array(), lastStart, entries.size() - lastStart).bytes();
+        cutOffAtLast();
         return false;
       }
-      if (count >= skipped && count < end) {
+      if (isInResult()) {
         result.addEncoded(row, offset, length);
       }
       count++;
       lastStart = entries.size();
       return true;
+    }
+
+    private boolean isInResult() {
+      return count >= skipped && count < end;
+    }
+
+    private void cutOffAtLast() {
+      cutOff = new ByteReader(entries.array(), lastStart, entries.size() - lastStart).bytes();
     }
   }
 }

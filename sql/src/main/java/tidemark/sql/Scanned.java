@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -22,5 +23,18 @@ public record Scanned(int scan, KeyRange range, byte @Nullable [] drivingKey) {
 
   public static Scanned readFrom(ByteReader in) {
     return new Scanned(in.varInt(), KeyRange.readFrom(in));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Scanned scanned
+        && scan == scanned.scan
+        && range.equals(scanned.range)
+        && Arrays.equals(drivingKey, scanned.drivingKey);
+  }
+
+  @Override
+  public int hashCode() {
+    return range.hashCode() + Arrays.hashCode(drivingKey);
   }
 }
