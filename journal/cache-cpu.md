@@ -65,9 +65,8 @@ Each thread now keeps its own. Only the leader and relays gain, since frames tra
 - The first batched search advanced all 32 binary searches in step. It was still 40% of the
   prefetching, and a plain branch-free search for each key replaced it.
 
-Not tried: a table from first-column hash to page, which would skip the directory for a hotel's
-first page only; recomputing just the group that a write touched; not keeping searches that are
-usually closed before their next use.
+A table from first-column hash to page, and redoing just the groups that a write touched, came later:
+see [patching results](patching-results.md).
 
 ## Idle links and idle nodes
 

@@ -51,7 +51,12 @@ final class LocalRuns {
     HeldSnapshot snapshot =
         held.rows.snapshot(ts, () -> refills.wouldGather(held, query, key, demand));
     List<Scanned> scanned = new ArrayList<>();
-    Ranking ranking = rank(query, demand.call, snapshot, scanned);
+    Ranker ranker = query.ranker();
+    // Many results are never closed, so a costly ranking waits until this one has been.
+    Ranking ranking =
+        ranker != null && (kept != null || ranker.isCheap())
+            ? rank(ranker, demand.call, snapshot, scanned)
+            : null;
     ResultRows rows;
     try {
       if (ranking != null) {
@@ -116,12 +121,11 @@ final class LocalRuns {
     return patched;
   }
 
-  /** Null if the query cannot be ranked, or must be run plainly to see whether it fails. */
+  /** Null if the query must be run plainly to see whether it fails. */
   private static @Nullable Ranking rank(
-      Query query, Call call, HeldSnapshot snapshot, List<Scanned> scanned) {
-    Ranker ranker = query.ranker();
+      Ranker ranker, Call call, HeldSnapshot snapshot, List<Scanned> scanned) {
     try {
-      return ranker == null ? null : ranker.run(call, snapshot, scanned);
+      return ranker.run(call, snapshot, scanned);
     } catch (SqlException _) {
       return null;
     }

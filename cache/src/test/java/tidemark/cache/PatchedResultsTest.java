@@ -92,7 +92,8 @@ class PatchedResultsTest {
   void aResultIsRunAgainOnlyOnceItsSpareRowsAreUsedUp() {
     start(0, ROOMY);
     String sql = "SELECT id FROM shops WHERE id >= 0 ORDER BY id % 100 LIMIT 2";
-    scene.read(0, sql, 0);
+    readAndClose(sql);
+    scene.read(0, sql, write(newShop(0)));
     long runs = count("tidemark_recomputes_total");
     for (int id = 0; id < 9; id++) {
       assertEquals(runs, count("tidemark_recomputes_total"));
@@ -119,12 +120,14 @@ class PatchedResultsTest {
   void onlyAnErrorThatAWholeRunRaisesReachesTheClient() {
     start(0, ROOMY);
     String spared = "SELECT 10 / (5 - id) FROM shops WHERE id >= 0 ORDER BY id % 100 LIMIT 1";
-    ReadResult result = scene.read(0, spared, 0);
+    readAndClose(spared);
+    ReadResult result = scene.read(0, spared, write(newShop(0)));
     assertEquals("[[2]]", Scene.text(result));
     assertEquals(Source.NODE, result.source());
 
     String dividing = "SELECT id FROM shops WHERE id >= 0 ORDER BY 1 / (town - 7), id LIMIT 1";
-    assertEquals("[[0]]", Scene.text(scene.read(0, dividing, 0)));
+    readAndClose(dividing);
+    assertEquals("[[0]]", Scene.text(scene.read(0, dividing, write(newShop(0)))));
     long token = write("UPDATE shops SET town = 7 WHERE id = 50");
     assertEquals(
         "22012", assertThrows(SqlException.class, () -> scene.read(0, dividing, token)).state());
@@ -154,6 +157,13 @@ class PatchedResultsTest {
       QUERIES.forEach(sql -> check(sql, token));
       scene.pass(500);
     }
+  }
+
+  /** The query's next run is then a ranked one. */
+  private void readAndClose(String sql) {
+    scene.read(0, sql, write(newShop(0)));
+    write(newShop(SHOPS + 10));
+    write("DELETE FROM shops WHERE id = " + (SHOPS + 10));
   }
 
   private void check(String sql, long token) {

@@ -27,13 +27,25 @@ public final class Ranker {
   private final Selection selection;
   private final TableScan driver;
   private final UnaryOperator<Source> rest;
+  private final boolean isCheap;
 
   /** {@code rest} makes the query's rows, before they are sorted, from some driving rows. */
-  Ranker(Program program, Selection selection, TableScan driver, UnaryOperator<Source> rest) {
+  Ranker(
+      Program program,
+      Selection selection,
+      TableScan driver,
+      UnaryOperator<Source> rest,
+      boolean isCheap) {
     this.program = program;
     this.selection = selection.withDrivingKeys();
     this.driver = driver;
     this.rest = rest;
+    this.isCheap = isCheap;
+  }
+
+  /** Whether ranking adds little to a run, as where a join is cut down to a few rows. */
+  public boolean isCheap() {
+    return isCheap;
   }
 
   /** Runs the whole query. Each range joined to a driving row is recorded with that row's key. */

@@ -78,7 +78,8 @@ final class SelectPlanner {
       UnaryOperator<Source> rest =
           driving ->
               grouped ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
-      ranker = program -> new Ranker(program, selection, driver, rest);
+      boolean isCheap = select.limit() != null && join.sources().size() > 1;
+      ranker = program -> new Ranker(program, selection, driver, rest, isCheap);
     }
     return selection;
   }

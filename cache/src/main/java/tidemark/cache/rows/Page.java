@@ -93,9 +93,11 @@ final class Page {
     return prefix < lowPrefix || (prefix == lowPrefix && Arrays.compareUnsigned(key, low) < 0);
   }
 
-  /** Reads both ends of this object, for the {@link Prefetcher}. */
+  /**
+   * Reads a field of each size, and so all this object's cache lines, for the {@link Prefetcher}.
+   */
   int touch() {
-    return size + (next == null ? 0 : 1);
+    return (int) changedTs + size + (next == null ? 0 : 1);
   }
 
   boolean endsAfter(byte[] key) {
