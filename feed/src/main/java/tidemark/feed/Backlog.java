@@ -1,8 +1,9 @@
 package tidemark.feed;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.Frame;
 
@@ -10,8 +11,14 @@ import tidemark.log.Frame;
 final class Backlog {
   private static final long FRAME_OVERHEAD_BYTES = 128;
 
+  private static final Frame FORGOTTEN = new Frame(0, 0, 0, new byte[0]);
+
   private final long budgetBytes;
-  private final TreeMap<Long, Frame> byClosedTs = new TreeMap<>();
+
+  /** In order. Those before {@link #first} are forgotten, and wait to be removed together. */
+  private final List<Frame> kept = new ArrayList<>();
+
+  private int first;
   private long bytes;
   private long closedTs;
 
@@ -25,15 +32,20 @@ final class Backlog {
       clear();
     }
     closedTs = frame.closedTs();
-    byClosedTs.put(closedTs, frame);
+    kept.add(frame);
     bytes += cost(frame);
     while (bytes > budgetBytes) {
-      bytes -= cost(byClosedTs.pollFirstEntry().getValue());
+      bytes -= cost(kept.set(first++, FORGOTTEN));
+    }
+    if (first > kept.size() / 2) {
+      kept.subList(0, first).clear();
+      first = 0;
     }
   }
 
   void clear() {
-    byClosedTs.clear();
+    kept.clear();
+    first = 0;
     bytes = 0;
   }
 
@@ -45,7 +57,13 @@ final class Backlog {
   @Nullable Frame read(long afterTs, long throughTs, int maxBytes) {
     List<Frame> frames = new ArrayList<>();
     long total = 0;
-    for (Frame frame : byClosedTs.tailMap(afterTs, false).values()) {
+    int found =
+        Collections.binarySearch(
+            kept,
+            new Frame(afterTs, afterTs, 0, FORGOTTEN.encoded()),
+            Comparator.comparingLong(Frame::closedTs));
+    for (Frame frame :
+        kept.subList(Math.max(first, found >= 0 ? found + 1 : -found - 1), kept.size())) {
       total += frame.encoded().length;
       boolean enough =
           frames.isEmpty()
