@@ -25,6 +25,9 @@ public final class HeldIndex {
   /** Repeating a bulk statement on a page costs about as much as visiting this many. */
   private static final int REWRITE_WORK = 20;
 
+  /** One scan in so many brings its whole page up to date, so that busy pages soon are. */
+  private static final int SCANS_PER_REWRITE = 32;
+
   private final int id;
   private final RecentChanges log;
   private final HeldRows owner;
@@ -32,6 +35,7 @@ public final class HeldIndex {
   private long bytes;
   private long uses;
   private long lastUser;
+  private long staleScans;
   private byte[] clockHand = new byte[0];
 
   HeldIndex(int id, RecentChanges log, HeldRows owner) {
@@ -74,6 +78,25 @@ public final class HeldIndex {
   @Nullable Page pageAt(byte[] key) {
     Page page = pages.holder(key);
     return page != null && catchUp(page, Long.MAX_VALUE) ? page : null;
+  }
+
+  /**
+   * As {@link #pageAt} for the start of a range. But repeating a bulk statement on a whole page
+   * takes many times as long as a short scan, so that usually gets a copy of its own rows to read.
+   */
+  @Nullable Page pageToScan(KeyRange range) {
+    Page page = pages.holder(range.low());
+    if (page == null || page.bulkTs >= log.lastBulkTs()) {
+      return page;
+    }
+    List<IndexBulk> missed = missedBulks(page, Long.MAX_VALUE);
+    if (missed != null && !missed.isEmpty() && ++staleScans % SCANS_PER_REWRITE != 0) {
+      Page excerpt = page.excerpt(range);
+      if (excerpt != null && repeat(missed, excerpt)) {
+        return excerpt;
+      }
+    }
+    return applyBulks(page, missed, Long.MAX_VALUE) ? page : null;
   }
 
   /** The page that holds the keys just below one, brought up to date, or null. */
@@ -273,19 +296,28 @@ public final class HeldIndex {
 
   /** Applies the bulk changes up to a timestamp. Returns false if the page had to be dropped. */
   private boolean catchUp(Page page, long upToTs) {
-    return page.bulkTs >= log.lastBulkTs() || applyBulks(page, upToTs);
+    return page.bulkTs >= log.lastBulkTs() || applyBulks(page, missedBulks(page, upToTs), upToTs);
   }
 
-  private boolean applyBulks(Page page, long upToTs) {
+  /** Those that may have changed the page's rows, oldest first; null if some are forgotten. */
+  private @Nullable List<IndexBulk> missedBulks(Page page, long upToTs) {
     List<IndexBulk> bulks = log.bulksAfter(id, page.bulkTs);
+    if (bulks == null) {
+      return null;
+    }
     KeyRange range = new KeyRange(id, page.low, page.high);
-    int weightBefore = page.weight();
-    boolean known = bulks != null;
-    for (IndexBulk bulk : Objects.requireNonNullElse(bulks, List.<IndexBulk>of())) {
-      if (known && bulk.commitTs() <= upToTs && bulk.mayTouch(range)) {
-        known = repeat(bulk, page);
+    List<IndexBulk> missed = new ArrayList<>();
+    for (IndexBulk bulk : bulks) {
+      if (bulk.commitTs() <= upToTs && bulk.mayTouch(range)) {
+        missed.add(bulk);
       }
     }
+    return missed;
+  }
+
+  private boolean applyBulks(Page page, @Nullable List<IndexBulk> missed, long upToTs) {
+    int weightBefore = page.weight();
+    boolean known = missed != null && repeat(missed, page);
     resize(page.weight() - weightBefore);
     if (known) {
       page.bulkTs = Math.max(page.bulkTs, Math.min(upToTs, log.lastBulkTs()));
@@ -295,19 +327,21 @@ public final class HeldIndex {
     return known;
   }
 
-  private boolean repeat(IndexBulk bulk, Page page) {
-    RowRewrite statement = bulk.rewrite();
-    if (statement == null) {
-      return false;
+  private boolean repeat(List<IndexBulk> bulks, Page page) {
+    for (IndexBulk bulk : bulks) {
+      RowRewrite statement = bulk.rewrite();
+      if (statement == null) {
+        return false;
+      }
+      owner.addWork(REWRITE_WORK);
+      try {
+        page.rewrite(statement, bulk.commitTs());
+      } catch (SqlException e) {
+        // It succeeded at home on the same rows, so this page cannot be trusted.
+        return false;
+      }
     }
-    owner.addWork(REWRITE_WORK);
-    try {
-      page.rewrite(statement, bulk.commitTs());
-      return true;
-    } catch (SqlException e) {
-      // It succeeded at home on the same rows, so this page cannot be trusted.
-      return false;
-    }
+    return true;
   }
 
   private void put(Page page, byte[] key, byte[] row, long ts) {

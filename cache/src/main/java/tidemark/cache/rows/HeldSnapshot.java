@@ -138,9 +138,9 @@ public final class HeldSnapshot implements RowSource {
     return new Listed((descending ? then.descendingMap() : then).values());
   }
 
-  private @Nullable Page pageAt(HeldIndex index, byte[] key) {
-    Page page = prefetched == null ? null : prefetched.take(index, key);
-    return index.stillHolds(page, key) ? page : index.pageAt(key);
+  private @Nullable Page firstPage(HeldIndex index, KeyRange range) {
+    Page page = prefetched == null ? null : prefetched.take(index, range.low());
+    return index.stillHolds(page, range.low()) ? page : index.pageToScan(range);
   }
 
   private @Nullable Page enter(@Nullable Page page) {
@@ -249,7 +249,7 @@ public final class HeldSnapshot implements RowSource {
     boolean advance() {
       Page current = page;
       if (current == null) {
-        current = enter(pageAt(index, range.low()));
+        current = enter(firstPage(index, range));
         if (current == null) {
           return missing(range, false);
         }

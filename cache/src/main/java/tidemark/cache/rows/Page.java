@@ -3,6 +3,7 @@ package tidemark.cache.rows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
 import tidemark.log.KeyChange;
 import tidemark.sql.RowRewrite;
 
@@ -186,6 +187,25 @@ final class Page {
     System.arraycopy(entry.array(), 0, data, start, entry.size());
     size = newSize;
     placeMarks();
+  }
+
+  /**
+   * A copy of a range that starts in this page, as a page of its own that no index has. Null if the
+   * range goes beyond this one, or has more than a quarter of it.
+   */
+  @Nullable Page excerpt(KeyRange range) {
+    if (!endsAfter(range.high())) {
+      return null;
+    }
+    Entries entry = new Entries();
+    seek(range.low(), entry);
+    int from = entry.start;
+    while (entry.next() && entry.compareKeyTo(range.high()) < 0) {
+      if (entry.position() - from > size / 4) {
+        return null;
+      }
+    }
+    return new Page(range.low(), range.high(), data, from, entry.start, changedTs);
   }
 
   /** Repeats a bulk statement on these rows. Holes stay holes. */

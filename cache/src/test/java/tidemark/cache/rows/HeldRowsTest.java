@@ -186,7 +186,7 @@ class HeldRowsTest {
   }
 
   private boolean checkScan() {
-    KeyRange range = range(80);
+    KeyRange range = range(random.nextBoolean() ? 80 : 6);
     boolean descending = random.nextBoolean();
     long ts = random.nextInt(4) == 0 ? Math.max(1, now() - random.nextInt(30)) : now();
     HeldSnapshot snapshot = held.snapshot(ts, random::nextBoolean);

@@ -21,6 +21,7 @@ import tidemark.core.Rows;
 import tidemark.home.LogView;
 import tidemark.home.ResultKey;
 import tidemark.home.ResultStore;
+import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.ProvenResult;
 import tidemark.log.RowChange;
@@ -34,7 +35,7 @@ import tidemark.sql.Scanned;
  * Prints the thread CPU time of queries and of log following over held rows that far exceed the
  * processor's caches. It is a program, not a test. Its argument is the number of hotels. A second
  * one, a number of searches a second, times skewed searches with kept results under 3,000 writes a
- * second.
+ * second. The word {@code bulk} in its place times what follows an update of all hotels.
  */
 final class Timings {
   private static final int NIGHTS = 365;
@@ -119,11 +120,42 @@ final class Timings {
 
   public static void main(String[] arguments) {
     Timings timings = new Timings(Integer.parseInt(arguments[0]));
-    if (arguments.length > 1) {
+    if (arguments.length > 1 && arguments[1].equals("bulk")) {
+      timings.runBulk();
+    } else if (arguments.length > 1) {
       timings.runKept(Integer.parseInt(arguments[1]));
     } else {
       timings.run();
     }
+  }
+
+  private void runBulk() {
+    IntStream.range(0, 30_000).forEach(_ -> search().run());
+    KeyRange nights = new KeyRange(index("nights", 0), Keys.of(0L), Keys.of((long) hotels));
+    Call update =
+        tables.call(
+            "UPDATE nights SET price = price + 1 WHERE hotel < $1 AND night < $2",
+            (long) hotels,
+            FIRST_NIGHT + 300);
+    for (int round = 1; round <= 6; round++) {
+      BulkChange bulk = new BulkChange(ts + 1, 4, List.of(nights), List.of(), update);
+      long arrival = nanosOf(() -> log.apply(Frame.of(ts, ++ts, List.of(bulk)), all::apply));
+      long[] searches =
+          Stream.generate(this::search).limit(40).mapToLong(Timings::nanosOf).toArray();
+      long rest = nanosOf(() -> all.index(nights.indexId()).gaps(nights, 0));
+      System.out.printf(
+          "arrival %6d us; first search %6d us, the next 39 %5d us each; all other pages %4d ms%n",
+          arrival / 1000,
+          searches[0] / 1000,
+          Arrays.stream(searches).skip(1).sum() / 39_000,
+          rest / 1_000_000);
+    }
+  }
+
+  private static long nanosOf(Runnable work) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    work.run();
+    return THREADS.getCurrentThreadCpuTime() - startNanos;
   }
 
   private void runKept(int searchesPerSecond) {
