@@ -66,19 +66,30 @@ public final class HeldRows {
 
   /** Takes the next row changes of the log, which have no bulk change between them. */
   public void apply(List<KeyChange> changes) {
-    for (int from = 0; from < changes.size(); from += Prefetcher.BATCH) {
-      List<KeyChange> batch =
-          changes.subList(from, Math.min(from + Prefetcher.BATCH, changes.size()));
-      Prefetcher prefetcher = new Prefetcher(batch.size());
-      batch.forEach(change -> expect(change.indexId(), change.key(), prefetcher));
-      prefetchedSum += prefetcher.fetch();
-      for (KeyChange change : batch) {
-        HeldIndex index = indexes.get(change.indexId());
-        if (index != null) {
-          index.apply(change, prefetcher.take(index, change.key()));
+    List<KeyChange> batch = new ArrayList<>(Prefetcher.BATCH);
+    for (KeyChange change : changes) {
+      HeldIndex index = indexes.get(change.indexId());
+      if (index != null && index.directory().coverage.mayHold(change.key())) {
+        batch.add(change);
+        if (batch.size() == Prefetcher.BATCH) {
+          applyBatch(batch);
         }
       }
     }
+    if (!batch.isEmpty()) {
+      applyBatch(batch);
+    }
+  }
+
+  private void applyBatch(List<KeyChange> batch) {
+    Prefetcher prefetcher = new Prefetcher(batch.size());
+    batch.forEach(change -> expect(change.indexId(), change.key(), prefetcher));
+    prefetchedSum += prefetcher.fetch();
+    for (KeyChange change : batch) {
+      HeldIndex index = index(change.indexId());
+      index.apply(change, prefetcher.take(index, change.key()));
+    }
+    batch.clear();
   }
 
   /** Whether too much of an index is held for it to stay in the processor's cache. */

@@ -11,6 +11,8 @@ final class PageDirectory {
 
   final PageHints hints = new PageHints();
 
+  final Coverage coverage = new Coverage();
+
   private @Nullable Page first;
 
   PageDirectory() {
@@ -50,6 +52,7 @@ final class PageDirectory {
   }
 
   void insert(Page page) {
+    coverage.add(page.low, page.high);
     hints.add(page);
     Page before = floor(page.low);
     link(page, before == null ? first : before.next);
@@ -67,6 +70,9 @@ final class PageDirectory {
   void remove(Page page) {
     hints.remove(page);
     link(page.previous, page.next);
+    coverage.clearBetween(
+        page.previous == null ? null : page.previous.high,
+        page.next == null ? null : page.next.low);
     int leafPosition = leaves.floor(page.low);
     SortedRun<Page> leaf = leaves.value(leafPosition);
     leaf.remove(leaf.floor(page.low));

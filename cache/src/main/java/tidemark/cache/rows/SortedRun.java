@@ -77,9 +77,12 @@ public final class SortedRun<T> {
     return found >= 0 ? found : -found - 2;
   }
 
-  /** A binary search without branches, which the processor would guess wrong half the time. */
   private int countUpTo(long prefix) {
-    long[] sorted = prefixes;
+    return countUpTo(prefixes, size, prefix);
+  }
+
+  /** A binary search without branches, which the processor would guess wrong half the time. */
+  static int countUpTo(long[] sorted, int size, long prefix) {
     int low = 0;
     for (int length = size; length > 1; length -= length >>> 1) {
       int half = length >>> 1;

@@ -92,7 +92,7 @@ final class Timings {
     }
     for (long hotel = 0; hotel < hotels; hotel++) {
       long id = hotel;
-      for (HeldRows rows : hotel % 50 == 0 ? List.of(all, some) : List.of(all)) {
+      for (HeldRows rows : hotel / 16 % 10 == 0 ? List.of(all, some) : List.of(all)) {
         hold(
             rows,
             index("nights", 0),
@@ -214,7 +214,7 @@ final class Timings {
     List<Case> cases =
         List.of(
             new Case("a write, all rows held", 10, WRITES_PER_FRAME, () -> frame(all)),
-            new Case("a write, 2% held", 10, WRITES_PER_FRAME, () -> frame(some)),
+            new Case("a write, a tenth held", 10, WRITES_PER_FRAME, () -> frame(some)),
             new Case("4 nights", 500, 1, this::stay),
             new Case("city search", 30, 1, this::search),
             new Case("row by a long text key", 500, 1, this::ticket));
