@@ -95,6 +95,8 @@ class PatchedResultsTest {
     readAndClose(sql);
     scene.read(0, sql, write(newShop(0)));
     long runs = count("tidemark_recomputes_total");
+    // A patch meets this row, which must not pass for a spare one.
+    scene.read(0, sql, write(newShop(SHOPS + 1)));
     for (int id = 0; id < 9; id++) {
       assertEquals(runs, count("tidemark_recomputes_total"));
       long token = write("DELETE FROM shops WHERE id = " + id);
