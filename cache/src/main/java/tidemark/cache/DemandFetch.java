@@ -53,7 +53,7 @@ final class DemandFetch {
   private final Allowance rangeAllowance = new Allowance();
   private final Allowance byteAllowance = new Allowance();
   private final Set<KeyRange> underWay = new HashSet<>();
-  private double usualRangeBytes;
+  private double usualRangeBytes = MAX_RANGE_BYTES;
 
   DemandFetch(CacheParts parts, HoldingPlan plan, RowFetcher fetcher) {
     this.parts = parts;

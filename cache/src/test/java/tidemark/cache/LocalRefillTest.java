@@ -2,6 +2,7 @@ package tidemark.cache;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.cache.Scene.cheapest;
 import static tidemark.cache.Scene.price;
 import static tidemark.cache.Scene.text;
@@ -195,6 +196,25 @@ class LocalRefillTest {
       assertLocal(
           "[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(node, cheapest(city, 30), 0));
     }
+  }
+
+  @Test
+  void rowsThatDoNotFitAreFetchedAtAnEvenPace() {
+    // It replaces a twentieth of its rows a second, which is about one hotel's nights.
+    Scene scene = warm(1, 32 << 10);
+    List<Long> fetchedEachSecond = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      long before = scene.fetchedRanges();
+      for (int hotel = 0; hotel < 100; hotel++) {
+        scene.ask(0, price(hotel, 20 + second), 0, 0);
+        scene.pass(10);
+      }
+      fetchedEachSecond.add(scene.fetchedRanges() - before);
+    }
+    assertTrue(fetchedEachSecond.stream().allMatch(ranges -> ranges <= 4), "" + fetchedEachSecond);
+    assertTrue(
+        fetchedEachSecond.stream().filter(ranges -> ranges > 0).count() >= 10,
+        "" + fetchedEachSecond);
   }
 
   @Test

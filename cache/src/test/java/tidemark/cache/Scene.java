@@ -150,6 +150,10 @@ final class Scene {
     return (long) dbMetrics.value("tidemark_home_rationed_total", "site", SITE);
   }
 
+  long fetchedRanges() {
+    return (long) dbMetrics.value("tidemark_home_fetches_total", "site", SITE);
+  }
+
   long readsShedByHome() {
     return (long) dbMetrics.value("tidemark_home_shed_total", "site", SITE);
   }
