@@ -93,6 +93,11 @@ final class FetchAhead {
     return round <= busyThroughRound;
   }
 
+  /** Whether a whole round has found nothing missing. */
+  boolean isSettled() {
+    return gapsSeenInRound < round - 1;
+  }
+
   /** Something has changed that may have left gaps: go once all the way round, quickly. */
   void wake() {
     busyThroughRound = round + 1;
@@ -105,7 +110,7 @@ final class FetchAhead {
    * @param periods how many steps were due since the last
    */
   void step(long periods) {
-    boolean fetching = gapsSeenInRound >= round - 1;
+    boolean fetching = !isSettled();
     stride = fetching ? Math.clamp(periods, 1, MAX_STRIDE) : 1;
     if (planVersion != plan.version()) {
       planVersion = plan.version();

@@ -139,7 +139,11 @@ final class Holdings {
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     results.setBudget(settings.resultBytes(rows.bytes()));
     boolean busy = fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
-    long delayNanos = busy ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
+    boolean atRest =
+        fetchAhead.isSettled()
+            && holeRefresh.count() == 0
+            && rows.bytes() <= settings.settledRowBytes();
+    long delayNanos = busy ? BUSY_STEP_NANOS : atRest ? PLAN_PERIOD_NANOS : IDLE_STEP_NANOS;
     stepDueNanos = nowNanos + delayNanos;
     parts.scheduler().schedule(delayNanos, this::upkeep);
   }
