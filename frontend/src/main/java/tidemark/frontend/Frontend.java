@@ -48,7 +48,12 @@ public final class Frontend {
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
 
-  /** Of up to 64 KiB each. Every other client waits while one is being read. */
+  /** A buffer that had shrunk to fit short requests would cut a longer one in two. */
+  private static final int MIN_READ_BYTES = 2 << 10;
+
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** Every other client waits while one is being read. */
   private static final int READS_PER_TURN = 2;
 
   /** Event loops for SQL connections alone, and how sessions on each of them reach the backend. */
@@ -150,7 +155,8 @@ public final class Frontend {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                    .maxMessagesPerRead(READS_PER_TURN))
             .childHandler(port)
             .bind(address)
             .awaitUninterruptibly();

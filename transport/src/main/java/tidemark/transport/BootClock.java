@@ -1,5 +1,6 @@
 package tidemark.transport;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -33,20 +34,34 @@ final class BootClock {
                   ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
               Linker.Option.critical(true));
 
+  /** Every read asks the time, so each thread keeps the place where the answer is written. */
+  private static final FastThreadLocal<Timespec> TIMESPEC =
+      new FastThreadLocal<>() {
+        @Override
+        protected Timespec initialValue() {
+          return new Timespec();
+        }
+      };
+
+  private static final class Timespec {
+    final long[] fields = new long[2];
+    final MemorySegment segment = MemorySegment.ofArray(fields);
+  }
+
   private BootClock() {}
 
   /** May be called from any thread. */
   static long nowNanos() {
-    long[] timespec = new long[2];
+    Timespec timespec = TIMESPEC.get();
     int status;
     try {
-      status = (int) CLOCK_GETTIME.invokeExact(CLOCK_ID, MemorySegment.ofArray(timespec));
+      status = (int) CLOCK_GETTIME.invokeExact(CLOCK_ID, timespec.segment);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (status != 0) {
       throw new IllegalStateException("this system has no clock " + CLOCK_ID);
     }
-    return timespec[0] * Scheduler.SECONDS + timespec[1];
+    return timespec.fields[0] * Scheduler.SECONDS + timespec.fields[1];
   }
 }

@@ -27,6 +27,9 @@ final class Output {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  /** The CommandComplete of a query, by its number of rows. */
+  private static final byte[][] SELECTED = selected(128);
+
   private ByteWriter out;
   private int messageStart;
 
@@ -118,6 +121,24 @@ final class Output {
   }
 
   void commandComplete(String tag, long count) {
+    if (count >= 0 && count < SELECTED.length && tag.equals("SELECT")) {
+      raw(SELECTED[(int) count]);
+    } else {
+      encodeCommandComplete(tag, count);
+    }
+  }
+
+  private static byte[][] selected(int counts) {
+    byte[][] messages = new byte[counts][];
+    for (int count = 0; count < counts; count++) {
+      Output message = new Output(32);
+      message.encodeCommandComplete("SELECT", count);
+      messages[count] = message.since(0);
+    }
+    return messages;
+  }
+
+  private void encodeCommandComplete(String tag, long count) {
     begin('C');
     for (int i = 0; i < tag.length(); i++) {
       int8(tag.charAt(i));
