@@ -345,11 +345,12 @@ public final class HeldIndex {
   }
 
   private void put(Page page, byte[] key, byte[] row, long ts) {
-    int weightBefore = page.weight();
+    // Not the page's weight, which would wait for its low key to come from memory.
+    int bytesBefore = page.data.length;
     page.put(key, row);
     page.changedTs = Math.max(page.changedTs, ts);
     Page upper = page.maybeSplit();
-    resize(page.weight() - weightBefore);
+    resize(page.data.length - bytesBefore);
     if (upper != null) {
       add(upper);
     }
