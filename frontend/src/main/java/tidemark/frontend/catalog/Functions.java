@@ -60,6 +60,8 @@ final class Functions {
         "pg_encoding_to_char", TEXT, 1, (_, v) -> integer(v[0]) == SystemTables.UTF8 ? "UTF8" : "");
     define("pg_table_is_visible pg_type_is_visible", BOOLEAN, 1, (_, _) -> true);
     define("pg_is_other_temp_schema pg_relation_is_publishable", BOOLEAN, 1, (_, _) -> false);
+    // No table is a partition.
+    define("pg_partition_ancestors", TEXT, 1, (_, _) -> null);
     // There are no comments, and a cache does not know the sizes.
     define("obj_description col_description shobj_description", TEXT, 1, (_, _) -> null);
     define(
@@ -89,6 +91,12 @@ final class Functions {
     define("upper", TEXT, 1, (_, v) -> Comparisons.upper(text(v[0])));
     define("btrim", TEXT, 2, (_, v) -> trim(text(v[0]), text(v[1])));
     define("replace", TEXT, 3, Functions::replace);
+    define(
+        "array_length",
+        SqlType.INTEGER,
+        2,
+        (_, v) ->
+            integer(v[1]) != 1 || list(v[0]).isEmpty() ? null : (Object) (long) list(v[0]).size());
     define("array_to_string", TEXT, 2, (run, v) -> joinText(run, list(v[0]), v[1]));
   }
 

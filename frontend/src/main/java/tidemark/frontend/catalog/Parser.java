@@ -59,6 +59,10 @@ final class Parser {
   }
 
   private Block block() {
+    if (words.take("values", "(")) {
+      List<Item> row = closedBy(")", words.list(() -> new Item(expression(), null)));
+      return new Block(false, row, List.of(), TRUE, List.of());
+    }
     words.expect("select");
     boolean distinct = words.take("distinct");
     List<Item> items = words.list(() -> new Item(expression(), alias()));

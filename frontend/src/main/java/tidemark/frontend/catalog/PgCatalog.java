@@ -66,6 +66,7 @@ final class PgCatalog {
               oid:int conname contype conrelid:int conindid:int conkey:int2[] connamespace:int=2200
               condeferrable:bool=f condeferred:bool=f convalidated:bool=t conparentid:int=0
               contypid:int=0 confrelid:int=0 confkey:int2[]=null confupdtype= confdeltype=
+              connoinherit:bool=f conislocal:bool=t coninhcount:int=0
               """,
                   PgCatalog::constraints)),
           entry(

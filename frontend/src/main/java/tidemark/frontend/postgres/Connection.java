@@ -105,8 +105,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
     end();
+    super.channelInactive(context);
   }
 
   @Override

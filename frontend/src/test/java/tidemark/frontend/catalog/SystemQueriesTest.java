@@ -66,6 +66,20 @@ class SystemQueriesTest {
     assertEquals("[a!,b!, character varying][b!,a!, character varying]", run(QUERIES.get(2)));
   }
 
+  @Test
+  void psql18sSyntaxIsUnderstood() {
+    assertEquals(
+        "[2, null]",
+        run(
+            "select array_length(conkey, 1), array_length(conkey, 2) from pg_constraint where not connoinherit"));
+    assertEquals(
+        "[t]",
+        run(
+            """
+      select relname from pg_class
+      where oid in (select pg_partition_ancestors(1) union all values ('t'::regclass))"""));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
