@@ -26,6 +26,9 @@ final class LocalRuns {
   /** A run that reads this many rows costs more than keeping its result. */
   private static final int COSTLY_ROWS = 32;
 
+  /** Below this, a patch costs about as much as a whole run. */
+  private static final int PATCHED_COST = COSTLY_ROWS + 150;
+
   private final Refills refills;
   private final Popularity popularity = new Popularity();
   private final LongAdder recomputes;
@@ -54,7 +57,7 @@ final class LocalRuns {
     Ranker ranker = query.ranker();
     // Many results are never closed, so a costly ranking waits until this one has been.
     Ranking ranking =
-        ranker != null && (kept != null || ranker.isCheap())
+        ranker != null && (ranker.isCheap() || (kept != null && kept.cost() >= PATCHED_COST))
             ? rank(ranker, demand.call, snapshot, scanned)
             : null;
     ResultRows rows;

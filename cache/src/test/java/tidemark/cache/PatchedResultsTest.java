@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import tidemark.sql.MemoryTables;
  * -Dpatch.seeds=N} runs more seeds.
  */
 class PatchedResultsTest {
-  private static final int SHOPS = 80;
+  private static final int SHOPS = 160;
   private static final int DAYS = 6;
   private static final int STEPS = 400;
   private static final long ROOMY = 1 << 24;
@@ -51,9 +52,9 @@ class PatchedResultsTest {
               + "WHERE s.town = 1 AND d.day < 3 ORDER BY d.price NULLS FIRST LIMIT 5",
           "SELECT s.id, d.day, p.name FROM shops s LEFT JOIN sales d ON d.shop = s.id AND d.day = 4"
               + " LEFT JOIN shops p ON p.id = d.units WHERE s.town = 0",
-          "SELECT s.id, d.units" + JOIN + "WHERE s.id < 30 AND d.day = 0 ORDER BY s.id DESC",
-          "SELECT id, name FROM shops WHERE town = 1 AND name <> 'b' ORDER BY name DESC LIMIT 3",
-          "SELECT shop, day, price FROM sales WHERE shop < 20 ORDER BY weight, price DESC LIMIT 2");
+          "SELECT s.id, d.units" + JOIN + "WHERE s.id < 70 AND d.day = 0 ORDER BY s.id DESC",
+          "SELECT id, name FROM shops WHERE id >= 0 AND name <> 'b' ORDER BY name DESC LIMIT 3",
+          "SELECT shop, day, price FROM sales WHERE shop < 50 ORDER BY weight, price DESC LIMIT 2");
 
   private final MemoryTables model = new MemoryTables();
 
@@ -91,7 +92,7 @@ class PatchedResultsTest {
   @Test
   void aResultIsRunAgainOnlyOnceItsSpareRowsAreUsedUp() {
     start(0, ROOMY);
-    String sql = "SELECT id FROM shops WHERE id >= 0 ORDER BY id % 100 LIMIT 2";
+    String sql = "SELECT id FROM shops WHERE id >= 0 ORDER BY id % 1000 LIMIT 2";
     readAndClose(sql);
     scene.read(0, sql, write(newShop(0)));
     long runs = count("tidemark_recomputes_total");
@@ -110,7 +111,7 @@ class PatchedResultsTest {
     start(0, ROOMY);
     apply(newShop(1000));
     String sql =
-        "SELECT d.day, d.note" + JOIN + "WHERE s.id >= 70 ORDER BY d.day DESC LIMIT 80 OFFSET 3";
+        "SELECT d.day, d.note" + JOIN + "WHERE s.id >= 150 ORDER BY d.day DESC LIMIT 80 OFFSET 3";
     assertEquals(model.execute(sql).toString(), Scene.text(scene.read(0, sql, write(newShop(0)))));
     long before = patches();
     long token = write("DELETE FROM sales WHERE shop = 1000 AND day = 90");
@@ -121,7 +122,7 @@ class PatchedResultsTest {
   @Test
   void onlyAnErrorThatAWholeRunRaisesReachesTheClient() {
     start(0, ROOMY);
-    String spared = "SELECT 10 / (5 - id) FROM shops WHERE id >= 0 ORDER BY id % 100 LIMIT 1";
+    String spared = "SELECT 10 / (5 - id) FROM shops WHERE id >= 0 ORDER BY id % 1000 LIMIT 1";
     readAndClose(spared);
     ReadResult result = scene.read(0, spared, write(newShop(0)));
     assertEquals("[[2]]", Scene.text(result));
@@ -148,10 +149,14 @@ class PatchedResultsTest {
             .formatted("x".repeat(1_400)));
     for (int shop = 0; shop < SHOPS; shop++) {
       apply(newShop(shop));
+      List<String> sales = new ArrayList<>();
       for (int day = 0; day < DAYS; day++) {
         if (shop % 10 != 0 && random.nextInt(5) > 0) {
-          apply(newSale(shop, day));
+          sales.add(sale(shop, day));
         }
+      }
+      if (!sales.isEmpty()) {
+        apply(newSales(sales));
       }
     }
     long token = write(newShop(SHOPS));
@@ -196,7 +201,7 @@ class PatchedResultsTest {
       case 1 ->
           "UPDATE shops SET %s WHERE id = %d"
               .formatted(pick("town = " + town(), "name = " + name()), shop);
-      case 2, 3 -> newSale(shop, day);
+      case 2, 3 -> newSales(List.of(sale(shop, day)));
       case 4 -> "DELETE FROM sales" + sale;
       case 5, 6 -> "UPDATE sales SET units = " + units() + sale;
       case 7 -> "UPDATE sales SET price = " + price() + sale;
@@ -216,9 +221,13 @@ class PatchedResultsTest {
         .formatted(shop, town(), name());
   }
 
-  private String newSale(int shop, int day) {
-    return "INSERT INTO sales (shop, day, units, price, weight) VALUES (%d, %d, %s, %s, %s) ON CONFLICT DO NOTHING"
-        .formatted(shop, day, units(), price(), weight());
+  private static String newSales(List<String> rows) {
+    return "INSERT INTO sales (shop, day, units, price, weight) VALUES %s ON CONFLICT DO NOTHING"
+        .formatted(String.join(", ", rows));
+  }
+
+  private String sale(int shop, int day) {
+    return "(%d, %d, %s, %s, %s)".formatted(shop, day, units(), price(), weight());
   }
 
   private String town() {

@@ -203,6 +203,11 @@ public final class ProvenResult {
     return query.equals(otherQuery) && Arrays.equals(arguments, otherArguments);
   }
 
+  /** What replacing it costs, in changes looked at or rows read. */
+  public int cost() {
+    return maxSteps;
+  }
+
   public String timeZone() {
     return call.timeZone();
   }

@@ -23,11 +23,15 @@ public final class Ranker {
   /** Redoing a driving row by itself costs about this many times its share of a whole run. */
   private static final int PATCH_COST_FACTOR = 2;
 
+  /** With no join, redoing a row costs about as much as scanning this many. */
+  private static final int SCANNED_ROWS_PER_PATCH = 16;
+
   private final Program program;
   private final Selection selection;
   private final TableScan driver;
   private final UnaryOperator<Source> rest;
-  private final boolean isCheap;
+  private final boolean joins;
+  private final boolean isLimited;
 
   /** {@code rest} makes the query's rows, before they are sorted, from some driving rows. */
   Ranker(
@@ -35,17 +39,19 @@ public final class Ranker {
       Selection selection,
       TableScan driver,
       UnaryOperator<Source> rest,
-      boolean isCheap) {
+      boolean joins,
+      boolean isLimited) {
     this.program = program;
     this.selection = selection.withDrivingKeys();
     this.driver = driver;
     this.rest = rest;
-    this.isCheap = isCheap;
+    this.joins = joins;
+    this.isLimited = isLimited;
   }
 
   /** Whether ranking adds little to a run, as where a join is cut down to a few rows. */
   public boolean isCheap() {
-    return isCheap;
+    return joins && isLimited;
   }
 
   /** Runs the whole query. Each range joined to a driving row is recorded with that row's key. */
@@ -70,7 +76,9 @@ public final class Ranker {
         });
     // Merged ranges cover rows that the query's conditions leave out.
     boolean isExact = scanned.size() < Limits.RANGES_PER_SCAN;
-    return built.finishRun(isExact ? 1 + run.drivingRows / PATCH_COST_FACTOR : 0);
+    long worthPatching =
+        joins ? run.drivingRows / PATCH_COST_FACTOR : run.rowsVisited() / SCANNED_ROWS_PER_PATCH;
+    return built.finishRun(isExact ? 1 + (int) worthPatching : 0);
   }
 
   /**

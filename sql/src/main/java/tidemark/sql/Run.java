@@ -130,6 +130,10 @@ final class Run {
     }
   }
 
+  long rowsVisited() {
+    return rowsVisited;
+  }
+
   Memory memory() {
     return new Memory();
   }

@@ -78,8 +78,9 @@ final class SelectPlanner {
       UnaryOperator<Source> rest =
           driving ->
               grouped ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
-      boolean isCheap = select.limit() != null && join.sources().size() > 1;
-      ranker = program -> new Ranker(program, selection, driver, rest, isCheap);
+      boolean joins = join.sources().size() > 1;
+      ranker =
+          program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
     }
     return selection;
   }

@@ -48,6 +48,8 @@ final class Timings {
       SELECT h.id, h.name, sum(n.price) AS total FROM hotels h JOIN nights n ON n.hotel = h.id
       WHERE h.city = $1 AND n.night >= $2 AND n.night < $3 AND n.rooms > 0
       GROUP BY h.id, h.name HAVING count(*) = $4 ORDER BY total, h.id LIMIT 20""";
+  private static final String CHEAPEST =
+      "SELECT night, price FROM nights WHERE hotel = $1 ORDER BY price LIMIT 10";
   private static final int ROUNDS = 300;
   private static final long FIRST_NIGHT = 10_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -61,6 +63,7 @@ final class Timings {
   private final LogView log;
   private final HeldRows all;
   private final HeldRows some;
+  private final ResultStore cheapest = new ResultStore(1 << 26);
   private long ts = 1;
 
   private Timings(int hotels) {
@@ -217,6 +220,8 @@ final class Timings {
             new Case("a write, a tenth held", 10, WRITES_PER_FRAME, () -> frame(some)),
             new Case("4 nights", 500, 1, this::stay),
             new Case("city search", 30, 1, this::search),
+            new Case("top 10 of 365", 50, 1, () -> query(CHEAPEST, random.nextLong(hotels))),
+            new Case("top 10 of 365, patched", 50, 1, this::patchOfCheapest),
             new Case("row by a long text key", 500, 1, this::ticket));
     Map<String, List<Long>> results = new LinkedHashMap<>();
     for (int round = 0; round < 2 * ROUNDS; round++) {
@@ -269,6 +274,14 @@ final class Timings {
   private Runnable search() {
     long night = checkIn();
     return query(SEARCH, random.nextLong(hotels / HOTELS_PER_CITY), night, night + 4, 4);
+  }
+
+  private Runnable patchOfCheapest() {
+    long hotel = random.nextLong(hotels);
+    Call call = tables.call(CHEAPEST, hotel);
+    serve(call, cheapest);
+    frame(all, 2, () -> hotel).run();
+    return () -> serve(call, cheapest);
   }
 
   private Runnable ticket() {
