@@ -3,6 +3,8 @@ package tidemark.frontend;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.netty.channel.EventLoop;
@@ -28,6 +30,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+import tidemark.frontend.clients.Client;
+import tidemark.frontend.clients.Clients;
 
 /** A SQL port on two loops of its own, which take connections in turn. */
 @Timeout(30)
@@ -91,6 +96,24 @@ class SqlLoopsTest {
       busy.commit();
       drained.get();
     }
+  }
+
+  @Test
+  void theLimitOnConnectionsIsShared() {
+    Client client =
+        new Client() {
+          @Override
+          public void closeWhenIdle() {}
+
+          @Override
+          public void evict(SqlException reason) {}
+        };
+    Clients first = new Clients(1, 1 << 20, Metrics.NONE);
+    Clients second = first.beside();
+    Clients.Account only = first.admit(client);
+    assertNull(second.admit(client));
+    only.close();
+    assertNotNull(second.admit(client));
   }
 
   private boolean holdsNothing(EventLoop loop) {
