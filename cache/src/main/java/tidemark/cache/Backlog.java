@@ -10,7 +10,7 @@ final class Backlog {
   private static final long PROBE_NANOS = 10 * Scheduler.MILLIS;
 
   /** A timer that is later than this has waited behind a queue. */
-  private static final long LATE_NANOS = 50 * Scheduler.MILLIS;
+  private static final long LATE_NANOS = 10 * Scheduler.MILLIS;
 
   /** Late timers in a row, and the time that they must span, for a queue to be a standing one. */
   private static final int STANDING_PROBES = 2;

@@ -52,6 +52,11 @@ final class Refills {
     this.resolver = resolver;
   }
 
+  /** The reads that wait for a neighbour or for home. */
+  int waiting() {
+    return waiterCount;
+  }
+
   boolean isRunning(ResultKey key) {
     return running.containsKey(key);
   }

@@ -21,6 +21,11 @@ import tidemark.sql.Scanned;
  * while it is refilled; by a refill.
  */
 final class Resolver {
+  /**
+   * Nothing is shed below this. So few clients are slowed by their own waiting, and cannot pile up.
+   */
+  private static final int FEW_REFILLS = 256;
+
   private final LogWait logWait;
   private final Forwarder forwarder;
   private final Activity activity;
@@ -48,7 +53,7 @@ final class Resolver {
   void resolve(Demand demand) {
     Holdings held = holdings;
     if (held == null || !demand.floor.proved() || !held.isIn(demand.floor.history())) {
-      sendHome(demand);
+      forwarder.toHome(demand, demand.sink);
       return;
     }
     LogView log = held.log;
@@ -68,7 +73,7 @@ final class Resolver {
       }
     }
     if (query == null || key == null) {
-      sendHome(demand);
+      forwarder.toHome(demand, demand.sink);
       return;
     }
     List<Gap> gaps =
@@ -86,19 +91,14 @@ final class Resolver {
     }
   }
 
-  private void sendHome(Demand demand) {
-    if (!shed(demand)) {
-      forwarder.toHome(demand, demand.sink);
-    }
-  }
-
   /**
    * Refuses a client's read that would have to leave an overloaded node. Passing one on costs
    * several times what an answer from here does, and one that has been elsewhere is already paid
    * for.
    */
   private boolean shed(Demand demand) {
-    boolean sheds = demand.source == Source.NODE && backlog.isTooLong();
+    boolean sheds =
+        demand.source == Source.NODE && refills.waiting() >= FEW_REFILLS && backlog.isTooLong();
     if (sheds) {
       demand.sink.fail(
           new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));

@@ -18,16 +18,12 @@ import tidemark.home.HomeLimits;
 class OverloadTest {
   private static final int BUDGET = 300;
 
-  private final Scene scene =
-      new Scene(
-          3,
-          new CacheSettings(1 << 24, Set.of(), Set.of(), false),
-          new HomeLimits(BUDGET, 1 << 20, 1 << 20));
+  private Scene scene = Scene.resultsOnly(3);
   private int nextNight;
 
   @Test
   void aSiteOverItsBudgetRefusesTheExcessWithoutAskingHome() {
-    scene.loadHotels();
+    useATightBudget();
     List<Pending<ReadResult>> reads = missFor(1_000, 2);
     long forwardedBefore = scene.forwardedReads();
     long rationedBefore = scene.rationedReads();
@@ -45,7 +41,7 @@ class OverloadTest {
 
   @Test
   void rationingEndsWithTheOverload() {
-    scene.loadHotels();
+    useATightBudget();
     missFor(2_000, 2);
     missFor(1_000, 5);
     List<Pending<ReadResult>> reads = missFor(2_000, 5);
@@ -59,30 +55,56 @@ class OverloadTest {
     for (int i = 0; i < 3; i++) {
       scene.read(0, price(1, 0), 0);
     }
-    List<Pending<ReadResult>> misses = new ArrayList<>();
-    for (int turn = 0; turn < 5; turn++) {
-      scene.process(0).pause();
-      scene.pass(200);
-      misses.add(scene.ask(0, miss(), 0, 0));
-      assertEquals("[[101]]", text(scene.ask(0, price(1, 0), 0, 0).value));
-      scene.process(0).resume();
+    List<Pending<ReadResult>> first = missInALongTurn(300, 200);
+    List<Pending<ReadResult>> last = first;
+    for (int turn = 0; turn < 4; turn++) {
+      last = missInALongTurn(300, 200);
     }
     Pending<ReadResult> earlyInATurn = scene.ask(0, miss(), 0, 0);
-    assertEquals("53000", misses.getLast().error.state());
-    assertEquals("[]", text(scene.await(misses.getFirst())));
+    scene.process(0).pause();
+    scene.pass(50);
+    assertEquals("[[101]]", text(scene.ask(0, price(1, 0), 0, 0).value));
+    scene.process(0).resume();
+
+    assertEquals("53000", last.getLast().error.state());
+    assertEquals("[]", text(scene.await(first.getLast())));
     assertEquals("[]", text(scene.await(earlyInATurn)));
+  }
+
+  @Test
+  void aFewClientsAreNeverShed() {
+    scene.loadHotels();
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int turn = 0; turn < 10; turn++) {
+      reads.addAll(missInALongTurn(10, 200));
+    }
+    reads.forEach(read -> assertEquals("[]", text(scene.await(read))));
   }
 
   @Test
   void onePauseShedsNothing() {
     scene.loadHotels();
-    Pending<ReadResult> before = scene.ask(0, miss(), 0, 0);
+    List<Pending<ReadResult>> reads = missInALongTurn(280, 1);
+    reads.addAll(missInALongTurn(10, 700));
+    reads.forEach(read -> assertEquals("[]", text(scene.await(read))));
+  }
+
+  /** Node 0 runs no timer for a while, and then comes to these reads. */
+  private List<Pending<ReadResult>> missInALongTurn(int count, int millis) {
     scene.process(0).pause();
-    scene.pass(800);
-    Pending<ReadResult> after = scene.ask(0, miss(), 0, 0);
+    scene.pass(millis);
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      reads.add(scene.ask(0, miss(), 0, 0));
+    }
     scene.process(0).resume();
-    assertEquals("[]", text(scene.await(before)));
-    assertEquals("[]", text(scene.await(after)));
+    return reads;
+  }
+
+  private void useATightBudget() {
+    CacheSettings settings = new CacheSettings(1 << 24, Set.of(), Set.of(), false);
+    scene = new Scene(3, settings, new HomeLimits(BUDGET, 1 << 20, 1 << 20));
+    scene.loadHotels();
   }
 
   private String miss() {
