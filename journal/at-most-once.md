@@ -36,6 +36,9 @@ still until the clock caught up, perhaps for a year. Nothing would expire, the o
 their memory limit, and writes would be refused for good. So while the clock is behind, timestamps
 advance at seven eighths of elapsed time.
 
+The sender's idea of the time matters too. A follower that was far behind in the log dated its clients'
+writes so early that they arrived expired; see [replication](replication.md#loads-that-outrun-a-replica).
+
 ## What the simulator found
 
 Both were about restores, which I had treated as a clean break.

@@ -27,6 +27,39 @@ crashes and failovers, and replays the commits one by one to the same answers an
 Ten times the rows took nine times as long: 7.8 and 8.2 s, against 0.75 to 0.98 s in the same run,
 with the small writes' p99 at 32 and 53 ms.
 
+## Ten times the size, every ten seconds
+
+One update of 3 million rows took 8 s, and under traffic more than the 10 s between them. Then the next
+had started on a snapshot without it, did all its work, lost, and ran again, so once behind they never
+caught up. Both halves were changed (`c05747a`).
+
+**Cheaper.** The general path gathers all old and new rows, and then puts each in a tree. A statement of
+each row by itself needs neither. Run over an empty table it names its ranges, and no row outside them
+can matter to it, or caching its like would be unsound. The samples kept for layouts cut those ranges
+into pieces of some 16,000 rows. Four threads rewrite and pack them, and the packed runs are merged,
+mostly by passing whole chunks on.
+
+**In turn.** Statements whose ranges overlap wait in a line of 64. Which ones are large is not known up
+front: a scan of the whole table may change five rows, and should not wait behind a bulk update that it
+does not disturb. So one that finds the turn taken runs anyway, and joins the line when it has changed
+over 2,000 rows. Refusing large updates outright was the other way; it was not needed. Carrying one bulk
+update past another, row by row, would cost as much as running it again (reasoned).
+
+A whole cluster on seven cores, under the bulk scenario with one far node; one run of each:
+
+| | before | after |
+|---|---|---|
+| one update of 300,000 rows, s | 1.0 (0.84-1.16) | 0.39 (0.35-0.51) |
+| one of 3,000,000, s | 8.2 (7.7-8.9) | 3.2 (2.7-3.6) |
+| rise in live heap for each, MB | 38, 385 | 24, 188 |
+| twelve of those, 10 s apart: committed | 8 | 12 |
+| their median and worst, s | 30, 53 | 4.3, 4.8 |
+| p99 of other commits, ms | 459 | 29 |
+| database resident, GiB | 10.5 | 7.4 |
+
+The first three rows are from the replica alone, and its times are of three runs. About 40% of what remains is
+RocksDB's iterator, and a quarter the small tree of each piece.
+
 ## Not stalling
 
 The rows are sorted, packed and sent ahead, one 256 KB chunk to a batch, and the commit names them.
@@ -53,6 +86,11 @@ Those checks were also half of the workers' time, 4.8 µs a row in all. Rows mos
 one look ahead now finds the next stored key and vouches for everything before it: 2.5 µs a row. Eight
 loaders then reached 1.08 million rows a second over 40 million rows, and 0.87 million in a shorter run.
 The one folding thread is the next limit, at 0.6 to 0.8 µs a row.
+
+A load beside others was once seen to spin for minutes in that look ahead. A seek steps over every key
+that is newer than its snapshot, and the look has no upper bound, so each can cross millions of rows that
+other loads have added. Looking now has a budget of 2 µs a row (`b9017d0`). The cause is reasoned from a
+thread dump; the hang was not reproduced.
 
 ## Describing the change
 

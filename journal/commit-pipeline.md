@@ -33,10 +33,23 @@ three replicas at 30,000 commits/s and Ratis's metadata entries off, p50 was 9 m
 5 ms with two and 8 ms with four; the first and last runs met a busier machine, so only "two is
 enough" is safe to conclude.
 
-The wait is not the disk. `fdatasync` took 0.35 ms, yet a commit at 1,000 a second took 4.2 ms, and
-4.2 ms on tmpfs as well. The profile spreads it over the dozen thread hand-overs of a Ratis round
-trip, each of them costly in a virtual machine. At 30,000 a second p99 was 11 to 25 ms here, above the
-10 ms aimed for.
+That holds only while replicas answer at once. With each follower's reply delayed by 2.6 ms, as on our
+separate machines, a commit waits for a free place for a good part of a round trip. At 10,000 commits/s,
+four samples of 5 s each, on a busy machine:
+
+| in flight | p50, ms | p90, ms |
+|---|---|---|
+| two | 7.1 to 9.0 | 9.1 to 11.5 |
+| six | 4.9 to 5.9 | 6.5 to 7.9 |
+| **two, and up to six if a millisecond apart** (`97d416a`) | 4.9 to 5.3 | 5.7 to 6.3 |
+
+The spacing also keeps batches from multiplying where replicas are near. A batch costs a replica
+roughly half a millisecond of CPU in wake-ups, whatever it holds. What else a commit waits for is in
+[replication](replication.md#the-tail-of-a-commit).
+
+On those machines the leader could handle only about 40,000 packets a second, and a cache sent one for
+nearly every write. A node now sends its writes at most every 0.5 ms (`c05d657`). A lone write does not
+wait. The saving is reasoned, not measured apart from the other changes.
 
 RocksDB runs without its own log. Its column families flush together and each entry's index is stored
 with its edits, so after a crash the Raft log is replayed from wherever the flush ended.
@@ -47,8 +60,30 @@ with its edits, so after a crash the Raft log is replayed from wherever the flus
 commits/s against PostgreSQL's 10,500 and 11,100: 1.2 times, where the aim is 2. The store was not the
 limit. With `pgbench` on the replica's own SQL port, the node's one event loop was 78% busy, half of
 that in `sendto` for one reply to each client, while the sequencer was 16% busy and the process used
-1.7 of its 4 cores. More would take a second event loop for that port, or clients that come through
-caches, whose messages to home share one connection.
+1.7 of its 4 cores.
+
+| 4 cores, `pgbench` on 3 others, a busy machine; runs of 5 s | commits/s, 128 clients | 512 clients |
+|---|---|---|
+| one event loop (`75cc3ac`), three runs | 16,000 to 18,000 | 18,000 to 21,000 |
+| two loops for the SQL port, and the changes to Ratis (`c05d657`), three runs | 21,000 to 29,000 | 34,000 to 43,000 |
+| one `sendto` for each commit (`9e8d1a7`), four runs | 20,000 to 32,000 | 35,000 to 43,000 |
+
+The last step is lost in the noise of those rates. It cut the kernel's time, client included, from 2.6
+cores to 1.8.
+
+Sessions on the extra loops hand their requests to the node's loop, a turn's worth at a time, so the
+protocol state still has one thread. The limit on connections is shared between the loops, and a cancel
+request finds its connection on any of them. The memory for connections is divided instead: a shared
+pool would need one loop to close another's greediest client.
+
+"One reply to each client" was my mistake. The profile of the new loops showed `sendto` under the read
+handler as well: `BindComplete` left alone as soon as the `Execute` had to wait. The same happened at
+caches, for every write and every forwarded read. It is now held until the answer, unless a `Sync` or a
+`Flush` has come before it.
+
+What is left in a commit is the kernel's socket work and about 11 µs in RocksDB's `get`, most of it
+cache misses. Huge pages for `malloc` and a memtable of 16 MB each changed the threads' CPU by a tenth or
+less in one run, and the smaller memtable added a quarter of a core of compaction. Neither was kept.
 
 ## Checking reads made at a cache
 

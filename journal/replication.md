@@ -33,8 +33,50 @@ those entries. I found this by reading Ratis's election code, not by seeing it h
 keeps such a replica from voting or standing until it has applied what was committed when it first
 heard from a leader. Founders know themselves by an election among empty logs.
 
-With that guard Ratis's metadata entries may be unnecessary. Turning them off took p50 from 4.2 to
-3.1 ms at 1,000 commits/s and changed nothing measurable at 30,000, so they stay as a second guard.
+Ratis's metadata entries record the commit index, which is what makes a restarted candidate discount
+an empty voter. Such a voter now refuses by itself, so they are off.
+
+## The tail of a commit
+
+At 30,000 commits/s the p99 was over 10 ms, and I had put that down to thread hand-overs. They explain
+the median. For the tail I printed every batch that took over 8 ms, with its place in the log. They
+were at 87.98, 91.98, 95.98, 99.98 MB: Ratis extends its file 4 MB at a time, by writing it, and the
+next commit's sync pays. Every replica does so at the same entry, so a majority does not hide it.
+
+| file extended by | `fdatasync` of 5 KB appends: p50, ms | p99.9, ms |
+|---|---|---|
+| nothing | 0.38 | 0.9 to 1.1 |
+| 64 KB | 0.22 to 0.27 | 1.1 to 1.3 |
+| **256 KB** | 0.22 to 0.28 | 1.4 |
+| 1 MB | 0.25 to 0.27 | 2.5 to 3.0 |
+| 4 MB | 0.23 to 0.28 | 16 |
+
+The trace also had a stall of 60 ms just after a snapshot. Ratis deletes old segments on the thread
+that syncs commits, so we now hold them open and let another thread's `close` do the freeing. That this
+was the stall is reasoned from its timing.
+
+The median came down in two steps, here at 1,000 commits/s on a busy machine:
+
+| | p50, ms |
+|---|---|
+| before | 5.6 |
+| no metadata entry after each commit, which cost a second sync and a second round of messages | 4.1 |
+| followers queue an append on the socket's thread, and before the previous one is on disk | 3.0 |
+| the same on tmpfs | 2.3 |
+
+All of it (`97d416a`, measured at `7948b7d`) against `75cc3ac`, three alternate runs on a quiet machine:
+
+| | before | after |
+|---|---|---|
+| p99 at 30,000 commits/s, nine stretches of 10 s, ms | 9.1 (7.2-15.2) | 5.4 (4.5-7.8) |
+| p50 of the same | 4.0 | 2.8 |
+| p99 in the first 10 s after the start and the load | 125 (96-211) | 215 (142-236) |
+| commits/s with 1,000 clients | 103,000 | 145,000 |
+| failover, s | 0.63 (0.57-0.65) | 0.70 (0.66-0.76) |
+
+The two rows that got worse were not traced. A transport of our own under Ratis could remove perhaps
+three of the dozen hand-overs; it was not built. Ratis's `AwaitForSignal` loses a signal that comes just
+before the wait, which can cost a commit 100 ms if no other follows it. I saw that in its source only.
 
 ## Snapshots
 
@@ -56,6 +98,28 @@ hold a few entries more than its name says, which is harmless because applying s
   found it. The value is now read from storage when the opening is applied.
 - **Three replicas with TLS never elected,** and said nothing: gRPC checks host names, and node
   certificates had none. They have them now, and a replica warns every 10 s while there is no leader.
+
+## Loads that outrun a replica
+
+Loading 133 million rows on machines with slow disks failed three times in three, with the old code and
+the new. There were four faults behind it. With both followers pinned to one core each, 27 million rows
+now load through one of them.
+
+- **A slow snapshot counted as a failure.** Ratis finishes a snapshot between runs of applying, and a
+  follower far behind took longer than our timeout. It reopened itself, and two doing so cost the leader
+  its majority. The snapshot now waits and is asked for again.
+- **Nothing tied a load to the followers' applying,** only to their logs. Ratis does not tell a leader how
+  far they have applied, so a follower now reports that in place of its commit index, and staging waits
+  for the better of the two. Delaying its acknowledgements would have held up small commits as well.
+- **"The write is too old."** I guessed that a RocksDB write stall had ended the tenure, and made folding
+  pause before one can start. That may be of use, but the error came back with no stall in the logs. The
+  loader was connected to a follower, which dated writes by the last entry that it had applied, over 10 s
+  old. A follower now asks the leader the time each second (`7948b7d`).
+- **RocksDB's memtable was corrupted,** in my attempt to reproduce the others: "Expected 102 entries in
+  memtables, but read 96", and then a replica that could not find its staged rows and never reopened. We
+  had turned on insert hints. As far as I can tell, when two threads write at once a batch's hint is shared
+  between the list of keys and the list of range deletions. A test with four such writers loses keys with
+  hints on, and none with them off (`5ef30ef`). They had bought nothing measurable.
 
 ## A full disk
 
