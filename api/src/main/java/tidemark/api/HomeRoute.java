@@ -16,6 +16,9 @@ public interface HomeRoute {
   /** How long ago home was last heard from, by way of the site; very long if never. */
   long silenceNanos();
 
+  /** Whether a read with the default staleness could be proved fresh here now. */
+  boolean hasFreshProof();
+
   /**
    * The time at home: its last closed timestamp, plus what has elapsed here since. 0 if unknown.
    */

@@ -209,8 +209,7 @@ public final class CacheNode implements Backend {
 
   @Override
   public boolean isReady() {
-    Floor floor = floor(0, Read.MAX_STALENESS_NANOS, scheduler.nowNanos());
-    return floor.proved();
+    return holdings != null && feed.hasFreshProof();
   }
 
   /** The busiest query shapes that entered here, busiest first. */

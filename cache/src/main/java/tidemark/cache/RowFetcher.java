@@ -59,9 +59,9 @@ final class RowFetcher {
             installing(round, done));
   }
 
-  /** Likewise from the leader, for rows that are not planned. Each range is a database read. */
+  /** Likewise from home, for rows that are not planned. Each range is a database read. */
   void fromHome(List<KeyRange> ranges, int maxBytesEach, Consumer<List<Slice>> done) {
-    fromReplica(parts.route().leader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+    fromReplica(parts.home().reader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
   }
 
   void fromReplica(

@@ -17,6 +17,7 @@ import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.api.WriteOutcome;
 import tidemark.cache.Scene.Pending;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.home.HomeLimits;
 
@@ -89,13 +90,24 @@ class KeptResultsTest {
   void aSilentLinkGetsOnlyATrickleOfReads() {
     scene.world.links().cutSite(Scene.SITE);
     scene.pass(3_000);
+    assertOnlyATrickleIsSent();
+  }
+
+  @Test
+  void soDoesOneThatBringsItsProofsTooLate() {
+    scene.world.links().setRoundTrip(Scene.SITE, 3 * Scheduler.SECONDS);
+    scene.pass(10_000);
+    assertOnlyATrickleIsSent();
+  }
+
+  private void assertOnlyATrickleIsSent() {
     int sent = 0;
     for (int i = 0; i < 5_000; i++) {
       SqlException error = scene.ask(0, price(i % 100, i / 100), 0, 0).error;
       sent += error == null ? 1 : 0;
       assertTrue(error == null || error.state().equals("72000"));
     }
-    assertTrue(sent > 0 && sent <= 1_001, "sent " + sent);
+    assertTrue(sent > 0 && sent <= 201, "sent " + sent);
   }
 
   @Test

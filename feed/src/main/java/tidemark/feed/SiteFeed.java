@@ -166,6 +166,11 @@ public final class SiteFeed implements Feed {
   }
 
   @Override
+  public boolean hasFreshProof() {
+    return freshness.floor(scheduler.nowNanos(), Read.MAX_STALENESS_NANOS) != UNPROVED;
+  }
+
+  @Override
   public long homeMicros() {
     return freshness.homeMicros(scheduler.nowNanos());
   }

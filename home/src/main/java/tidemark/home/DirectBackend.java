@@ -155,6 +155,12 @@ final class DirectBackend implements Backend, HomeRoute {
     return last == null ? Long.MAX_VALUE : scheduler.nowNanos() - last.nanos;
   }
 
+  /** The leader proves each of a replica's own reads. */
+  @Override
+  public boolean hasFreshProof() {
+    return true;
+  }
+
   @Override
   public long homeMicros() {
     Applied last = applied;

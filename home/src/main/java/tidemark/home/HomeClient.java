@@ -46,8 +46,8 @@ public final class HomeClient {
   /** A link that has been silent for this long, beyond its round trip, is taken to be down. */
   private static final long LINK_DOWN_NANOS = 2 * Scheduler.SECONDS;
 
-  /** What a site sends while it hears no proofs. More could keep a choked link from clearing. */
-  private static final double READS_PER_SECOND_ON_A_SILENT_LINK = 1_000;
+  /** What a site sends while proofs are late or absent. More could keep a choked link choked. */
+  private static final double READS_PER_SECOND_WITHOUT_PROOFS = 200;
 
   /**
    * Writes closer than this share a packet. The leader has only so many, and batches them anyway.
@@ -93,6 +93,7 @@ public final class HomeClient {
   private final Map<Long, Request<?>> pending = new LinkedHashMap<>();
   private final Allowance trickle = new Allowance();
   private final Ration ration = new Ration();
+  private final Readers readers;
   private final Sweeper sweeper;
   private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
   private long writesSentNanos;
@@ -111,6 +112,7 @@ public final class HomeClient {
     this.network = network;
     this.route = route;
     this.siteSize = siteSize;
+    this.readers = new Readers(scheduler, route, network.self().site());
     // A restarted node must not take a reply that was meant for its former self.
     this.nextId = random.nextLong();
     network.listen(
@@ -135,14 +137,16 @@ public final class HomeClient {
       reply.fail(refusal());
       return;
     }
-    if (isLinkDown()
+    boolean proved = read.floor().proved();
+    if ((isLinkDown() || (!proved && !route.hasFreshProof()))
         && route.roundTripNanos() > 0
-        && !trickle.tryTake(READS_PER_SECOND_ON_A_SILENT_LINK / siteSize.getAsInt(), nowNanos)) {
+        && !trickle.tryTake(READS_PER_SECOND_WITHOUT_PROOFS / siteSize.getAsInt(), nowNanos)) {
       reply.fail(refusal());
     } else if (!ration.tryTake(nowNanos)) {
       reply.fail(overBudget());
     } else {
-      submit(
+      submitTo(
+          proved && read.pinnedTs() == 0 ? reader() : route.leader(),
           HomeProtocol.READ,
           out -> read.writeTo(out.varLong(ration.wantedPerSecond())),
           in -> {
@@ -152,6 +156,11 @@ public final class HomeClient {
           deadlineNanos,
           reply);
     }
+  }
+
+  /** The replica to ask for what need not come from the leader. */
+  public Peer reader() {
+    return readers.choose();
   }
 
   private void takeGrant(ByteReader in) {
@@ -335,6 +344,9 @@ public final class HomeClient {
     if (request.target == null || !request.target.name().equals(from.name())) {
       return;
     }
+    if (request.kind == HomeProtocol.READ && request.attempts == 1) {
+      readers.passOver(request.target);
+    }
     for (Peer replica : route.replicas()) {
       if (replica.name().equals(leader) && !leader.equals(from.name()) && request.attempts < 4) {
         maybeSend(request, replica);
@@ -345,6 +357,9 @@ public final class HomeClient {
   }
 
   private void hurry(Peer unreachable) {
+    if (route.replicas().contains(unreachable)) {
+      readers.passOver(unreachable);
+    }
     long soonNanos = scheduler.nowNanos() + 2 * SWEEP_NANOS;
     for (Request<?> request : pending.values()) {
       if (request.target != null && request.target.name().equals(unreachable.name())) {
@@ -369,10 +384,19 @@ public final class HomeClient {
       } else if (target == null || (newLeader && !target.name().equals(leader.name()))) {
         maybeSend(request, leader);
       } else if (nowNanos >= request.resendNanos) {
-        maybeSend(request, nextTarget(request, leader));
+        resend(request, target, leader);
       }
     }
     failures.forEach(Runnable::run);
+  }
+
+  private void resend(Request<?> request, Peer silent, Peer leader) {
+    if (request.kind == HomeProtocol.READ && request.attempts == 1 && !silent.equals(leader)) {
+      readers.passOver(silent);
+      maybeSend(request, reader());
+    } else {
+      maybeSend(request, nextTarget(request, leader));
+    }
   }
 
   /** The leader on every other attempt, and between those each replica in turn. */
