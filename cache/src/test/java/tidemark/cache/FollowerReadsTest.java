@@ -95,6 +95,21 @@ class FollowerReadsTest {
     assertTrue(world.nowNanos() - askedNanos < 2 * Scene.ROUND_TRIP);
   }
 
+  @Test
+  void aFollowerThatStillAnswersKeepsItsSlowReads() {
+    Runnable heal = world.links().cut((from, _) -> from.name().equals("db-2"));
+    cache.read(
+        new Read(Scene.call("SELECT id FROM t"), 0, Read.MAX_STALENESS_NANOS, 0),
+        0,
+        new Pending<>());
+    world.runFor(Scene.ROUND_TRIP);
+    heal.run();
+    for (int id = 10; id < 20; id++) {
+      assertEquals("[]", read(id, 0));
+    }
+    assertEquals(0.0, databaseReads().getFirst());
+  }
+
   private Replica replica(int number) {
     SimNode node = processes.get(number);
     Environment environment =

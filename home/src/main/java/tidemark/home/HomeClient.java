@@ -302,6 +302,7 @@ public final class HomeClient {
   }
 
   private void onReply(Peer from, ByteReader in) {
+    readers.onReply(from);
     long id = in.int64();
     Request<?> request = pending.get(id);
     if (request == null) {
@@ -390,12 +391,15 @@ public final class HomeClient {
     failures.forEach(Runnable::run);
   }
 
-  private void resend(Request<?> request, Peer silent, Peer leader) {
-    if (request.kind == HomeProtocol.READ && request.attempts == 1 && !silent.equals(leader)) {
-      readers.passOver(silent);
-      maybeSend(request, reader());
-    } else {
+  private void resend(Request<?> request, Peer last, Peer leader) {
+    if (request.kind != HomeProtocol.READ || last.equals(leader) || request.attempts > 1) {
       maybeSend(request, nextTarget(request, leader));
+    } else if (readers.isAnswering(last, resendDelay(request))) {
+      // It is only busy. Asking the others as well would spread its overload to them.
+      request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+    } else {
+      readers.passOver(last);
+      maybeSend(request, reader());
     }
   }
 

@@ -20,6 +20,8 @@ final class Readers {
   private final String site;
   private final Map<Peer, Long> passedOverUntilNanos = new HashMap<>();
 
+  private final Map<String, Long> heardNanos = new HashMap<>();
+
   Readers(Scheduler scheduler, HomeRoute route, String site) {
     this.scheduler = scheduler;
     this.route = route;
@@ -41,6 +43,17 @@ final class Readers {
       }
     }
     return leader;
+  }
+
+  void onReply(Peer replica) {
+    heardNanos.put(replica.name(), scheduler.nowNanos());
+  }
+
+  boolean isAnswering(Peer replica, long withinNanos) {
+    Long heard = heardNanos.get(replica.name());
+    return heard != null
+        && scheduler.nowNanos() - heard < withinNanos
+        && !passedOverUntilNanos.containsKey(replica);
   }
 
   /** For a replica that is silent, or too far behind. */
