@@ -1,8 +1,9 @@
 # What a hit costs
 
-All figures are from one 32-vCPU AMD EPYC virtual machine that other builds and clusters were using
-(load 20 to 60), so equal runs differ by 20%. They are CPU time of the node's event-loop thread for
-each read: `pgbench -M prepared`, 32 clients, one of 10,000 rows drawn evenly, no writes, after 20 s
+Unless stated, figures are from one 32-vCPU AMD EPYC virtual machine that other builds and clusters
+were using (load 20 to 60), so equal runs differ by 20% or more. The first two sections give CPU time
+of the node's event-loop thread for each read:
+`pgbench -M prepared`, 32 clients, one of 10,000 rows drawn evenly, no writes, after 20 s
 or more of warm-up. "Pipelined" is 16 reads to a `Sync`.
 
 ## The first profile
@@ -42,14 +43,90 @@ The collector matters as much as either change. Three nodes side by side, two ro
 
 Nodes stay on ZGC, since the wait of the slowest reads comes before reads per core.
 
-## What was not built
+## The straight path
 
-- **A second, straight-line path** from the buffer to the reply for `Bind` and `Execute` of a named
-  read. The look-up alone costs about as much as Valkey's whole user time, so even a free protocol
-  layer would not reach 0.9 of Valkey pipelined. Reasoned from the profile, not measured.
-- **A cache of statements by their exact text.** Scanning an unnamed statement was a tenth of its
-  pipelined cost, and a simple query with a literal cost no more than a prepared one, within the
-  noise (4.8 against 3.7-4.0 µs of user time, beside 15 in the kernel).
+At first no second path was built. The look-up alone cost about as much as Valkey's whole user time,
+so even a free protocol layer seemed unable to reach 0.9 of Valkey. That reasoning missed that a path
+which sees a whole pipeline at once can also make the look-ups cheaper.
+
+`Shortcut` (4f89c8b) scans the received bytes for groups of `Bind`, `Describe` and `Execute` of
+prepared queries that end in `Sync`. Such a group cannot write, so it needs no queue, no look ahead
+and no record of its reads. Then it hands each statement to the same `Session.execute` as ever.
+Floors, tokens and labels therefore stay written once, and a statement that has to wait is simply
+left to the usual loop. `ShortcutTest` sends random conversations both ways and compares the bytes.
+
+Before it runs them, the shortcut announces the reads, and the node takes each link of their chains
+in one short loop (5a9db4f). Statement names are shared between connections, since comparing them had
+taken 5% of a pipelined hit, all of it waiting for memory.
+
+These figures are from `bench hits`: 64 clients, 20,000 keys drawn evenly, no writes, ZGC. They are
+the medians of nine alternate runs, whose ranges were about 30% each way.
+
+| thousands a second (user + kernel µs) | single | pipelined |
+|---|---|---|
+| before | 65 (5.2 + 10.4) | 320 (2.2 + 1.1) |
+| **shortcut and overlapped look-ups** | 71 (4.1 + 10.0) | 617 (0.9 + 0.7) |
+| the same, sending after all of a turn's reads (7dff560) | 63 (4.7 + 11.2) | 577 (1.0 + 0.8) |
+| the same on Netty's io_uring, with a buffer ring (7dff560) | 71 (3.4 + 10.2) | 530 (1.1 + 0.8) |
+| Valkey | 82 (2.0 + 10.2) | 706 (0.7 + 0.8) |
+
+io_uring did not pay. Over half of a single hit is inside `send`, where the loopback delivers the
+packet and wakes the client; batching the calls saves only their entry. A profile shows one `recv`
+and one `send` for a hit, and 2% in `epoll_wait`, so there was no spare call to remove.
+
+There was one under Fernway. A fifth of its recomputes still came the usual way, because Netty
+shrinks a connection's receive buffer to fit its last requests and so cut each longer one in two.
+With a least size of 2 KiB the usual way vanished from the profile (5f5927f).
+
+| Smaller steps | Result |
+|---|---|
+| Fetch the first rows of a pipeline's misses together (ccd49f1). Three ranges in four are recomputes. | 6.5 against 7.3 µs a range, as means of four runs side by side on one CPU. Kept. |
+| Render rows without decoding them (ccd49f1). Large results were the way in with most to gain. | 0.26 to 0.10 µs a row, and 0.53 to 0.28 for `COPY TO`; one run each |
+| Remember the commands of recent texts (ccd49f1) | Kept; not measured apart |
+| Announce a lone read too | 13-15% of the profile either way. Dropped, and not committed. |
+
+**Not built:** a hit that allocates nothing, with key, proof and bytes in one array. A hit still
+allocates about 1 KB, and follows five pointers. Removing those needs a second copy of the floor and
+label rules, and a store that knows the wire format. From the profile we would expect about a tenth
+more hits, pipelined or not; that is reasoned, not measured.
+
+## The collector again
+
+The hope was that G1 with a small young generation would pause for under a millisecond and keep new
+objects in the processor's cache. With 16 MB it paused for 4 to 9 ms while the node was filling, and
+with a goal of 2 ms for 2 ms about thirty times a second. Serial and Parallel were not tried, since
+they stop for the whole of a full collection.
+
+The standard run with one far site and 1 GiB nodes, on a quiet machine, median and range of three:
+
+| | p99, ms | reads over 5 ms, % | reads per CPU second |
+|---|---|---|---|
+| ZGC | 2.05 (2.02-2.32) | 0.13 (0.12-0.21) | 10,970 |
+| ZGC, compact headers, less inlining, huge pages for code | 1.94 (1.85-2.82) | 0.12 (0.09-0.36) | 11,000 |
+| G1, the same, huge pages | 2.74 (2.72-3.36) | 0.51 (0.51-0.62) | 11,870 |
+| Generational Shenandoah, the same, huge pages | 1.79 (1.75-2.53) | 0.11 (0.06-0.33) | 10,450 |
+
+G1 is 8% cheaper here and about 20% flat out, but it paused for 20 to 60 ms every 12 s or so, and a
+replica once paused for 2 s while its untouched heap grew. Nodes stay on ZGC. Its heap is shared
+memory, which gets huge pages only where the operator has allowed that, and this machine's had not.
+The heap could ask for them by `MADV_COLLAPSE` regardless. We did not try: a program should not
+overrule that setting.
+
+Less inlining cut the optimising compiler's time from 13 to 8 CPU seconds a node, with reads as quick.
+Turning off uncommon traps, to prevent recompilation, saved nothing.
+
+Small caches used to start with 64 MB of heap. With 50 MB budgets the p99 inside a site was 16 to
+19 ms, and 6.6 ms with a large heap touched ahead, so they now claim most of theirs too (e136775).
+
+## The comparison was unfair both ways
+
+- pgbench spends about 12 µs on a pipelined statement, so four cores of it could not keep one node
+  busy, and the eight that it had were near their limit. It now gets sixteen.
+- It also has each row described, which more than doubles the reply, while `valkey-benchmark` is a far
+  lighter client. `bench hits` speaks both protocols, and both figures are reported.
+- Valkey's keys were drawn evenly and ours by Zipf, which favoured us. `bench hits` draws evenly.
+- Valkey took no writes, which favoured it. An idle node shared the peers' core, which favoured us.
+- Nodes warmed up on the one core that they shared with their compiler.
 
 ## A misleading first run
 
