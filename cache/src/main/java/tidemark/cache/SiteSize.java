@@ -8,7 +8,6 @@ package tidemark.cache;
 record SiteSize(int nodes, int machines, int nodesHere) {
   /** The part of an index that the node holds when the site has this many copies of it. */
   double partHeld(int copies) {
-    double even = (double) Math.min(copies, nodes) / nodes;
-    return copies < machines ? even : Math.max(even, 1.0 / nodesHere);
+    return copies == machines ? 1.0 / nodesHere : (double) Math.min(copies, nodes) / nodes;
   }
 }

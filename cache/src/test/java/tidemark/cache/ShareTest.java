@@ -22,6 +22,14 @@ class ShareTest {
   }
 
   @Test
+  void aMachineWithMoreNodesNeedsLessOfEach() {
+    assertEquals(
+        List.of(new Share(12, 1)), Share.divide(List.of(9_700L), 1_000, new SiteSize(150, 12, 13)));
+    assertEquals(
+        List.of(new Share(2, 1)), Share.divide(List.of(9_700L), 1_000, new SiteSize(150, 12, 12)));
+  }
+
+  @Test
   void everyNodeHoldsEverythingWhenItFits() {
     assertEquals(
         List.of(Share.ALL, Share.ALL), Share.divide(List.of(400L, 600L), 1_000, apart(10)));
