@@ -10,6 +10,10 @@ import tidemark.core.KeyRange;
  * @param entries in key order: for each, the key and then the whole row, both with a varint length
  */
 public record Slice(KeyRange range, long snapshotTs, byte[] entries) {
+  public boolean holdsStartOf(KeyRange other) {
+    return range.indexId() == other.indexId() && range.contains(other.low());
+  }
+
   public void writeTo(ByteWriter out) {
     range.writeTo(out);
     out.varLong(snapshotTs).bytes(entries);

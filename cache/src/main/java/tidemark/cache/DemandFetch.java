@@ -111,7 +111,11 @@ final class DemandFetch {
                 HeldRows.UNPLANNED,
                 installed -> {
                   if (installed.size() < asked.size()) {
-                    asked.keySet().removeIf(range -> isStartedBy(installed, range));
+                    asked
+                        .keySet()
+                        .removeIf(
+                            range ->
+                                installed.stream().anyMatch(slice -> slice.holdsStartOf(range)));
                     lacking.addAll(asked.values());
                   }
                   if (--repliesLeft[0] == 0
@@ -120,12 +124,6 @@ final class DemandFetch {
                   }
                 }));
     return true;
-  }
-
-  private static boolean isStartedBy(List<Slice> slices, KeyRange range) {
-    return slices.stream()
-        .map(Slice::range)
-        .anyMatch(got -> got.indexId() == range.indexId() && got.contains(range.low()));
   }
 
   /** Fetches from home those gaps that keep being missed and that nothing else will bring. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.api.Peer;
+import tidemark.api.Slice;
 import tidemark.cache.rows.HeldRows;
 import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
@@ -13,7 +14,8 @@ import tidemark.core.Scheduler;
 
 /**
  * Fetches the rows whose changes arrived only as summaries, because their partition lags. The owner
- * of a row asks home; its other holders ask the owner, and go home only if that keeps failing.
+ * of a row asks home; its other holders ask the owner, and go home only if it does not hold the
+ * page or does not answer.
  */
 final class HoleRefresh {
   private static final int MAX_HOLES = 20_000;
@@ -23,14 +25,20 @@ final class HoleRefresh {
   /** Holes that a whole site asks home about each second. Reads of the rest are forwarded. */
   private static final int SITE_HOLES_PER_SECOND = 2_000;
 
-  private static final long OWNER_PATIENCE_NANOS = 300 * Scheduler.MILLIS;
+  /** Holes cluster on the owners of hot rows, so a large site does not divide them evenly. */
+  private static final int MAX_SHARERS = 40;
+
+  private static final long MAX_PAUSE_NANOS = 2 * Scheduler.SECONDS;
 
   private static final class Hole {
     final long seenNanos;
+    long dueNanos;
     boolean asked;
+    boolean ownerLacksIt;
 
     Hole(long seenNanos) {
       this.seenNanos = seenNanos;
+      this.dueNanos = seenNanos;
     }
   }
 
@@ -60,7 +68,7 @@ final class HoleRefresh {
       }
     }
     long roundTrip = parts.route().roundTripNanos();
-    double rate = (double) SITE_HOLES_PER_SECOND / parts.placement().size();
+    double rate = (double) SITE_HOLES_PER_SECOND / Math.min(parts.placement().size(), MAX_SHARERS);
     List<KeyRange> forHome = new ArrayList<>();
     Map<Peer, List<KeyRange>> forOwners = new LinkedHashMap<>();
     int budget = MAX_RANGES;
@@ -68,7 +76,7 @@ final class HoleRefresh {
       Map.Entry<KeyRange, Hole> entry = all.next();
       KeyRange key = entry.getKey();
       Hole hole = entry.getValue();
-      if (hole.asked) {
+      if (hole.asked || nowNanos < hole.dueNanos) {
         continue;
       }
       budget--;
@@ -76,29 +84,49 @@ final class HoleRefresh {
         all.remove();
         continue;
       }
-      long age = nowNanos - hole.seenNanos;
-      Peer owner = parts.placement().owner(plan.placementHash(key));
-      if (owner != null && age < 2 * roundTrip + OWNER_PATIENCE_NANOS) {
-        if (age > roundTrip) {
-          hole.asked = true;
-          forOwners.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
-        }
+      Peer owner = hole.ownerLacksIt ? null : parts.placement().owner(plan.placementHash(key));
+      if (owner != null && nowNanos - hole.seenNanos <= roundTrip) {
+        hole.dueNanos = hole.seenNanos + roundTrip;
+      } else if (owner != null) {
+        hole.asked = true;
+        forOwners.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
       } else if (allowance.isOpen(rate, nowNanos) && !parts.home().isLinkDown()) {
         allowance.take(1);
         hole.asked = true;
         forHome.add(key);
+      } else {
+        postpone(hole);
       }
     }
     forOwners.forEach(
         (owner, keys) ->
-            fetcher.fromNeighbour(owner, keys, HeldRows.UNPLANNED, _ -> release(keys)));
+            fetcher.fromNeighbour(
+                owner, keys, HeldRows.UNPLANNED, slices -> onOwner(keys, slices)));
     if (!forHome.isEmpty()) {
-      fetcher.fromHome(forHome, MAX_ROW_BYTES, _ -> release(forHome));
+      fetcher.fromHome(forHome, MAX_ROW_BYTES, _ -> forHome.forEach(this::release));
     }
   }
 
-  /** The next step sees whether they were filled. */
-  private void release(List<KeyRange> keys) {
-    keys.forEach(key -> Objects.requireNonNull(holes.get(key)).asked = false);
+  private void onOwner(List<KeyRange> keys, List<Slice> slices) {
+    for (KeyRange key : keys) {
+      release(key).ownerLacksIt = slices.stream().noneMatch(slice -> slice.holdsStartOf(key));
+    }
+  }
+
+  private Hole release(KeyRange key) {
+    Hole hole = Objects.requireNonNull(holes.get(key));
+    hole.asked = false;
+    if (rows.isHole(key)) {
+      postpone(hole);
+    } else {
+      holes.remove(key);
+    }
+    return hole;
+  }
+
+  /** The longer a hole has lasted, the less often it is asked about. */
+  private void postpone(Hole hole) {
+    long nowNanos = parts.scheduler().nowNanos();
+    hole.dueNanos = nowNanos + Math.min((nowNanos - hole.seenNanos) / 8, MAX_PAUSE_NANOS);
   }
 }

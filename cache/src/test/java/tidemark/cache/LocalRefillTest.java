@@ -95,6 +95,25 @@ class LocalRefillTest {
   }
 
   @Test
+  void onlyAHolesOwnerAsksHomeHoweverLongItTakes() {
+    Scene scene = warm(10, ROOMY);
+    scene.feedServer.setFault(
+        Scene.SITE, new FeedFault(0, 1L << Keys.partition(Keys.of(53L)), false));
+    long before = scene.databaseReads();
+    long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 53 AND night = 41");
+    scene.pass(200);
+    Runnable heal = scene.world.links().cut((from, _) -> from.site().equals("home"));
+    scene.pass(300);
+    heal.run();
+    scene.pass(6_000);
+    for (int node = 0; node < 10; node++) {
+      assertEquals(Source.NODE, scene.read(node, price(53, 41), token).source());
+    }
+    // The answer that was lost, and its repeat.
+    assertEquals(2, scene.databaseReads() - before);
+  }
+
+  @Test
   void aPinnedReadUndoesLaterWrites() {
     Scene scene = warm(3, ROOMY);
     long pinned = scene.read(0, price(1, 1), 0).label();
