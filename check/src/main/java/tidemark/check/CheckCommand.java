@@ -108,6 +108,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean hasRereaders;
 
   @Option(
+      names = "--wide",
+      description =
+          "Give each node two more clients: one pipelines searches over many rows, and one sends bulk statements by themselves.")
+  private boolean isWide;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Where to record. Default: history.jsonl, in --dir if given.")
@@ -175,7 +181,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<Endpoint> endpoints = dev == null ? givenEndpoints() : dev.endpoints();
     Login login = new Login(user, System.getenv().getOrDefault("PGPASSWORD", ""), authority);
     try (Recorder recorder = new Recorder(history, seed);
-        Load load = new Load(login, recorder, seed, speed, hasRereaders)) {
+        Load load = new Load(login, recorder, seed, speed, hasRereaders, isWide)) {
       load.start(endpoints);
       out.printf(
           "Running clients at %d nodes for %d s, with seed %d.%n", endpoints.size(), seconds, seed);
@@ -189,6 +195,7 @@ public final class CheckCommand implements Callable<Integer> {
       } finally {
         load.finish();
       }
+      out.printf("Since they last started, the caches have patched %,d results.%n", load.patches());
       return true;
     } catch (ExecutionException e) {
       out.println("The run was cut short: " + e.getCause());

@@ -108,6 +108,9 @@ public sealed interface Event {
       @Nullable Failure failure,
       long commitTs)
       implements Request {
+    /** One with no receipt that has not committed this long after it was sent never will. */
+    public static final long DOUBT_LIMIT_US = 20_000_000;
+
     public boolean committed() {
       return outcome == Outcome.COMMITTED;
     }

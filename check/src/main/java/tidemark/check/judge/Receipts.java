@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Event.Write;
 import tidemark.check.history.History;
@@ -15,8 +16,15 @@ import tidemark.check.model.Form;
  * commit timestamp, but the labels of the reads that missed and found its receipt enclose it.
  */
 final class Receipts {
-  /** A write of unknown outcome that did commit, above {@code afterTs} and by {@code byTs}. */
-  record Unplaced(Write write, long afterTs, long byTs) {}
+  /**
+   * A write of unknown outcome that did commit, above {@code afterTs} and by {@code byTs}. One that
+   * has no receipt may also not have committed.
+   */
+  record Unplaced(Write write, long afterTs, long byTs) {
+    boolean isCertain() {
+      return isSigned(write);
+    }
+  }
 
   private static final class Sightings {
     long lastMissedTs;
@@ -60,7 +68,20 @@ final class Receipts {
         }
       }
     }
+    for (Write write : history.all(Write.class)) {
+      if (write.outcome() == Outcome.UNKNOWN && !isSigned(write)) {
+        unplaced.add(new Unplaced(write, seen.before(write.sentUs()), endOfDoubt(write, history)));
+      }
+    }
     return unplaced;
+  }
+
+  private static long endOfDoubt(Write write, History history) {
+    return history.commits().stream()
+        .filter(later -> later.sentUs() > write.sentUs() + Write.DOUBT_LIMIT_US)
+        .mapToLong(Write::commitTs)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static boolean isSigned(Write write) {

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Event.Step;
 import tidemark.check.history.Event.Write;
@@ -78,6 +79,11 @@ final class Replay {
     for (Write write : history.commits()) {
       turns.add(new Turn(write.commitTs(), Phase.COMMIT, () -> replay.commit(write)));
     }
+    for (Write write : history.all(Write.class)) {
+      if (write.outcome() == Outcome.NO_CHANGE) {
+        turns.add(new Turn(write.commitTs(), Phase.READ, () -> replay.commit(write)));
+      }
+    }
     for (Read read : history.answeredReads()) {
       if (!read.statement().form().readsReceipts()) {
         turns.add(new Turn(read.label(), Phase.READ, () -> replay.read(read)));
@@ -132,7 +138,9 @@ final class Replay {
 
   private void close(Unplaced span) {
     Write write = span.write();
-    if (!keep(
+    if (!span.isCertain()) {
+      worlds = change(world -> new World(world.state(), without(world.pending(), write)));
+    } else if (!keep(
         Promise.SERIALIZABLE,
         world -> !world.pending().contains(write),
         _ -> "it fits nowhere in its span: " + span)) {

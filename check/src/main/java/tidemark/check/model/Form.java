@@ -23,10 +23,22 @@ public enum Form {
       "SELECT s.id, count(*), min(i.amount) FROM check_shelves s JOIN check_items i ON i.shelf = s.id WHERE s.zone = $1 GROUP BY s.id ORDER BY 3, 1 LIMIT 3"),
   TAG_JOIN(
       "SELECT i.shelf, i.slot, s.zone FROM check_items i LEFT JOIN check_shelves s ON s.id = i.shelf WHERE i.tag = $1 ORDER BY 1, 2"),
+  /** This and the next three are wide enough for a cache to patch their results. */
+  CHEAPEST_SHELVES(
+      "SELECT s.id, count(*), min(i.amount) FROM check_shelves s JOIN check_items i ON i.shelf = s.id WHERE s.zone BETWEEN $1 AND $2 AND i.slot BETWEEN $3 AND $4 GROUP BY s.id HAVING count(*) > 1 ORDER BY 3, 1 LIMIT 3"),
+  FULLEST_SHELVES(
+      "SELECT s.id, s.zone, count(i.slot) FROM check_shelves s LEFT JOIN check_items i ON i.shelf = s.id AND i.slot BETWEEN $3 AND $4 WHERE s.id BETWEEN $1 AND $2 GROUP BY s.id ORDER BY 3 DESC, 1 LIMIT 3 OFFSET 1"),
+  DEAREST_ITEMS(
+      "SELECT shelf, slot, amount FROM check_items WHERE shelf BETWEEN $1 AND $2 ORDER BY amount DESC, shelf, slot LIMIT 3"),
+  FARTHEST_ITEMS(
+      "SELECT i.shelf, i.slot, s.zone FROM check_items i JOIN check_shelves s ON s.id = i.shelf WHERE i.tag BETWEEN $1 AND $2 ORDER BY 3 DESC, 1, 2 LIMIT 3"),
   EVERYTHING("SELECT shelf, slot, tag, amount FROM check_items ORDER BY shelf, slot"),
   /** Takes any number of arguments. */
   RECEIPTS("SELECT id, times FROM check_receipts WHERE id IN ($*) ORDER BY id"),
   ALL_RECEIPTS("SELECT id, times FROM check_receipts ORDER BY id"),
+  /** Follows each read of a pipeline, since the driver shows only the last one's status. */
+  STATUS(
+      "SELECT current_setting('tidemark.snapshot')::bigint, CASE current_setting('tidemark.source') WHEN 'node' THEN 0 WHEN 'site' THEN 1 ELSE 2 END"),
 
   /** Part of every transaction that writes: it shows whether, and how often, that was applied. */
   SIGN(
@@ -46,6 +58,9 @@ public enum Form {
   /** Moves rows into and out of other queries' filters, and out of its own. */
   REPRICE(
       "UPDATE check_items SET amount = (amount + $4) % 1000 WHERE shelf BETWEEN $1 AND $2 AND amount >= $3"),
+  /** Takes any number of shelves. The database shares out a long list among its threads. */
+  REPRICE_LISTED("UPDATE check_items SET amount = (amount + 7) % 1000 WHERE shelf IN ($*)"),
+  REPRICE_TAGS("UPDATE check_items SET amount = (amount + $3) % 1000 WHERE tag BETWEEN $1 AND $2"),
   ROTATE_TAGS("UPDATE check_items SET tag = (tag + 1) % 2000 WHERE shelf BETWEEN $1 AND $2"),
   SHIFT("UPDATE check_items SET slot = slot + 64 WHERE shelf BETWEEN $1 AND $2 AND slot < 64"),
   CLEAR("DELETE FROM check_items WHERE shelf BETWEEN $1 AND $2 AND slot >= $3"),

@@ -30,6 +30,10 @@ public record Warehouse(List<Integer> zones, List<List<Item>> shelves) {
 
   private static final int TOP = 3;
 
+  /** By the last column. Sorting is stable, so ties stay in the order of their keys. */
+  private static final Comparator<List<Long>> DESCENDING =
+      Comparator.comparingLong(row -> -row.getLast());
+
   /** A row. A shelf's are in the order of their slots. */
   public record Item(int shelf, int slot, int tag, int amount) {}
 
@@ -60,12 +64,32 @@ public record Warehouse(List<Integer> zones, List<List<Item>> shelves) {
                   .sorted(Comparator.comparingInt(i -> -i.amount))
                   .limit(TOP)
                   .map(i -> row(i.slot, i.amount)));
-      case ZONE_JOIN -> answer(cheapestShelves(s.arg(1)));
+      case ZONE_JOIN -> answer(cheapestShelves(s.arg(1), s.arg(1), 0, SLOTS, 1));
       case TAG_JOIN -> answer(tagged(s.arg(1)).map(i -> row(i.shelf, i.slot, zones.get(i.shelf))));
+      case CHEAPEST_SHELVES -> answer(cheapestShelves(s.arg(1), s.arg(2), s.arg(3), s.arg(4), 2));
+      case FULLEST_SHELVES ->
+          answer(
+              IntStream.rangeClosed(s.arg(1), s.arg(2))
+                  .mapToObj(n -> row(n, zones.get(n), slots(n, s.arg(3), s.arg(4)).count()))
+                  .sorted(DESCENDING)
+                  .skip(1)
+                  .limit(TOP));
+      case DEAREST_ITEMS ->
+          answer(
+              span(s.arg(1), s.arg(2))
+                  .map(i -> row(i.shelf, i.slot, i.amount))
+                  .sorted(DESCENDING)
+                  .limit(TOP));
+      case FARTHEST_ITEMS ->
+          answer(
+              tagged(s.arg(1), s.arg(2))
+                  .map(i -> row(i.shelf, i.slot, zones.get(i.shelf)))
+                  .sorted(DESCENDING)
+                  .limit(TOP));
       case EVERYTHING ->
           answer(span(0, SHELVES - 1).map(i -> row(i.shelf, i.slot, i.tag, i.amount)));
-      case RECEIPTS, ALL_RECEIPTS ->
-          throw new IllegalArgumentException("receipts are judged apart");
+      case RECEIPTS, ALL_RECEIPTS, STATUS ->
+          throw new IllegalArgumentException("receipts and labels are judged apart");
       case SIGN -> changed(this, 1);
       case CREATE_INDEX, DROP_INDEX -> changed(this, 0);
       case BUILD_SHELVES ->
@@ -85,6 +109,14 @@ public record Warehouse(List<Integer> zones, List<List<Item>> shelves) {
           update(
               span(s.arg(1), s.arg(2)).filter(i -> i.amount >= s.arg(3)),
               i -> new Item(i.shelf, i.slot, i.tag, (i.amount + s.arg(4)) % AMOUNTS));
+      case REPRICE_LISTED ->
+          update(
+              s.args().stream().flatMap(n -> shelf(n.intValue())),
+              i -> new Item(i.shelf, i.slot, i.tag, (i.amount + 7) % AMOUNTS));
+      case REPRICE_TAGS ->
+          update(
+              tagged(s.arg(1), s.arg(2)),
+              i -> new Item(i.shelf, i.slot, i.tag, (i.amount + s.arg(3)) % AMOUNTS));
       case ROTATE_TAGS ->
           update(
               span(s.arg(1), s.arg(2)),
@@ -115,11 +147,15 @@ public record Warehouse(List<Integer> zones, List<List<Item>> shelves) {
   }
 
   private Stream<Item> tagged(int tag) {
+    return tagged(tag, tag);
+  }
+
+  private Stream<Item> tagged(int firstTag, int lastTag) {
     // Plain loops, since this scan is most of the time that judging takes.
     Stream.Builder<Item> found = Stream.builder();
     for (List<Item> shelf : shelves) {
       for (int i = 0; i < shelf.size(); i++) {
-        if (shelf.get(i).tag == tag) {
+        if (shelf.get(i).tag >= firstTag && shelf.get(i).tag <= lastTag) {
           found.add(shelf.get(i));
         }
       }
@@ -127,11 +163,18 @@ public record Warehouse(List<Integer> zones, List<List<Item>> shelves) {
     return found.build();
   }
 
-  private Stream<List<Long>> cheapestShelves(int zone) {
+  private Stream<List<Long>> cheapestShelves(
+      int firstZone, int lastZone, int firstSlot, int lastSlot, int minItems) {
     return IntStream.range(0, zones.size())
-        .filter(n -> zones.get(n) == zone && !shelves.get(n).isEmpty())
-        .mapToObj(
-            n -> row(n, shelves.get(n).size(), shelf(n).mapToInt(Item::amount).min().orElseThrow()))
+        .filter(n -> zones.get(n) >= firstZone && zones.get(n) <= lastZone)
+        .mapToObj(n -> slots(n, firstSlot, lastSlot).toList())
+        .filter(items -> items.size() >= minItems)
+        .map(
+            items ->
+                row(
+                    items.getFirst().shelf,
+                    items.size(),
+                    items.stream().mapToInt(Item::amount).min().orElseThrow()))
         .sorted(Comparator.comparing(List::getLast))
         .limit(TOP);
   }

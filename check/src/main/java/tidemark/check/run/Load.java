@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tidemark.check.history.Event.Watermark;
 import tidemark.check.history.Event.Write;
@@ -31,6 +32,9 @@ public final class Load implements AutoCloseable {
   private final Recorder recorder;
   private final double speed;
   private final boolean hasRereaders;
+  private final boolean isWide;
+  private final SplittableRandom wideRandom;
+  private final Semaphore rewrites = new Semaphore(Rewriter.MAX_OPEN);
   private final SplittableRandom random;
   private final Monitor monitor;
   private final Grapevine grapevine = new Grapevine();
@@ -41,13 +45,16 @@ public final class Load implements AutoCloseable {
   private volatile boolean isRunning = true;
 
   /** {@code speed} divides the clients' pauses. */
-  public Load(Login login, Recorder recorder, long seed, double speed, boolean hasRereaders)
+  public Load(
+      Login login, Recorder recorder, long seed, double speed, boolean hasRereaders, boolean isWide)
       throws IOException {
     this.login = login;
     this.recorder = recorder;
     this.speed = speed;
     this.hasRereaders = hasRereaders;
+    this.isWide = isWide;
     random = new SplittableRandom(seed);
+    wideRandom = new SplittableRandom(~seed);
     monitor = new Monitor(login);
   }
 
@@ -80,6 +87,10 @@ public final class Load implements AutoCloseable {
       run(node, usesLiterals, isCache ? 5 : 50, new Reader(random.split(), grapevine, true));
       run(node, usesLiterals, 60, new Writer(random.split(), grapevine, recorder));
     }
+    if (isWide) {
+      run(node, false, isCache ? 10 : 100, new Searcher(wideRandom.split(), grapevine));
+      run(node, false, 100, new Rewriter(wideRandom.split(), grapevine, recorder, rewrites));
+    }
     if (isCache) {
       run(node, false, 3, new Reader(random.split(), grapevine, false));
       if (hasRereaders) {
@@ -108,6 +119,15 @@ public final class Load implements AutoCloseable {
         audit.get();
       }
     }
+  }
+
+  /** How many results the caches have patched, each since its last start. */
+  public long patches() throws InterruptedException {
+    long sum = 0;
+    for (Endpoint node : endpoints) {
+      sum += monitor.metric(node, "tidemark_patches_total");
+    }
+    return sum;
   }
 
   List<Endpoint> endpoints() {

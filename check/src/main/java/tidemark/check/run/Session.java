@@ -9,17 +9,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Recorder;
+import tidemark.check.model.Form;
 import tidemark.check.model.Statement;
 
 /** A client's connection to one node. It keeps its own account of the token, and records reads. */
 final class Session implements AutoCloseable {
   static final String CONNECTION_LOST = "08006";
   static final int DEFAULT_STALENESS_MILLIS = 2000;
+
+  /** As {@link Form#STATUS} numbers them. */
+  private static final List<String> SOURCES = List.of("node", "site", "home");
 
   private final Endpoint endpoint;
   private final Recorder recorder;
@@ -128,22 +133,60 @@ final class Session implements AutoCloseable {
               status("source"),
               rows);
     } catch (SQLException e) {
-      read =
-          new Read(
-              node(),
-              sentUs,
-              recorder.nowUs(),
-              query,
-              requiredTs,
-              freshAsOfUs,
-              pinnedTs,
-              failureOf(e),
-              0,
-              "",
-              List.of());
+      read = failed(query, sentUs, freshAsOfUs, pinnedTs, e);
     }
     recorder.add(read);
     return read;
+  }
+
+  /** Runs queries in one pipeline, and records each. Its label is part of the next one's token. */
+  void readTogether(List<Statement> queries) {
+    long sentUs = recorder.nowUs();
+    long freshAsOfUs = sentUs - stalenessMillis * 1000L;
+    try {
+      List<List<List<Long>>> answers =
+          send(
+              queries.stream()
+                  .flatMap(query -> Stream.of(query, Statement.of(Form.STATUS)))
+                  .toList());
+      for (int i = 0; i < queries.size(); i++) {
+        List<Long> status = answers.get(2 * i + 1).getFirst();
+        long label = status.getFirst();
+        String source = SOURCES.get(status.getLast().intValue());
+        recorder.add(
+            new Read(
+                node(),
+                sentUs,
+                recorder.nowUs(),
+                queries.get(i),
+                token,
+                freshAsOfUs,
+                0,
+                null,
+                label,
+                source,
+                answers.get(2 * i)));
+        token = Math.max(token, label);
+      }
+    } catch (SQLException e) {
+      recorder.add(failed(queries.getFirst(), sentUs, freshAsOfUs, 0, e));
+    }
+  }
+
+  private Read failed(
+      Statement query, long sentUs, long freshAsOfUs, long pinnedTs, SQLException error) {
+    return new Read(
+        node(),
+        sentUs,
+        recorder.nowUs(),
+        query,
+        token,
+        freshAsOfUs,
+        pinnedTs,
+        failureOf(error),
+        0,
+        "",
+        List.of());
   }
 
   /** Sends the statements in one piece, and gives the rows of each, or how many it changed. */

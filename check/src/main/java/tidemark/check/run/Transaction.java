@@ -39,7 +39,7 @@ final class Transaction {
     return commitInOnePiece(signed(statements));
   }
 
-  /** With no receipt, so only for a statement that changes no answer. */
+  /** With no receipt: if its answer is lost, only its effects show whether it committed. */
   Write alone(Statement statement) {
     return commitInOnePiece(List.of(statement));
   }
@@ -69,9 +69,9 @@ final class Transaction {
   private Write commitInOnePiece(List<Statement> statements) {
     try {
       send(statements);
-      boolean isSigned = statements.getLast().form() == Form.SIGN;
+      boolean changedNothing = List.of(List.of(0L)).equals(steps.getLast().rows());
       return record(
-          true, isSigned ? Outcome.COMMITTED : Outcome.NO_CHANGE, null, session.takeLabel());
+          true, changedNothing ? Outcome.NO_CHANGE : Outcome.COMMITTED, null, session.takeLabel());
     } catch (SQLException e) {
       return fail(true, true, e);
     }

@@ -9,6 +9,7 @@ import static tidemark.check.model.Warehouse.ZONES;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import tidemark.check.model.Form;
 import tidemark.check.model.Statement;
 
@@ -22,6 +23,8 @@ final class Workload {
   private static final int HOT_SLOTS = 8;
   private static final int HOT_TAGS = 16;
   private static final int BULK_SHELVES = 64;
+  private static final int SEARCHED_SHELVES = 40;
+  private static final int SEARCHED_TAGS = 8;
 
   /** What a statement is about, so that a read can be aimed at a write. */
   record Spot(int shelf, int slot, int tag) {}
@@ -58,6 +61,39 @@ final class Workload {
       case 9 -> Statement.of(Form.LARGEST, at.shelf());
       case 10 -> Statement.of(Form.ZONE_JOIN, at.shelf() / 4);
       default -> Statement.of(Form.TAG_JOIN, at.tag());
+    };
+  }
+
+  /** One of a hundred wide queries. Those of one area read the same shelves, at other slots. */
+  Statement search(Spot at) {
+    int first = at.shelf() - at.shelf() % SEARCHED_SHELVES;
+    int last = first + SEARCHED_SHELVES - 1;
+    int firstSlot = FILLED_SLOTS - HOT_SLOTS / 2 + 2 * random.nextInt(-1, 3);
+    int lastSlot = firstSlot + HOT_SLOTS;
+    int tag = at.tag() - at.tag() % (TAGS / HOT_TAGS);
+    return switch (random.nextInt(6)) {
+      case 0, 1 -> Statement.of(Form.CHEAPEST_SHELVES, first / 4, last / 4, firstSlot, lastSlot);
+      case 2, 3 -> Statement.of(Form.FULLEST_SHELVES, first, last, firstSlot, lastSlot);
+      case 4 -> Statement.of(Form.DEAREST_ITEMS, first, last);
+      default -> Statement.of(Form.FARTHEST_ITEMS, tag, tag + SEARCHED_TAGS - 1);
+    };
+  }
+
+  /** Changes many rows, each by itself. Two of these often overlap. */
+  Statement rewrite() {
+    int first = random.nextInt(SHELVES / 2);
+    int last = first + random.nextInt(BULK_SHELVES / 4, SHELVES / 2);
+    int rise = random.nextInt(1, AMOUNTS);
+    long tagsPerShelf = TAGS / SHELVES;
+    return switch (random.nextInt(12)) {
+      case 0 -> Statement.of(Form.CLEAR, first, last, FILLED_SLOTS - random.nextInt(16));
+      case 1, 2 -> Statement.of(Form.ROTATE_TAGS, first, last);
+      case 3, 4, 5 ->
+          Statement.of(Form.REPRICE_TAGS, first * tagsPerShelf, last * tagsPerShelf, rise);
+      case 6, 7 ->
+          new Statement(Form.REPRICE_LISTED, LongStream.rangeClosed(first, last).boxed().toList());
+      case 8 -> Statement.of(Form.REPRICE, 0, SHELVES - 1, 0, rise);
+      default -> Statement.of(Form.REPRICE, first, last, random.nextInt(AMOUNTS / 4), rise);
     };
   }
 

@@ -161,6 +161,43 @@ class JudgeTest {
     assertBreaks(inDoubt(unanswered(Form.DELETE, 9, 9)).read(30, found), Promise.UNKNOWN_WRITE);
   }
 
+  private static Story inDoubtWithNoReceipt() {
+    return new Story()
+        .commit(11)
+        .alone(Outcome.UNKNOWN, "08007", 0, unanswered(Form.REPRICE, 0, 0, 0, 5));
+  }
+
+  @Test
+  void aWriteInDoubtWithNoReceiptIsAppliedOnceOrNotAtAll() {
+    assertBreaks(inDoubtWithNoReceipt().read(20, amountIs(37)).read(30, amountIs(37)));
+    assertBreaks(inDoubtWithNoReceipt().read(20, amountIs(37)).read(30, amountIs(42)));
+    assertBreaks(inDoubtWithNoReceipt().read(11, amountIs(42)), Promise.SNAPSHOT);
+    assertBreaks(
+        inDoubtWithNoReceipt().read(20, amountIs(42)).read(30, amountIs(37)), Promise.SNAPSHOT);
+    assertBreaks(
+        inDoubtWithNoReceipt().read(20, amountIs(42)).read(30, amountIs(47)), Promise.SNAPSHOT);
+  }
+
+  @Test
+  void doubtAboutAWriteWithNoReceiptEnds() {
+    assertBreaks(
+        inDoubtWithNoReceipt()
+            .waitMillis(21_000)
+            .commit(20)
+            .read(20, amountIs(37))
+            .read(30, amountIs(42)),
+        Promise.SNAPSHOT);
+  }
+
+  @Test
+  void aWriteThatChangesNothingMustHaveHadNothingToChange() {
+    assertBreaks(
+        afterAddingFiveAt20().alone(Outcome.NO_CHANGE, null, 20, change(0, Form.CLEAR, 0, 0, 48)));
+    assertBreaks(
+        afterAddingFiveAt20().alone(Outcome.NO_CHANGE, null, 20, change(0, Form.CLEAR, 0, 0, 47)),
+        Promise.SERIALIZABLE);
+  }
+
   @Test
   void onlyAStepwiseTransactionMayLoseAConflict() {
     assertBreaks(afterAddingFiveAt20().write(Outcome.FAILED, "40001", 0, false));

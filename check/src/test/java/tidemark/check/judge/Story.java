@@ -71,10 +71,20 @@ final class Story {
 
   Story write(Outcome outcome, @Nullable String error, long ts, boolean isWhole, Step... steps) {
     List<Step> signed = new ArrayList<>(List.of(steps));
-    signed.add(unanswered(Form.SIGN, ++lastId));
+    signed.add(unanswered(Form.SIGN, lastId + 1));
+    return write(outcome, error, ts, isWhole, signed);
+  }
+
+  /** A write with no receipt. */
+  Story alone(Outcome outcome, @Nullable String error, long ts, Step step) {
+    return write(outcome, error, ts, true, List.of(step));
+  }
+
+  private Story write(
+      Outcome outcome, @Nullable String error, long ts, boolean isWhole, List<Step> steps) {
     Failure failure = error == null ? null : new Failure(error, "");
     return add(new Write(
-            DB, nowUs, nowUs + 900, lastId, isWhole, signed, 900, outcome, failure, ts))
+            DB, nowUs, nowUs + 900, ++lastId, isWhole, steps, 900, outcome, failure, ts))
         .waitMillis(1);
   }
 
