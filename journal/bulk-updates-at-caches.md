@@ -21,7 +21,7 @@ alone, so it can be run on any copy of a row, anywhere, at any later time. The c
 database's executor and the same catalog. A page notes the last bulk change that it has seen. Before
 it is read, copied, or given a later row change, it repeats the ones that it has missed, in order. A
 slow background round does the same for pages that nobody touches, since only the last 128 markers of
-an index are kept.
+an index are kept. A short scan usually [repeats them on its own rows only](cache-cpu.md#reading-pages-that-a-bulk-update-has-left-stale).
 
 Results need nothing more than they had. They meet the marker at their next hit, by range, by changed
 columns, and by asking the statement whether its `WHERE` can select anything in that range. The

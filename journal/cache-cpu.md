@@ -87,13 +87,66 @@ wait about a second longer.
 Three sweeps for overdue requests now run only while something waits (baceb74). An idle node's thread
 wakes about 115 times a second instead of 255, and its QUIC thread 16 times.
 
+## Following the log, measured as a whole process
+
+A profile had put it at 10 to 11% of a core. `bench/scripts/following` now reads the process's own
+time. Before the steps below it gave 9.5 and 10.7% on two nodes, though the database, on three cores,
+managed only 22,000 writes/s. Today's figures are in
+[the performance page](../docs/performance.md#following-the-log). The machine was shared, and two
+builds that differed little read 7.5 and 10.2%, so the steps are not separated in the whole figure.
+
+| step | effect |
+|---|---|
+| Frames every 10 ms, and within 2 ms only once home has answered the site (a6840a1) | A follower's thread wakes 140 times a second. It could get 500 frames. |
+| A table of the spans that pages cover, asked before any search (48cd1fc) | With a tenth held, 630 to 290 ns a write in `Timings` |
+| Not reading a page's low key just to weigh it (6cc3007) | With all held, 1,240 to 1,030 ns; one run each |
+| The backlog of frames is a list (917ba58) | Adding to its tree had been 3.5% of the process |
+| A settled node's upkeep runs every 100 ms (d0ecd16) | 30 fewer wake-ups a second; too small to see |
+| G1 with huge pages, tried once and not taken | 7.5%, when ZGC read 8.3 to 10.2. Its pauses cost p99. |
+
+**Where to join frames.** Batching on the way down a site's tree would save as much, but nodes would
+then differ by 10 ms, and a pooled connection that took a label from one would wait at the next.
+Joining at home keeps a site's nodes in step. Only a timestamp from home can then be ahead of the log,
+and home knows when it gives one. That is reasoned. In one undisturbed run a read after its own write
+had a median of 0.37 ms, against 0.30 for all reads. The saving shrinks as a site writes more: at 300
+writes/s we reckon 285 frames a second, and measured 10 and 13% of a core.
+
+The new timing failed two fault tests, and both showed old flaws (6aedddf). A catch-up joined frames
+from both sides of a healing, so its reader asked home for a repair of its own. And a relay that joined
+a restored history after its followers made them drop everything a second time.
+
+**Not built:** applying a write only when its page is next read. The changes must still be applied
+before the recent log forgets them, and at scale 1 few pages get two in that time. A filter on the hash
+of the first column cannot replace the table of spans, since a page also covers keys that do not exist
+yet.
+
+I expected wake-ups to be most of the cost. With them cut, finding and changing pages is still two
+fifths of the process, nearly all of it waiting for memory.
+
+## Reading pages that a bulk update has left stale
+
+A search reads about four rows from each of 100 pages, and each page first repeated the update on all
+its rows. Now a short scan repeats it on a copy of its own rows (f622757). One scan in 32 does the
+whole page, so that busy pages soon stop paying; a count for each page would have tipped all of a
+city's pages over in the same search.
+
+| `Timings 10000 bulk`, µs a search, two runs each | whole pages | own rows |
+|---|---|---|
+| the very first | 13,500, 16,400 | 4,700, 4,700 |
+| the next 39, after the first update | 4,600, 5,700 | 1,100, 1,500 |
+| after the sixth update | 1,200, 1,900 | 250, 280 |
+
+The first updates cost more because the code is new to the compiler: rewriting 3M rows took 1.4 s for
+the first two updates, and 0.4 s from the fourth. Taking in the first marker also stops the thread for
+10 to 15 ms. That remains.
+
+I guessed that the first update threw compiled code away, and the JVM did log 23 such events in that
+second. But with its speculation turned off (`-XX:PerMethodTrapLimit=0`) that second's p99 was 82 ms
+against 100, in one noisy run each.
+
 ## What is left
 
-Measured on the same busy machine, three nodes at scale 0.03:
-
-- An idle node still takes 2 to 4% of a core. A quarter to a third of its thread's share is
-  `FetchAhead` walking its pages, and ZGC's director wakes 100 times a second.
-- At 30,000 writes/s, applying frames took 8% of a core on a node that held every row, and receiving
-  them 2 to 3% more. That is at the target, not under it.
+- An idle node takes 3 to 4% of a core. Of one node's 3.0%, its own thread had 1.7, ZGC's director,
+  which wakes 100 times a second, 0.7, and QUIC 0.4.
 - Under Fernway a search's recompute is still 30% of the thread, and system calls 27%. A read took
   about 65 µs of CPU, so the target of four times a standby was not shown here.
