@@ -104,8 +104,7 @@ final class LogServer {
     } else if (readsUnderWay == MAX_READS_UNDER_WAY) {
       refuse(to, fetch, Reason.TRY_LATER);
     } else {
-      allowance.take(maxBytes);
-      readStored(to, fetch, maxBytes);
+      readStored(to, fetch, maxBytes, allowance);
     }
   }
 
@@ -113,7 +112,9 @@ final class LogServer {
     return history.equals(backlogHistory) ? backlog.read(afterTs, throughTs, maxBytes) : null;
   }
 
-  private void readStored(Peer to, Fetch fetch, int maxBytes) {
+  /** Charges the most that the read can bring, and gives back what it did not. */
+  private void readStored(Peer to, Fetch fetch, int maxBytes, Allowance allowance) {
+    allowance.take(maxBytes);
     readsUnderWay++;
     database.readLog(
         fetch.afterTs(),
@@ -121,11 +122,13 @@ final class LogServer {
         Reply.of(
             frame -> {
               readsUnderWay--;
+              allowance.take(frame.encoded().length - maxBytes);
               // The cache is asking for what follows in another fetch.
               send(to, fetch, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
             },
             error -> {
               readsUnderWay--;
+              allowance.take(-maxBytes);
               boolean lost = error.state().equals(SqlState.READ_REFUSED);
               refuse(to, fetch, lost ? Reason.LOST : Reason.TRY_LATER);
             }));

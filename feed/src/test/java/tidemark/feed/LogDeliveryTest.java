@@ -141,6 +141,18 @@ class LogDeliveryTest {
   }
 
   @Test
+  void shortReadsFromDiskDoNotUseUpTheSitesAllowance() {
+    FeedLimits nothingInMemory = new FeedLimits(0, 16 << 20, 48 << 20, 2 << 20);
+    Scene scene = new Scene(1, SITE, nothingInMemory).startAndSettle(3);
+    scene.home.setFault(SITE, new FeedFault(0, 0xFFFF, false));
+    scene.world.runFor(3 * SECONDS);
+    scene.home.setFault(SITE, FeedFault.NONE);
+    scene.world.runFor(3 * SECONDS);
+    scene.assertSettled();
+    scene.assertNobodyRejoined();
+  }
+
+  @Test
   void aNodePausedForLongerThanItsRelayRemembersCatchesUpFromHome() {
     Scene scene = new Scene(1, SITE, SMALL).startAndSettle(3);
     CheckedCache sleeper = scene.allBut(scene.relay()).getLast();
