@@ -128,6 +128,15 @@ Small caches used to start with 64 MB of heap. With 50 MB budgets the p99 inside
 - Valkey took no writes, which favoured it. An idle node shared the peers' core, which favoured us.
 - Nodes warmed up on the one core that they shared with their compiler.
 
+So the ratios to Valkey through one client, 0.87 and 0.82, are not to be set against the earlier 0.67
+and 0.53. Through each one's own client they are now 0.62 and 0.54. A pipelined pgbench doubled on our
+side, from 189,000 to 404,000, but Valkey's figure doubled too on the quieter machine, as did
+PostgreSQL's. That pair of runs thus shows no gain; only the alternate runs above do. We have not
+found why pgbench gains so much less than the light client, beyond its longer replies.
+
+Pipelined ranges stayed at about four times PostgreSQL. Ten times would leave 2.5 µs for each, of
+which the kernel takes 1; a recompute alone takes about 2.5, a third of it finding the page.
+
 ## A misleading first run
 
 The first timings pinned the whole JVM to one CPU and warmed it for 5 s. They gave 118 µs for a
