@@ -40,3 +40,22 @@ Home no longer ships the old rows of a bulk change, so a snapshot from before it
 the ranges that it touched: a `REPEATABLE READ` transaction that spans one goes home, and may get
 `40001`. And determinism of the executor is now a matter of correctness, not only of tidiness: all
 nodes must run the same version of it.
+
+## The first update
+
+A node's first update put the site's p99 at 20 to 100 ms for a second or two. Stack samples of the
+stalls showed code that had never run: binding the statement, and repeating it on pages. The background
+round made it worse, since it took larger steps for being late, which is meant for a cold site that needs rows.
+It now does so only while rows are missing, and otherwise stops after 250 µs (`0a12278`). A short
+scan also repeats the statement only on its own rows now. With both, the worst second was 26 to 39 ms.
+
+Forbidding the compiler to drop untaken branches (`-XX:PerMethodTrapLimit=0`) gave a first spike of 39 ms
+against 70, in one run each on a starved host. That did not justify slower code everywhere. Rehearsing
+an update at start-up would cost every start CPU to spare one second of a node's life, and was not built.
+
+## A miss that was the comparison
+
+With a quarter of the memory we reported that the local share was not back within 5 s. It had been
+compared with the scenario's first 15 s, which lack the reads of the 300,000 results. The same traffic
+with no update at all (`bulk-reads`) "misses" in the same way. From 5 s into each round the local share was 79.08%
+without updates and 79.05% with them.

@@ -61,9 +61,34 @@ chosen blindly hold the whole year. It lost on availability (40% home against 17
 (53% against 22%). Our reading is that fetching on demand brings a hotel's whole year too, and is paced
 so that it cannot churn the memory, so it converges slowly. We kept the second.
 
-It has a cost that we have not explained. At the standard size with a quarter of the memory, the p99 of
-reads answered in the site was 51 ms, against the baseline's 5.4. One profile, on a busy machine, showed
-the thread 60% used with no single culprit: recomputing took a fifth of it.
+### The tail of local reads
+
+With a quarter of the memory at the standard size, reads answered in the site had a p99 of 51 ms,
+against the baseline's 5.4. We suspected allocation stalls, waits on neighbours, and page churn. Most of it
+was the measurement: the two runs were on a shared machine, at loads of 24 and 12. A watchdog on the
+event loop, in a like run, found it waiting for a CPU for 70% of its stalls' time, and the collector's log had no stall.
+
+On a machine that ran only benchmarks, two clusters at once, one run each:
+
+| code | heap | local p99, ms | generator's own p99, ms |
+|---|---|---|---|
+| `75cc3ac` | 587 MB, grown from 64 | 15.9 | 2.0 |
+| `116f668` | the same | 18.9 | 1.9 |
+| `116f668` | 3 GB, touched | 6.6 | 1.3 |
+| `0a12278`, G1 with huge pages, on a starved host | 587 MB | 21.0 | 2.2 |
+| **`d0ecd16`, two runs** | 587 MB, 331 touched | **12.4, 9.5** | 2.5, 1.9 |
+| `d0ecd16` | 1.1 GB, touched, in a starved spell | 46 | 5.8 |
+| `d0ecd16` | 3 GB, touched | 7.5 | 2.3 |
+| the baseline | 587 MB, grown | 10.8 | 3.0 |
+
+What remains depends on the heap. A node allocates about 100 MB a second, half of it in queries over
+held rows, so a small heap is collected every few seconds, and we reason that the thread queues while it
+pays the barriers. We did not make 3 GB the default: whoever gives a cache 50 MB has not got that.
+
+Between those commits a miss stopped running its query twice, and fetching on demand was smoothed. It
+paid for bytes on arrival, so a round trip's worth went out and came back together, up to 128 ranges in
+a reply, and database reads swung between 1,100 and 3,000 from one second to the next. We did not measure
+the two changes apart.
 
 ## What went wrong
 

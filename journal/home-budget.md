@@ -13,10 +13,23 @@ any of 150 nodes there, and a fill would have one more place to fail. A small re
 database does the same merging with the same classes, and far nodes know three addresses. The price
 is that the leader's thread decodes the log and looks results up. Reasoned, not measured.
 
-**The budget is enforced twice.** Home counts each site's reads, but its refusal takes a round trip.
-Giving each node a fixed share would refuse at once, and would also refuse the owner of a hot range
-while the site was far under budget. So nodes are unrationed until home sheds one of their reads, and
-keep to their share for the next two seconds.
+**The budget is enforced twice.** Home counts each site's reads, but its refusal takes a round trip,
+so nodes must refuse the excess themselves. With the log stalled and a budget of 8,000 a second:
+
+| design | p99 time to a refusal |
+|---|---|
+| A fixed equal share for each node. Not built: it refuses the owner of a hot range while the site is far under budget. | |
+| Unrationed until home sheds a read, then an equal share for as long as that binds (`75cc3ac`; four nodes, a busy machine). | 303 ms |
+| **Nodes report the rate that they want, and home's answers carry a max-min fair grant** (`bd1bf60`; three nodes, a host short of CPU). | 61 ms |
+
+The second failed, we reason, because shares of exactly the budget leave home's bucket empty, so it goes
+on refusing their jitter, a round trip late. It also kept a busy node to its equal share after the others
+had gone quiet. Grants add up to 95%, so the bucket refills; in the simulated test home refuses nothing,
+even at the onset. That silenced the alert, which counted home's refusals, so there is a counter of
+rationed reads too.
+
+We had also believed that the site overran its budget, since home "answered" 8,700 reads a second.
+That counted reads which shared one refill. With grants, 7,379 a second were forwarded, and they answered 8,205.
 
 **A shed write is never reported as shed once a copy is out.** `53000` promises that nothing was
 done, but another copy of the same request may still commit. The node keeps trying until it has an

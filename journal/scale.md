@@ -54,4 +54,4 @@ second for a site; and a site that hears nothing sends 1,000 reads a second.
 ## Still open
 
 A site's budget at home is a fixed number, which the operator must fit to the link; it does not shrink
-when the link fills. A node with more reads than CPU queues them rather than shedding them.
+when the link fills. [Overload](overload.md) has what a node does with more reads than CPU.
