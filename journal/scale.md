@@ -3,7 +3,7 @@
 The simulator had run 753 caches without trouble. It gives work no cost and links no limit, and every
 failure below was a matter of cost. All were found on virtual machines, with the full data set
 (133 million rows), three replicas, 30,000 writes a second and one far site at 250 ms with 1% loss.
-No run gave a wrong answer. The last run's figures are in [docs/performance.md](../docs/performance.md).
+No run gave a wrong answer. [The way on to five sites](full-size.md) came later.
 
 ## The machines set the size
 
@@ -22,7 +22,7 @@ met in part, so we ran one site of 150 processes on 22 machines, at a fifth of i
 | 150 caches on 13 four-core machines, cold, 40,000 reads/s | next to nothing held after 70 s | no spare CPU, so the log lagged, so fetched blocks were dropped | blocks wait for the log; sites are warmed at a low rate |
 | The same, warm, 20,000 reads/s | two seconds after writes began the relay went silent; 128 changes of relay; six processes ran out of memory | see below | the tree follows machines; catch-up from a relay is bounded |
 | 150 on 22 machines, 48,000 reads/s, all three failures and a machine killed | steady through all of them; then the lagging partition **healed**, home stopped confirming writes for some seconds, and the site had not recovered 100 s later | see below | caches wait for repairs; home bounds catch-up; rations hold |
-| The same run again | the healing passed unseen, and the relay never changed; the figures are in the performance page | | |
+| The same run again | the healing passed unseen, and the relay never changed: 61,600 reads/s for ten minutes, with a p99 of 76 ms | | |
 
 **The relay.** The tree's inner nodes were simply the first thirteen to join, wherever they ran, and
 each sent the whole log to twelve others over the network. We believe, though we did not trace it, that
@@ -50,8 +50,3 @@ second for a site; and a site that hears nothing sends 1,000 reads a second.
   forget its requests and ask again.
 - That more memory is always better. With room to spare, 40 nodes each copied whole tables from their
   neighbours, about 12 GB in all, through the tunnels that the reads needed.
-
-## Still open
-
-A site's budget at home is a fixed number, which the operator must fit to the link; it does not shrink
-when the link fills. [Overload](overload.md) has what a node does with more reads than CPU.
