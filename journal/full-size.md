@@ -38,7 +38,7 @@ Our first version passed over a follower that was slow to answer, and asked the 
 three-site run that spread one follower's overload to all three within a minute. A follower that is
 answering anything now keeps its reads.
 
-The evidence is the first five-site run. The follower's tunnel was 80 to 93% full for eight minutes, and
+The evidence is the first five-site run. The follower's tunnel was 78 to 93% full for eight minutes, and
 thousands of its connections were redialled. The leader went on committing 30,000 a second.
 
 ## Warming
