@@ -73,6 +73,50 @@ were forwarded, so the usual clients alone must also pass 20%, half of the ideal
 The 41% is a fact of that history, recorded on an overloaded machine where the clients read slowly
 while the rows kept changing. On a quieter one the usual clients reached 53%, and all clients 81%.
 
+## Reaching the fast paths
+
+After a round of work on speed, the checker's workload was held against each new path.
+
+| Path | Did the workload reach it? | Now |
+|---|---|---|
+| Prepared reads taken straight from the bytes | By reading: one statement at a time, never a pipeline | `--wide` pipelines three. pgjdbc shows only the last label, so a `SELECT current_setting` follows each. |
+| Patched results | Yes, about 50 a second, which we had guessed it would not. But its join has four shelves and its `LIMIT` keeps eleven, so hardly a row lay beyond the cut-off. | Searches over 40 shelves |
+| Bulk statements in pieces and in turn | Never. That needs a statement alone in its transaction, and each had its receipt beside it. | Lone statements |
+| Misses at a follower that fails | Yes, but with few faults of followers in the runs that miss often | A run with 1 MB caches and faults of replicas only |
+| A replica's own SQL port | Yes | The new clients too |
+
+A receipt cannot ride in a lone statement, so one whose answer is lost stays optional in the replay
+until a commit that was sent 20 s later. The worlds grow with the orders of such writes, so three at
+most are open. The new clients have their own generator and their own two runs; the four older runs
+keep their draws and limits.
+
+Two bugs were planted to see what that bought, with one replica, 20 s and `lag-partition`:
+
+| Bug | Wrong results without `--wide` | With it |
+|---|---|---|
+| A patch ignores bulk changes to joined ranges | 33 | 926 |
+| A bulk statement keeps only its first piece | 0 | 0 at first, then 9,255 |
+
+The first version of `--wide` missed the second bug. A piece is about 16,000 rows, or 62 ranges, and
+its statements had at most 10,000 rows in one range. Long `IN` lists and the whole table were added.
+
+The checker has only `bigint` and no NULLs, so patches and pieces were also compared once with
+PostgreSQL 18, by a script that is not kept: 28,000 statements from one client, with text keys,
+numerics, NULLs in sort keys, and bulk updates that break a check, a unique index or a division.
+There were 8,198 patches, and every answer and error code was the same.
+
+None of this found a wrong answer. The simulator found one fault of service, in seed 2050 of 5,000.
+Home charged each read of its stored log the most that it might bring, 8 MB for a repair, against a
+site's 32 MB a second. After a restart of home, seven lagging partitions got about one repair of a
+tiny log every 300 ms, and the site was still 7 s behind 5 s after the last fault. What a read does
+not bring is now given back. Only four or five such repairs start at once even so, which by
+reasoning makes all 64 partitions take some 5 s at 250 ms.
+
+Recovery was slower than in the run before that work, which had more cores to itself: all three
+replicas killed stopped commits for 12.4 and 14.5 s in two runs, against 9.3 s, and a paused relay
+took 2.5 and 3.0 s to serve again, against 0.4 s. We have not told the machine's share from the code's.
+A follower that is cut off now holds up a far site's misses for up to 1.0 s, against 0.2 s.
+
 ## Planted bugs
 
 The patches in `simulator/planted/`, one run each with seed 1, on a cluster with one far site at
