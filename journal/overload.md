@@ -47,6 +47,14 @@ and their handshakes and `Parse` messages took the CPU that reads needed. We lef
 
 More compiler threads gave 4.2 s against 5.1 in one pair of runs, and 4.0 against 3.7 in another.
 
+## What it costs a cold start
+
+We found this last, in three alternate standard runs of `75cc3ac` and `2efd651`. Starting empty under
+the full traffic, the older code failed 1,593, 0 and 0 operations and warmed its nearer site in 6 to 9 s.
+With shedding it failed 57,000, 59,000 and 24,000, and took 11 to 12 s. A cold JVM at that load is late
+enough to shed, though it would have caught up. Other changes lie between those commits, but the first error
+of each run was a shed read. The bound on waiting is kept, and its threshold is probably too eager.
+
 ## Not built
 
 A node could rehearse queries on made-up rows before it opens its port. That should end the queue, but
