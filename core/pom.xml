@@ -5,7 +5,7 @@
   <parent>
     <groupId>tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidemark-core</artifactId>
 
