@@ -1,5 +1,7 @@
 package tidemark.core;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Executor;
 
 /**
@@ -13,8 +15,14 @@ public interface Scheduler extends Executor {
   /** Nanoseconds in a second. */
   long SECONDS = 1_000 * MILLIS;
 
-  /** Elapsed time since an arbitrary start. It is positive, never goes back, and counts pauses. */
+  /** Elapsed time since an arbitrary start. It is positive, never goes back, and counts the
+   * process's pauses. It may stand still while a whole virtual machine is paused. */
   long nowNanos();
+
+  /** Microseconds since 1970 by this machine's wall clock, which may be wrong and may jump. */
+  default long wallMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
 
   /** Runs the task once, no sooner than the delay. */
   void schedule(long delayNanos, Runnable task);

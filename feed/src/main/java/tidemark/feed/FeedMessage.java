@@ -28,8 +28,8 @@ sealed interface FeedMessage {
   record Probe(long term, long sequence, int followers, UUID history, long positionTs)
       implements FeedMessage {}
 
-  /** The leader committed {@code closedTs} after the probe arrived. Rivals relay the same site. */
-  record Answer(long term, long sequence, UUID history, long closedTs, List<Peer> rivals)
+  /** The leader committed {@code closedTs} after the probe arrived, which was at {@code homeWallMicros} by its wall clock. Rivals relay the same site. */
+  record Answer(long term, long sequence, UUID history, long closedTs, long homeWallMicros, List<Peer> rivals)
       implements FeedMessage {}
 
   record JoinRequest() implements FeedMessage {}
@@ -79,6 +79,7 @@ sealed interface FeedMessage {
       long sentNanos,
       UUID history,
       long closedTs,
+      long homeWallMicros,
       String leader,
       long roundTripNanos) {}
 

@@ -32,6 +32,7 @@ public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
 
+  private final Scheduler scheduler;
   private final Database database;
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
@@ -46,6 +47,7 @@ public final class FeedServer {
 
   public FeedServer(
       Scheduler scheduler, Network network, Database database, Metrics metrics, FeedLimits limits) {
+    this.scheduler = scheduler;
     this.database = database;
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
@@ -95,7 +97,10 @@ public final class FeedServer {
       return;
     }
     switch (message) {
-      case Probe probe -> prove(closedTs -> answer(from, probe, history.id(), closedTs));
+      case Probe probe -> {
+long arrivalMicros = scheduler.wallMicros();
+prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
+}
       case Discover discover ->
           prove(
               _ ->
@@ -125,7 +130,7 @@ public final class FeedServer {
             _ -> proofsUnderWay--));
   }
 
-  private void answer(Peer relay, Probe probe, UUID history, long closedTs) {
+  private void answer(Peer relay, Probe probe, UUID history, long closedTs, long arrivalMicros) {
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
       live.open(relay.site());
@@ -135,6 +140,6 @@ public final class FeedServer {
     }
     live.hurry(relay.site());
     outbox.sendLive(
-        relay, new Answer(probe.term(), probe.sequence(), history, closedTs, leases.rivals(relay)));
+        relay, new Answer(probe.term(), probe.sequence(), history, closedTs, arrivalMicros, leases.rivals(relay)));
   }
 }

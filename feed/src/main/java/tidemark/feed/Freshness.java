@@ -1,12 +1,15 @@
 package tidemark.feed;
 
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import tidemark.api.Feed;
+import tidemark.api.ProbeClock;
 import tidemark.feed.FeedMessage.Proof;
 
 /**
- * What home's answers prove to one cache. Every time here is from this process's own clock: an
- * answer covers the writes confirmed before its probe was sent, however long it took to come.
+ * What home's answers prove to one cache. An answer covers the writes confirmed before its probe
+ * was sent, however long it took to come. Probes and reads are timed by this process's {@link
+ * ProbeClock}. Home's clock can make a proof older, but never younger.
  */
 final class Freshness {
   /** Enough for the longest staleness bound plus the longest that a read waits. */
@@ -18,6 +21,7 @@ final class Freshness {
   private final long incarnation;
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] closedTs = new long[CAPACITY];
+  private final long[] homeWallMicros = new long[CAPACITY];
   private UUID history = FeedMessage.NO_HISTORY;
   private long historyAdoptedNanos;
   private long oldest;
@@ -37,8 +41,13 @@ final class Freshness {
     return incarnation;
   }
 
-  /** Says whether the proof is new. */
-  boolean accept(Proof proof, long nowNanos) {
+  /**
+   * Says whether the proof is new.
+   *
+   * @param nowNanos by the probe clock
+   * @param elapsedNanos the same moment in plain elapsed time, by which silence is measured
+   */
+  boolean accept(Proof proof, long nowNanos, long elapsedNanos) {
     if (proof.incarnation() != incarnation || proof.sentNanos() > nowNanos) {
       return false;
     }
@@ -56,10 +65,25 @@ final class Freshness {
     }
     sentNanos[slot(end)] = proof.sentNanos();
     closedTs[slot(end)] = proof.closedTs();
+    homeWallMicros[slot(end)] = proof.homeWallMicros();
     end++;
     oldest = Math.max(oldest, end - CAPACITY);
-    heardNanos = nowNanos;
+    heardNanos = elapsedNanos;
+    ageByHomeClock(nowNanos);
     return true;
+  }
+
+  /**
+   * An earlier probe is at least as old as the time that passed at home between it and the newest.
+   * That changes nothing unless this machine's clocks both stood still, or home's jumped.
+   */
+  private void ageByHomeClock(long nowNanos) {
+    long newestMicros = homeWallMicros[slot(end - 1)];
+    for (long at = end - 2; at >= oldest; at--) {
+      long ageNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(0, newestMicros - homeWallMicros[slot(at)]));
+      long latestNanos = Math.min(nowNanos - ageNanos, sentNanos[slot(at + 1)]);
+      sentNanos[slot(at)] = Math.min(sentNanos[slot(at)], latestNanos);
+    }
   }
 
   /** The history that home last proved to be its own. */
@@ -89,12 +113,12 @@ final class Freshness {
     return end == 0 ? 0 : closedTs[slot(end - 1)];
   }
 
-  long silenceNanos(long nowNanos) {
-    return end == 0 ? Long.MAX_VALUE / 2 : nowNanos - heardNanos;
+  long silenceNanos(long elapsedNanos) {
+    return end == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
   }
 
-  long homeMicros(long nowNanos) {
-    return end == 0 ? 0 : newestTs() + (nowNanos - heardNanos) / 1000;
+  long homeMicros(long elapsedNanos) {
+    return end == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
   }
 
   private static int slot(long index) {

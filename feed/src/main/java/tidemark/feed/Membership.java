@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.api.HomeRoute;
 import tidemark.api.Peer;
+import tidemark.api.ProbeClock;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
@@ -60,6 +61,9 @@ final class Membership {
     HomeRoute route();
 
     Progress progress();
+
+    /** See {@link ProbeClock}. */
+    long probeClockNanos();
 
     /** Says whether the proof was new. */
     boolean onProof(Proof proof);
@@ -297,7 +301,7 @@ final class Membership {
   }
 
   private Heartbeat heartbeat() {
-    return new Heartbeat(incarnation, scheduler.nowNanos(), view.term(), view.version());
+    return new Heartbeat(incarnation, host.probeClockNanos(), view.term(), view.version());
   }
 
   private void install(View next) {

@@ -11,6 +11,7 @@ import tidemark.api.Feed;
 import tidemark.api.HomeRoute;
 import tidemark.api.Network;
 import tidemark.api.Peer;
+import tidemark.api.ProbeClock;
 import tidemark.api.Read;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
@@ -42,6 +43,7 @@ public final class SiteFeed implements Feed {
   private final Outbox outbox;
   private final List<Peer> replicas;
   private final FeedLimits limits;
+  private final ProbeClock probeClock;
   private final Freshness freshness;
   private final Membership membership;
   private final FeedCounters counters;
@@ -81,6 +83,7 @@ public final class SiteFeed implements Feed {
     this.limits = limits;
     leader = replicas.getFirst();
     outbox = new Outbox(network);
+    probeClock = new ProbeClock(scheduler);
     freshness = new Freshness(random.nextLong());
     membership = new Membership(scheduler, outbox, new Host(), random, freshness.incarnation());
     counters = FeedCounters.register(metrics, this);
@@ -108,7 +111,7 @@ public final class SiteFeed implements Feed {
 
   @Override
   public long freshnessFloor(long arrivalNanos, long maxStalenessNanos) {
-    return proofsApply ? freshness.floor(arrivalNanos, maxStalenessNanos) : UNPROVED;
+    return proofsApply ? freshness.floor(probeClock.at(arrivalNanos), maxStalenessNanos) : UNPROVED;
   }
 
   @Override
@@ -167,7 +170,7 @@ public final class SiteFeed implements Feed {
 
   @Override
   public boolean hasFreshProof() {
-    return freshness.floor(scheduler.nowNanos(), Read.MAX_STALENESS_NANOS) != UNPROVED;
+    return freshness.floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS) != UNPROVED;
   }
 
   @Override
@@ -221,7 +224,7 @@ public final class SiteFeed implements Feed {
   private boolean accept(Proof proof) {
     boolean wasSilent = silenceNanos() > SILENCE_NANOS;
     UUID earlierHistory = freshness.history();
-    if (!freshness.accept(proof, scheduler.nowNanos())) {
+    if (!freshness.accept(proof, probeClock.nowNanos(), scheduler.nowNanos())) {
       return false;
     }
     if (homeSilent) {
@@ -296,6 +299,11 @@ public final class SiteFeed implements Feed {
     @Override
     public Progress progress() {
       return log == null ? NOT_JOINED : log.progress();
+    }
+
+    @Override
+    public long probeClockNanos() {
+      return probeClock.nowNanos();
     }
 
     @Override

@@ -8,6 +8,7 @@ import tidemark.api.Database;
 import tidemark.api.HomeRoute;
 import tidemark.api.Network;
 import tidemark.api.Peer;
+import tidemark.api.ProbeClock;
 import tidemark.api.Read;
 import tidemark.api.ReadResult;
 import tidemark.api.Source;
@@ -38,6 +39,7 @@ final class DirectBackend implements Backend, HomeRoute {
   /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
   private volatile @Nullable Long leaderOffset;
 
+  private final ProbeClock probeClock;
   private long proofSentNanos;
   private @Nullable Floor proof;
 
@@ -48,6 +50,7 @@ final class DirectBackend implements Backend, HomeRoute {
       List<Peer> replicas,
       RandomGenerator random) {
     this.scheduler = scheduler;
+    this.probeClock = new ProbeClock(scheduler);
     this.database = database;
     this.replicas = List.copyOf(replicas);
     this.home = new HomeClient(scheduler, network, this, () -> 1, random);
@@ -87,7 +90,7 @@ final class DirectBackend implements Backend, HomeRoute {
       reply.fail(Read.pinnedTooEarly());
       return;
     }
-    long sentNanos = scheduler.nowNanos();
+    long sentNanos = probeClock.nowNanos();
     Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
     home.read(
         new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
@@ -104,7 +107,7 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   private Floor floor(long token, long maxStalenessNanos) {
-    return proof != null && scheduler.nowNanos() - proofSentNanos < maxStalenessNanos / PROOF_SHARE
+    return proof != null && probeClock.nowNanos() - proofSentNanos < maxStalenessNanos / PROOF_SHARE
         ? new Floor(proof.history(), token, Math.max(token, proof.ts()), true)
         : new Floor(Floor.NO_HISTORY, token, token, false);
   }

@@ -32,12 +32,9 @@ import tidemark.testkit.World;
 
 /** The machines of a run, each of which runs the shipped code of a replica or a cache. */
 final class Cluster {
-  private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
-
   /** What outlasts the processes of one replica. */
   private static final class DatabaseMachine {
     MemoryStorage disk = new MemoryStorage();
-    long clockErrorMicros;
     Consensus.@Nullable Member member;
     @Nullable FeedServer feed;
   }
@@ -54,6 +51,7 @@ final class Cluster {
   private final List<Peer> caches = new ArrayList<>();
   private final Map<Peer, DatabaseMachine> machines = new LinkedHashMap<>();
   private final Map<Peer, Endpoint> endpoints = new HashMap<>();
+  private final Map<Peer, Long> clockErrorsMicros = new HashMap<>();
   private final Map<String, FeedFault> feedFaults = new TreeMap<>();
   private final RecordedMetrics metrics = new RecordedMetrics();
   private Consensus consensus;
@@ -121,6 +119,7 @@ final class Cluster {
       return;
     }
     SimNode node = world.start(peer);
+    node.stepWallClock(clockErrorsMicros.getOrDefault(peer, 0L));
     DatabaseMachine machine = machines.get(peer);
     endpoints.put(peer, machine == null ? startCache(node) : startReplica(node, machine));
   }
@@ -142,8 +141,9 @@ final class Cluster {
     workerDelayNanos = nanos;
   }
 
-  void shiftClock(Peer replica, long micros) {
-    machine(replica).clockErrorMicros += micros;
+  void shiftClock(Peer peer, long micros) {
+    clockErrorsMicros.merge(peer, micros, Long::sum);
+    endpoint(peer).node().stepWallClock(micros);
   }
 
   void setFeedFault(String site, FeedFault fault) {
@@ -197,7 +197,7 @@ final class Cluster {
             task -> node.schedule(random.nextLong(MILLIS), task),
             workers,
             workers,
-            () -> EPOCH_MICROS + world.nowNanos() / 1000 + machine.clockErrorMicros,
+            node::wallMicros,
             node::nowNanos,
             world.newRandom());
     Replica replica = new Replica(node.self().name(), environment, scenario.store(), metrics);

@@ -38,6 +38,9 @@ final class Faults {
     LAG_PARTITIONS,
     STALL_LOG,
     CLOCK_JUMP,
+    CACHE_CLOCK_JUMP,
+    FREEZE_CACHE,
+    FREEZE_REPLICA,
     RESTORE
   }
 
@@ -119,14 +122,16 @@ final class Faults {
     String site = cache.site();
     return switch (kind) {
       case KILL_CACHE -> kill(List.of(cache));
-      case PAUSE_CACHE -> pause(cache);
+      case PAUSE_CACHE -> pause(cache, SimNode::pause);
+      case FREEZE_CACHE -> pause(cache, SimNode::freeze);
       case CUT_CACHE -> cut((inside, outside) -> inside.equals(cache) && !outside.equals(cache));
       case CUT_SITE ->
           cut((inside, outside) -> inside.site().equals(site) && !outside.site().equals(site));
       case KILL_REPLICA -> kill(List.of(replica));
       case WIPE_REPLICA -> wipe(replica);
       case POWER_LOSS -> kill(cluster.replicas());
-      case PAUSE_REPLICA -> pause(replica);
+      case PAUSE_REPLICA -> pause(replica, SimNode::pause);
+      case FREEZE_REPLICA -> pause(replica, SimNode::freeze);
       case CUT_REPLICA ->
           cut((inside, outside) -> inside.equals(replica) && !outside.equals(replica));
       case SPLIT_REPLICAS ->
@@ -141,6 +146,11 @@ final class Faults {
       case STALL_LOG -> feedFault(site, new FeedFault(0, 0, true));
       case CLOCK_JUMP -> {
         cluster.shiftClock(replica, random.nextLong(-600_000_000, 600_000_000));
+        yield () -> {};
+      }
+      case CACHE_CLOCK_JUMP -> {
+        // Far enough that it cannot cancel a freeze, which no node could notice at once.
+        cluster.shiftClock(cache, random.nextLong(60_000_000, 600_000_000) * pick(List.of(-1, 1)));
         yield () -> {};
       }
       case RESTORE -> restore();
@@ -171,9 +181,9 @@ final class Faults {
     return restart;
   }
 
-  private Runnable pause(Peer peer) {
+  private Runnable pause(Peer peer, Consumer<SimNode> how) {
     SimNode node = cluster.endpoint(peer).node();
-    node.pause();
+    how.accept(node);
     return node::resume;
   }
 

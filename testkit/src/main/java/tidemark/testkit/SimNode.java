@@ -10,12 +10,19 @@ import tidemark.core.Scheduler;
 
 /** One life of one node: its thread, its clock and its end of the network. */
 public final class SimNode implements Scheduler, Network {
+  private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
+
   private final World world;
   private final Peer self;
-  private final long clockOffsetNanos;
   private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
   private final List<Runnable> overdueTimers = new ArrayList<>();
   private final List<Runnable> unreadMessages = new ArrayList<>();
+  private long clockOffsetNanos;
+  private long wallErrorMicros;
+
+  /** What the elapsed-time clock reads while it stands still; otherwise 0. */
+  private long frozenAtNanos;
+
   private boolean paused;
   private int resumeCount;
   private boolean alive = true;
@@ -29,12 +36,30 @@ public final class SimNode implements Scheduler, Network {
 
   @Override
   public long nowNanos() {
-    return clockOffsetNanos + world.nowNanos();
+    return frozenAtNanos != 0 ? frozenAtNanos : clockOffsetNanos + world.nowNanos();
+  }
+
+  @Override
+  public long wallMicros() {
+    return EPOCH_MICROS + world.nowNanos() / 1000 + wallErrorMicros;
+  }
+
+  public void stepWallClock(long micros) {
+    wallErrorMicros += micros;
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    world.after(delayNanos, () -> run(task, overdueTimers));
+    long dueNanos = nowNanos() + delayNanos;
+    Runnable whenDue =
+        () -> {
+          if (nowNanos() < dueNanos) {
+            schedule(dueNanos - nowNanos(), task);
+          } else {
+            task.run();
+          }
+        };
+    world.after(delayNanos, () -> run(whenDue, overdueTimers));
   }
 
   @Override
@@ -67,8 +92,16 @@ public final class SimNode implements Scheduler, Network {
     paused = true;
   }
 
+  /** Like a paused virtual machine: elapsed time stands still too, but not the wall clock. */
+  public void freeze() {
+    pause();
+    frozenAtNanos = nowNanos();
+  }
+
   /** Overdue timers run before waiting messages, which is the order that misleads a timeout. */
   public void resume() {
+    clockOffsetNanos = nowNanos() - world.nowNanos();
+    frozenAtNanos = 0;
     paused = false;
     resumeCount++;
     List<Runnable> backlog = new ArrayList<>(overdueTimers);

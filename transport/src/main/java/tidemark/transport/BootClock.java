@@ -10,9 +10,11 @@ import tidemark.core.Scheduler;
 
 /**
  * Elapsed time that keeps running while the machine is suspended. {@link System#nanoTime} does not,
- * so a node that woke from a suspension would take an old probe for a recent one.
+ * so a node that woke from a suspension would take an old probe for a recent one. It can still
+ * stand still while a hypervisor pauses the machine, so the wall clock is read beside it.
  */
 final class BootClock {
+  private static final int CLOCK_REALTIME = 0;
   private static final int LINUX_CLOCK_BOOTTIME = 7;
 
   /** On macOS this one counts sleep. */
@@ -52,15 +54,23 @@ final class BootClock {
 
   /** May be called from any thread. */
   static long nowNanos() {
+    return nanosOf(CLOCK_ID);
+  }
+
+  static long wallMicros() {
+    return nanosOf(CLOCK_REALTIME) / 1000;
+  }
+
+  private static long nanosOf(int clockId) {
     Timespec timespec = TIMESPEC.get();
     int status;
     try {
-      status = (int) CLOCK_GETTIME.invokeExact(CLOCK_ID, timespec.segment);
+      status = (int) CLOCK_GETTIME.invokeExact(clockId, timespec.segment);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (status != 0) {
-      throw new IllegalStateException("this system has no clock " + CLOCK_ID);
+      throw new IllegalStateException("this system has no clock " + clockId);
     }
     return timespec.fields[0] * Scheduler.SECONDS + timespec.fields[1];
   }

@@ -59,6 +59,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     return BootClock.nowNanos();
   }
 
+  @Override
+  public long wallMicros() {
+    return BootClock.wallMicros();
+  }
+
   /** Once the scheduler is closed, tasks are dropped. */
   @Override
   public void execute(Runnable task) {
