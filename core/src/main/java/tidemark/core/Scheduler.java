@@ -15,8 +15,10 @@ public interface Scheduler extends Executor {
   /** Nanoseconds in a second. */
   long SECONDS = 1_000 * MILLIS;
 
-  /** Elapsed time since an arbitrary start. It is positive, never goes back, and counts the
-   * process's pauses. It may stand still while a whole virtual machine is paused. */
+  /**
+   * Elapsed time since an arbitrary start. It is positive, never goes back, and counts the
+   * process's pauses. It may stand still while a whole virtual machine is paused.
+   */
   long nowNanos();
 
   /** Microseconds since 1970 by this machine's wall clock, which may be wrong and may jump. */

@@ -74,7 +74,7 @@ final class FeedCodec {
       case Answer m -> {
         out.int8(ANSWER).int64(m.term()).varLong(m.sequence());
         out.uuid(m.history()).varLong(m.closedTs()).int64(m.homeWallMicros());
-out.list(m.rivals(), Peer::writeTo);
+        out.list(m.rivals(), Peer::writeTo);
       }
       case JoinRequest _ -> out.int8(JOIN_REQUEST);
       case Joined m -> {
@@ -134,7 +134,13 @@ out.list(m.rivals(), Peer::writeTo);
       case APPOINTMENT -> new Appointment(Peer.readFrom(in));
       case PROBE -> new Probe(in.int64(), in.varLong(), in.varInt(), in.uuid(), in.varLong());
       case ANSWER ->
-          new Answer(in.int64(), in.varLong(), in.uuid(), in.varLong(), in.int64(), in.list(Peer::readFrom));
+          new Answer(
+              in.int64(),
+              in.varLong(),
+              in.uuid(),
+              in.varLong(),
+              in.int64(),
+              in.list(Peer::readFrom));
       case JOIN_REQUEST -> new JoinRequest();
       case JOINED -> new Joined(History.readFrom(in), in.varLong(), in.bytes());
       case FETCH -> readFetch(in);
@@ -187,7 +193,7 @@ out.list(m.rivals(), Peer::writeTo);
     if (proof != null) {
       out.int64(proof.incarnation()).varLong(proof.sentNanos()).uuid(proof.history());
       out.varLong(proof.closedTs()).int64(proof.homeWallMicros());
-out.string(proof.leader()).varLong(proof.roundTripNanos());
+      out.string(proof.leader()).varLong(proof.roundTripNanos());
     }
   }
 
@@ -197,7 +203,13 @@ out.string(proof.leader()).varLong(proof.roundTripNanos());
             in.uuid(), in.varLong(), in.list(from -> new Behind(from.int8(), from.varLong()))),
         in.bool()
             ? new Proof(
-                in.int64(), in.varLong(), in.uuid(), in.varLong(), in.int64(), in.string(), in.varLong())
+                in.int64(),
+                in.varLong(),
+                in.uuid(),
+                in.varLong(),
+                in.int64(),
+                in.string(),
+                in.varLong())
             : null);
   }
 }

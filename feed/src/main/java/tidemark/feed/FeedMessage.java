@@ -28,8 +28,12 @@ sealed interface FeedMessage {
   record Probe(long term, long sequence, int followers, UUID history, long positionTs)
       implements FeedMessage {}
 
-  /** The leader committed {@code closedTs} after the probe arrived, which was at {@code homeWallMicros} by its wall clock. Rivals relay the same site. */
-  record Answer(long term, long sequence, UUID history, long closedTs, long homeWallMicros, List<Peer> rivals)
+  /**
+   * The leader committed {@code closedTs} after the probe arrived, which was at {@code
+   * homeWallMicros} by its wall clock. Rivals relay the same site.
+   */
+  record Answer(
+      long term, long sequence, UUID history, long closedTs, long homeWallMicros, List<Peer> rivals)
       implements FeedMessage {}
 
   record JoinRequest() implements FeedMessage {}

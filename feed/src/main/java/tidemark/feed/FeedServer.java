@@ -98,9 +98,9 @@ public final class FeedServer {
     }
     switch (message) {
       case Probe probe -> {
-long arrivalMicros = scheduler.wallMicros();
-prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
-}
+        long arrivalMicros = scheduler.wallMicros();
+        prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
+      }
       case Discover discover ->
           prove(
               _ ->
@@ -140,6 +140,13 @@ prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
     }
     live.hurry(relay.site());
     outbox.sendLive(
-        relay, new Answer(probe.term(), probe.sequence(), history, closedTs, arrivalMicros, leases.rivals(relay)));
+        relay,
+        new Answer(
+            probe.term(),
+            probe.sequence(),
+            history,
+            closedTs,
+            arrivalMicros,
+            leases.rivals(relay)));
   }
 }

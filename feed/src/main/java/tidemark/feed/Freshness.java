@@ -80,7 +80,8 @@ final class Freshness {
   private void ageByHomeClock(long nowNanos) {
     long newestMicros = homeWallMicros[slot(end - 1)];
     for (long at = end - 2; at >= oldest; at--) {
-      long ageNanos = TimeUnit.MICROSECONDS.toNanos(Math.max(0, newestMicros - homeWallMicros[slot(at)]));
+      long ageNanos =
+          TimeUnit.MICROSECONDS.toNanos(Math.max(0, newestMicros - homeWallMicros[slot(at)]));
       long latestNanos = Math.min(nowNanos - ageNanos, sentNanos[slot(at + 1)]);
       sentNanos[slot(at)] = Math.min(sentNanos[slot(at)], latestNanos);
     }

@@ -181,7 +181,7 @@ final class Relay {
                   heartbeat.sentNanos(),
                   answer.history(),
                   answer.closedTs(),
-answer.homeWallMicros(),
+                  answer.homeWallMicros(),
                   leader.name(),
                   roundTripNanos);
           Member member = members.get(name);

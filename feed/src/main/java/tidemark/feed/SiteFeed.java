@@ -170,7 +170,8 @@ public final class SiteFeed implements Feed {
 
   @Override
   public boolean hasFreshProof() {
-    return freshness.floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS) != UNPROVED;
+    return freshness.floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS)
+        != UNPROVED;
   }
 
   @Override

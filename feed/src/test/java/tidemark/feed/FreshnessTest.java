@@ -39,7 +39,8 @@ class FreshnessTest {
 
   @Test
   void anAnswerMeantForAnEarlierProcessOfTheSameNameProvesNothing() {
-    assertFalse(freshness.accept(new Proof(7, SECONDS, OLD, 100, 0, "db", 0), 2 * SECONDS, 2 * SECONDS));
+    assertFalse(
+        freshness.accept(new Proof(7, SECONDS, OLD, 100, 0, "db", 0), 2 * SECONDS, 2 * SECONDS));
     assertEquals(Feed.UNPROVED, freshness.floor(2 * SECONDS, 2 * SECONDS));
   }
 
@@ -54,6 +55,8 @@ class FreshnessTest {
 
   private boolean accept(UUID history, long sentNanos, long closedTs, long nowNanos) {
     return freshness.accept(
-        new Proof(INCARNATION, sentNanos, history, closedTs, sentNanos / 1000, "db", 0), nowNanos, nowNanos);
+        new Proof(INCARNATION, sentNanos, history, closedTs, sentNanos / 1000, "db", 0),
+        nowNanos,
+        nowNanos);
   }
 }
