@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <!-- For its time zone rules. Take the newest before each release. -->
+      <groupId>org.threeten</groupId>
+      <artifactId>threetenbp</artifactId>
+    </dependency>
+    <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <scope>test</scope>

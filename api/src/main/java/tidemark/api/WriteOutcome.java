@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
-import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 
@@ -23,15 +22,12 @@ public record WriteOutcome(List<StepResult> results, @Nullable SqlException erro
   /** The rows that a step touched or selected, and those that it returns, with their columns. */
   public record StepResult(long rowCount, List<ResultColumn> columns, ResultRows rows) {}
 
-  private static final SqlType[] TYPES = SqlType.values();
-
-  @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
     out.list(
         results,
         (result, to) -> {
           to.varLong(result.rowCount);
-          to.list(result.columns, (c, into) -> into.string(c.name()).int8(c.type().ordinal()));
+          to.list(result.columns, ResultColumn::writeTo);
           result.rows.writeTo(to);
         });
     out.bool(error != null);
@@ -49,9 +45,6 @@ public record WriteOutcome(List<StepResult> results, @Nullable SqlException erro
   }
 
   private static StepResult readResult(ByteReader in) {
-    return new StepResult(
-        in.varLong(),
-        in.list(from -> new ResultColumn(from.string(), from.oneOf(TYPES))),
-        ResultRows.readFrom(in));
+    return new StepResult(in.varLong(), in.list(ResultColumn::readFrom), ResultRows.readFrom(in));
   }
 }

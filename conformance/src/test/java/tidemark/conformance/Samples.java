@@ -8,7 +8,9 @@ import tidemark.core.SqlType;
 /** The text of values: mostly from a few, so that they collide, and sometimes extreme. */
 final class Samples {
   static final List<SqlType> TYPES =
-      Arrays.stream(SqlType.values()).filter(t -> t != SqlType.UNKNOWN && !t.isArray()).toList();
+      Arrays.stream(SqlType.values())
+          .filter(t -> t != SqlType.UNKNOWN && !t.isArray() && !t.isParameterText())
+          .toList();
 
   static final List<String> ZONES =
       List.of("UTC", "Europe/Berlin", "America/New_York", "Asia/Kolkata", "Australia/Lord_Howe");

@@ -19,7 +19,10 @@ public final class BinaryFormat {
   private BinaryFormat() {}
 
   public static Object parse(SqlType type, byte[] bytes, int offset, int length) {
-    if (type.isText() || type == SqlType.UNKNOWN) {
+    if (type == SqlType.NAME && length > TextFormat.MAX_NAME_BYTES) {
+      throw new SqlException("42622", "identifier too long");
+    }
+    if (type.isText() || type.isParameterText() || type == SqlType.UNKNOWN) {
       return TextFormat.utf8(bytes, offset, length);
     }
     ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
@@ -37,7 +40,7 @@ public final class BinaryFormat {
     switch (type) {
       case SMALLINT, INTEGER, BIGINT, TIMESTAMP, TIMESTAMPTZ ->
           out.bigEndian((Long) value, type.length());
-      case UNKNOWN, TEXT, VARCHAR -> TextFormat.write(out, (String) value);
+      case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME -> TextFormat.write(out, (String) value);
       case BOOLEAN -> out.bool((Boolean) value);
       case DOUBLE -> out.int64(Double.doubleToLongBits((Double) value));
       case NUMERIC -> writeNumeric(out, (BigDecimal) value);
@@ -144,7 +147,9 @@ public final class BinaryFormat {
     int count = in.getInt();
     require(count >= 0, type);
     ValueErrors.checkArrayLength(count);
-    in.getInt(); // The lower bound means nothing to ANY and ALL.
+    if (in.getInt() != 1 && count > 0) {
+      throw ValueErrors.unsupported("an array whose first element is not number 1");
+    }
     for (int i = 0; i < count; i++) {
       int length = in.getInt();
       require(length >= -1 && length <= in.remaining(), type);

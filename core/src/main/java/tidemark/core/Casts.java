@@ -21,7 +21,7 @@ public final class Casts {
       return isImplicit(from.element(), to.element());
     }
     return from == SqlType.UNKNOWN
-        || (sameFamily(from, to) && (to.isText() || rank(from) <= rank(to)));
+        || (sameFamily(from, to) && (isString(to) || rank(from) <= rank(to)));
   }
 
   /** Whether a value is converted this way when it is stored in a column. */
@@ -29,7 +29,7 @@ public final class Casts {
     if (from.isArray() && to.isArray()) {
       return isAssignable(from.element(), to.element());
     }
-    return from == SqlType.UNKNOWN || sameFamily(from, to) || to.isText();
+    return from == SqlType.UNKNOWN || sameFamily(from, to) || isString(to);
   }
 
   /** Whether {@code CAST} can do it. */
@@ -38,7 +38,7 @@ public final class Casts {
       return isExplicit(from.element(), to.element());
     }
     return isAssignable(from, to)
-        || from.isText()
+        || isString(from)
         || (from == SqlType.INTEGER && to == SqlType.BOOLEAN)
         || (from == SqlType.BOOLEAN && to == SqlType.INTEGER);
   }
@@ -64,7 +64,7 @@ public final class Casts {
       return value;
     }
     if (value instanceof String text) {
-      return TextFormat.parse(to, text, zone);
+      return TextFormat.parse(to, from == SqlType.BPCHAR ? withoutPadding(text) : text, zone);
     }
     return switch (to) {
       case TEXT, VARCHAR ->
@@ -136,10 +136,22 @@ public final class Casts {
     };
   }
 
+  private static String withoutPadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+
+  private static boolean isString(SqlType type) {
+    return type.isText() || type.isParameterText();
+  }
+
   private static boolean sameFamily(SqlType a, SqlType b) {
     return a == b
         || (a.isNumber() && b.isNumber())
-        || (a.isText() && b.isText())
+        || (isString(a) && isString(b))
         || (a.isTemporal() && b.isTemporal());
   }
 

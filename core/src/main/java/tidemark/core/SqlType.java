@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A column type. In memory a value is null or a {@code Boolean}, {@code Long} (every integer type;
  * a date as days and a timestamp as microseconds, both since 2000-01-01, with the extremes of
  * {@code Long} for the infinities), {@code Double}, {@code BigDecimal} (never of negative scale),
- * {@code String} or {@code UUID}; an array parameter is a {@code List} of those.
+ * {@code String} or {@code UUID}; an array parameter is a {@code List} of those. Ordinals are
+ * stored, so a new type goes last.
  */
 public enum SqlType {
   /** A parameter whose type the planner is to infer. */
@@ -35,7 +36,11 @@ public enum SqlType {
   DATE_ARRAY(1182, DATE),
   TIMESTAMP_ARRAY(1115, TIMESTAMP),
   TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
-  UUID_ARRAY(2951, UUID);
+  UUID_ARRAY(2951, UUID),
+  /** Text whose trailing blanks do not count. Only a client's parameter starts out with it. */
+  BPCHAR(1042, "character", "bpchar", -1),
+  /** Text of at most 63 bytes. Only a client's parameter starts out with it. */
+  NAME(19, "name", "name", 64);
 
   private static final SqlType[] ALL = values();
 
@@ -103,6 +108,11 @@ public enum SqlType {
     return this == TEXT || this == VARCHAR;
   }
 
+  /** Whether it is a kind of text that no column has, and that changes on becoming plain text. */
+  public boolean isParameterText() {
+    return this == BPCHAR || this == NAME;
+  }
+
   public boolean isTemporal() {
     return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
   }
@@ -124,6 +134,6 @@ public enum SqlType {
         return type;
       }
     }
-    throw ValueErrors.unsupported("an array of arrays");
+    throw ValueErrors.unsupported("an array of " + (isArray() ? "arrays" : "type " + sqlName));
   }
 }

@@ -2,6 +2,7 @@ package tidemark.core;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -12,6 +13,8 @@ import java.util.UUID;
 
 /** PostgreSQL's text form of each type, with ISO dates and shortest exact doubles. */
 public final class TextFormat {
+  static final int MAX_NAME_BYTES = 63;
+
   private TextFormat() {}
 
   /** Whether the type's text is read and written in the connection's time zone. */
@@ -28,7 +31,8 @@ public final class TextFormat {
 
   public static Object parse(SqlType type, String text, ZoneId zone) {
     return switch (type) {
-      case UNKNOWN, TEXT, VARCHAR -> checked(text);
+      case UNKNOWN, TEXT, VARCHAR, BPCHAR -> checked(text);
+      case NAME -> cutToName(checked(text));
       case BOOLEAN -> parseBoolean(text);
       case SMALLINT, INTEGER, BIGINT -> NumberText.parseInteger(type, text);
       case DOUBLE -> NumberText.parseDouble(text);
@@ -66,7 +70,7 @@ public final class TextFormat {
   public static void write(ByteWriter out, SqlType type, Object value, ZoneId zone) {
     switch (type) {
       case SMALLINT, INTEGER, BIGINT -> NumberText.writeInteger(out, (Long) value);
-      case UNKNOWN, TEXT, VARCHAR, UUID -> write(out, value.toString());
+      case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME, UUID -> write(out, value.toString());
       case BOOLEAN -> out.int8((Boolean) value ? 't' : 'f');
       case DOUBLE -> write(out, NumberText.formatDouble((Double) value));
       case NUMERIC -> write(out, ((BigDecimal) value).toPlainString());
@@ -115,6 +119,12 @@ public final class TextFormat {
       throw ValueErrors.nulInText();
     }
     return text;
+  }
+
+  private static String cutToName(String text) {
+    CharBuffer chars = CharBuffer.wrap(text);
+    StandardCharsets.UTF_8.newEncoder().encode(chars, ByteBuffer.allocate(MAX_NAME_BYTES), true);
+    return text.substring(0, chars.position());
   }
 
   private static boolean parseBoolean(String text) {

@@ -23,9 +23,9 @@ public final class TimeZones {
   private static final int MAX_NAME_CHARS = 64;
   private static final int MAX_REMEMBERED = 2048;
 
-  /** Zones of the time zone database that Java leaves out. */
+  /** The names that the library leaves out, with the zones that they stand for. */
   private static final Map<String, String> ALIASES =
-      Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00");
+      Map.of("UTC", "Etc/UTC", "GMT", "Etc/GMT", "GMT0", "Etc/GMT");
 
   private static final Map<String, String> NAMES_BY_UPPER_CASE = names();
   private static final Map<String, Zone> REMEMBERED = new ConcurrentHashMap<>();
@@ -34,9 +34,19 @@ public final class TimeZones {
 
   private TimeZones() {}
 
+  /** The edition of the rules, such as {@code 2026e}. Nodes that work together have the same. */
+  public static String rulesVersion() {
+    return ZoneDatabase.VERSION;
+  }
+
   /** The zone with this name; throws 22023 if there is none. */
   public static ZoneId parse(String name) {
     return find(name).id();
+  }
+
+  /** The same for a name in a stored catalog, where release 0.1.0 took the JDK's own too. */
+  public static ZoneId parseStored(String name) {
+    return name.startsWith("SystemV/") ? ZoneId.of(name) : parse(name);
   }
 
   /** The name as {@code SHOW} gives it, which {@link #parse} takes to mean the same zone. */
@@ -59,7 +69,7 @@ public final class TimeZones {
     String upper = Comparisons.upper(name);
     String known = NAMES_BY_UPPER_CASE.get(upper);
     if (known != null) {
-      return new Zone(known, ZoneId.of(known, ALIASES).normalized());
+      return new Zone(known, ZoneDatabase.zone(ALIASES.getOrDefault(known, known)));
     }
     if (HOURS.matcher(name).matches()) {
       int east = (int) (Double.parseDouble(name) * 3600);
@@ -99,7 +109,7 @@ public final class TimeZones {
   }
 
   private static Map<String, String> names() {
-    Set<String> names = new HashSet<>(ZoneId.getAvailableZoneIds());
+    Set<String> names = new HashSet<>(ZoneDatabase.NAMES);
     names.addAll(ALIASES.keySet());
     Map<String, String> byUpperCase = new HashMap<>();
     names.forEach(name -> byUpperCase.put(Comparisons.upper(name), name));

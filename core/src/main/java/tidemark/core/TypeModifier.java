@@ -70,7 +70,7 @@ public record TypeModifier(int precision, int scale) {
     if (precision < 0) {
       return -1;
     }
-    return switch (type) {
+    return switch (type.isArray() ? type.element() : type) {
       case VARCHAR -> precision + 4;
       case NUMERIC -> (precision << 16 | (scale & 0x7FF)) + 4;
       default -> precision;
@@ -83,7 +83,7 @@ public record TypeModifier(int precision, int scale) {
       return NONE;
     }
     int packed = typmod - 4;
-    return switch (type) {
+    return switch (type.isArray() ? type.element() : type) {
       case VARCHAR -> new TypeModifier(packed, 0);
       // The scale is the low eleven bits, signed.
       case NUMERIC -> new TypeModifier(packed >> 16, packed << 21 >> 21);

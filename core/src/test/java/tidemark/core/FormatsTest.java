@@ -72,7 +72,7 @@ class FormatsTest {
       try {
         assertRoundTrips(type, parse.get());
       } catch (SqlException e) {
-        assertTrue(e.state().matches("22...|08P01|0A000|42804"), e.state());
+        assertTrue(e.state().matches("22...|08P01|0A000|42804|42622"), e.state());
       }
     }
   }

@@ -73,6 +73,9 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
 
     private int scale;
 
+    /** The sum of squared deviations of the doubles that are averaged. */
+    private double spread;
+
     private @Nullable Object value;
 
     private Accumulator(Aggregate aggregate) {
@@ -110,6 +113,7 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
       count = 0;
       digits = 0;
       scale = 0;
+      spread = 0;
       value = null;
       if (seen != null) {
         seen.clear();
@@ -129,9 +133,25 @@ record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot result) {
     private void addToSum(Object next) {
       if (next instanceof Long integer) {
         addDigits(integer, 0);
+      } else if (next instanceof Double real && aggregate.kind == Kind.AVG) {
+        addToMean(real);
       } else {
         value = value == null ? next : Arithmetic.add(aggregate.result.type(), value, next);
       }
+    }
+
+    /** PostgreSQL starts from +0, and fails if the variance that it keeps alongside overflows. */
+    private void addToMean(double next) {
+      double before = value instanceof Double sum ? sum : 0;
+      double after = (Double) Arithmetic.add(SqlType.DOUBLE, before, next);
+      if (count > 1) {
+        double deviation = next * (double) count - after;
+        spread += deviation * deviation / ((double) count * (double) (count - 1));
+      }
+      if (Double.isInfinite(spread) && Double.isFinite(after)) {
+        throw Errors.of("22003", "value out of range: overflow");
+      }
+      value = after;
     }
 
     private @Nullable Object result() {

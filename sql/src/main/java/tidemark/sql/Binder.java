@@ -196,7 +196,10 @@ final class Binder {
           return node.ignoreCase() ? Unary.LOWER.of(SqlType.TEXT, typed) : typed;
         };
     Expr compiled =
-        Binary.COMPILE_LIKE.of(SqlType.TEXT, prepare.apply(pattern), prepare.apply(escape));
+        Binary.COMPILE_LIKE.of(
+            SqlType.TEXT,
+            prepare.apply(coercion.implicit(pattern, SqlType.TEXT)),
+            prepare.apply(coercion.implicit(escape, SqlType.TEXT)));
     return new Condition.Match(prepare.apply(text), compilation.hoist(compiled));
   }
 

@@ -26,7 +26,7 @@ final class Coercion {
 
   /** Binds an expression from the catalog, whose literals mean what they did to its writer. */
   Expr bindStored(StoredExpression stored, Function<Node, Expr> bind) {
-    storedZone = TimeZones.parse(stored.timeZone());
+    storedZone = TimeZones.parseStored(stored.timeZone());
     Expr bound = bind.apply(Parser.parseExpression(stored.sql()));
     storedZone = null;
     return bound;
@@ -42,6 +42,10 @@ final class Coercion {
 
   /** Makes a conversion that is known to be implicit. It is left out if it changes no value. */
   Expr implicit(Expr value, SqlType type) {
+    if (type == SqlType.BPCHAR) {
+      // Only a comparison asks for it, and that is one of text without the padding.
+      return implicit(convert(value, DeclaredType.of(type), false), SqlType.TEXT);
+    }
     if (value.type() == SqlType.UNKNOWN) {
       return typed(value, type);
     }
@@ -101,7 +105,21 @@ final class Coercion {
     if (common.isArray()) {
       throw Errors.unsupported("operator " + operator + " on arrays");
     }
+    if (left.isParameterText() || right.isParameterText()) {
+      return parameterTextType(left, right);
+    }
     return common == SqlType.UNKNOWN || common.isText() ? SqlType.TEXT : common;
+  }
+
+  /** A string with no type takes that of the other side, and so does a varchar beside a bpchar. */
+  private static SqlType parameterTextType(SqlType left, SqlType right) {
+    SqlType own = left.isParameterText() ? left : right;
+    SqlType other = left.isParameterText() ? right : left;
+    boolean follows =
+        other == own
+            || other == SqlType.UNKNOWN
+            || (other == SqlType.VARCHAR && own == SqlType.BPCHAR);
+    return follows ? own : SqlType.TEXT;
   }
 
   /** The type of a construct that may give any of these values. */
@@ -119,6 +137,9 @@ final class Coercion {
       }
       type = common;
     }
+    if (type.isParameterText()) {
+      throw Errors.unsupported(construct + " of type " + type.sqlName());
+    }
     return type == SqlType.UNKNOWN ? SqlType.TEXT : type;
   }
 
@@ -126,6 +147,9 @@ final class Coercion {
   static Expr requireComparable(Expr value) {
     if (value.type().isArray()) {
       throw Errors.unsupported("comparing, sorting or grouping arrays");
+    }
+    if (value.type() == SqlType.BPCHAR) {
+      throw Errors.unsupported("sorting or grouping values of type character");
     }
     return value;
   }

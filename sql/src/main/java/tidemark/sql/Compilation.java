@@ -57,8 +57,7 @@ final class Compilation {
   }
 
   Relation relation(Table table, String alias) {
-    List<ResultColumn> columns =
-        table.columns().stream().map(each -> new ResultColumn(each.name(), each.type())).toList();
+    List<ResultColumn> columns = table.columns().stream().map(ResultColumn::of).toList();
     return new Relation(alias, newSlots(columns.size() + 1), columns, table, null);
   }
 

@@ -81,7 +81,7 @@ final class FromClause {
       throw Errors.of("42P10", "table \"%s\" has fewer columns than are named", item.alias());
     }
     for (int i = 0; i < aliases.size(); i++) {
-      columns.set(i, new ResultColumn(aliases.get(i), columns.get(i).type()));
+      columns.set(i, columns.get(i).named(aliases.get(i)));
     }
     return new Relation(
         item.alias(), relation.firstSlot(), columns, relation.table(), relation.source());

@@ -88,7 +88,8 @@ final class Functions {
     if (!accepted) {
       throw noSuchFunction();
     }
-    return Coercion.requireComparable(only(type == UNKNOWN ? TEXT : type));
+    Coercion.requireComparable(arguments.isEmpty() ? only(TEXT) : arguments.getFirst());
+    return only(type == UNKNOWN || type == SqlType.NAME ? TEXT : type);
   }
 
   /** The arguments of {@code generate_series}: its start, stop and step, all of one type. */
@@ -119,6 +120,9 @@ final class Functions {
     SqlType type = Coercion.operandType(first, "=", arguments.getLast().type());
     if (first.isTemporal() && first != type) {
       throw Errors.unsupported("NULLIF of two different date and time types");
+    }
+    if (first.isParameterText() || type.isParameterText()) {
+      throw Errors.unsupported("NULLIF of type character or name");
     }
     List<Expr> sides = coercion.implicit(arguments, type);
     boolean keepsType = first.isInteger() && type.isInteger();

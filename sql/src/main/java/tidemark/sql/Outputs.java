@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 
 /** A select list, or that of {@code RETURNING}, with its stars expanded and its columns named. */
 record Outputs(List<ResultColumn> columns, List<Expr> values) {
@@ -32,7 +33,12 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
                   value, position < expected.size() ? expected.get(position) : SqlType.TEXT);
         }
         values.add(value);
-        columns.add(new ResultColumn(field.name(), value.type()));
+        // A cast that only drops a modifier leaves no trace in the bound expression.
+        TypeModifier modifier =
+            item.node() instanceof Node.Cast cast
+                ? cast.type().modifier()
+                : new ResultModifiers(scope).of(value);
+        columns.add(new ResultColumn(field.name(), value.type(), modifier));
       }
       Errors.checkListLength(values.size());
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.TypeModifier;
 
 /** The columns that an expression can name. */
 final class Scope {
@@ -70,6 +71,15 @@ final class Scope {
   /** The relation that has a slot, or null if the slot is not this scope's. */
   @Nullable Relation ownerOf(int slot) {
     return relations.stream().filter(relation -> relation.hasSlot(slot)).findFirst().orElse(null);
+  }
+
+  /** The modifier of the column that has a slot, here or in an enclosing query. */
+  TypeModifier modifierOf(int slot) {
+    Relation owner = ownerOf(slot);
+    if (owner != null) {
+      return owner.columns().get(slot - owner.firstSlot()).modifier();
+    }
+    return outer == null ? TypeModifier.NONE : outer.modifierOf(slot);
   }
 
   boolean hasColumn(String name) {

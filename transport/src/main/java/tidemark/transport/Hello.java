@@ -5,17 +5,19 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.TimeZones;
 
-/** The first thing that a dialling node says: its protocol version, who it is and whom it wants. */
+/** The first thing that a dialling node says: its versions, who it is and whom it wants. */
 final class Hello {
   static final int MAX_BYTES = 1024;
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   private Hello() {}
 
   static Envelope write(Peer self, Peer wanted) {
     ByteWriter out = new ByteWriter().varLong(PROTOCOL_VERSION).string(wanted.name());
     self.writeTo(out);
+    out.string(TimeZones.rulesVersion());
     return new Envelope(Envelope.HELLO, out.toBytes());
   }
 
@@ -33,6 +35,13 @@ final class Hello {
     Peer caller = Peer.readFrom(in);
     if (!wanted.equals(self.name())) {
       throw refusal(caller.name() + " wants " + wanted + ", but this node is " + self.name());
+    }
+    // Results pass between nodes, so they must agree on what a local time means.
+    String zoneRules = in.string();
+    if (!zoneRules.equals(TimeZones.rulesVersion())) {
+      throw refusal(
+          "%s has time zone rules %s and this node %s"
+              .formatted(caller.name(), zoneRules, TimeZones.rulesVersion()));
     }
     return caller;
   }

@@ -61,7 +61,8 @@ final class Compiler {
     while (parameterTypes.size() < number) {
       parameterTypes.add(SqlType.TEXT);
     }
-    SqlType type = parameterTypes.get(number - 1);
+    SqlType declared = parameterTypes.get(number - 1);
+    SqlType type = declared == SqlType.NAME ? SqlType.TEXT : declared;
     SqlType scalar = type.isArray() ? type.element() : type;
     if (!scalar.isText() && !scalar.isInteger() && scalar != SqlType.BOOLEAN) {
       throw Datums.unsupported("a parameter of type " + type.sqlName());

@@ -254,7 +254,7 @@ final class PgCatalog {
             0,
             "array_in",
             collation(type.element()));
-      } else if (type != SqlType.UNKNOWN) {
+      } else if (type != SqlType.UNKNOWN && !type.isParameterText()) {
         out.row(
             type.oid(),
             type.catalogName(),

@@ -16,8 +16,6 @@ record Formats(List<Boolean> binary) {
   private static final Formats BINARY = new Formats(List.of(true));
 
   private static final int UNKNOWN_OID = 705;
-  private static final int NAME_OID = 19;
-  private static final int BPCHAR_OID = 1042;
 
   static Formats read(Fields fields) {
     int count = fields.count();
@@ -54,12 +52,7 @@ record Formats(List<Boolean> binary) {
 
   /** The type of a parameter that a client declares. */
   static SqlType parameterType(int oid) {
-    SqlType type =
-        switch (oid) {
-          case UNKNOWN_OID -> SqlType.UNKNOWN;
-          case NAME_OID, BPCHAR_OID -> SqlType.TEXT;
-          default -> SqlType.ofOid(oid);
-        };
+    SqlType type = oid == UNKNOWN_OID ? SqlType.UNKNOWN : SqlType.ofOid(oid);
     if (type == null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -40,7 +40,8 @@ final class RowFormat {
         types[i] = type;
         binary[i] = formats.isBinary(i);
         out.string(columns.get(i).name()).int32(0).int16(0);
-        out.int32(type.oid()).int16(type.length()).int32(-1).int16(binary[i] ? 1 : 0);
+        out.int32(type.oid()).int16(type.length());
+        out.int32(columns.get(i).typmod()).int16(binary[i] ? 1 : 0);
       }
       out.end();
     }
