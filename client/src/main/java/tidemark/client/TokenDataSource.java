@@ -1,15 +1,10 @@
 package tidemark.client;
 
 import java.io.PrintWriter;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.Objects;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +15,6 @@ import org.postgresql.PGConnection;
  * the thread's {@link UserToken}, or none, in place of its last borrower's.
  */
 public final class TokenDataSource implements DataSource {
-  private static final String TOKEN = "tidemark.token";
-
   private final DataSource pool;
 
   public TokenDataSource(DataSource pool) {
@@ -47,22 +40,15 @@ public final class TokenDataSource implements DataSource {
       throws SQLException {
     try {
       PGConnection driver = connection.unwrap(PGConnection.class);
-      String held = driver.getParameterStatus(TOKEN);
+      String held = driver.getParameterStatus(Loan.TOKEN);
       if (held == null) {
-        throw new SQLException("the server is not Tidemark: it reports no " + TOKEN, "08004");
+        throw new SQLException("the server is not Tidemark: it reports no " + Loan.TOKEN, "08004");
       }
       String wanted = token == null ? "0" : token.value();
       if (!held.equals(wanted)) {
         replaceToken(connection, wanted);
       }
-      if (token == null) {
-        return connection;
-      }
-      return (Connection)
-          Proxy.newProxyInstance(
-              TokenDataSource.class.getClassLoader(),
-              new Class<?>[] {Connection.class},
-              new Loan(connection, driver, token));
+      return token == null ? connection : new Loan(connection, driver, token).connection();
     } catch (SQLException | RuntimeException e) {
       connection.close();
       throw e;
@@ -77,50 +63,6 @@ public final class TokenDataSource implements DataSource {
     // The borrower must get no open transaction, or it could not choose read-only or isolation.
     if (!connection.getAutoCommit()) {
       connection.commit();
-    }
-  }
-
-  /** Passes every call on, and reads the connection's token when its work ends. */
-  private record Loan(Connection connection, PGConnection driver, UserToken token)
-      implements InvocationHandler {
-    @Override
-    @SuppressWarnings("ReferenceEquality") // A proxy equals only itself.
-    public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
-        throws Throwable {
-      return switch (method.getName()) {
-        case "equals" -> proxy == arguments[0];
-        case "close" -> {
-          try (connection) {
-            noteToken();
-          }
-          yield null;
-        }
-        // Turning auto-commit on commits too. A failed commit raises the token past its conflict.
-        case "commit", "rollback", "setAutoCommit" -> {
-          try {
-            yield call(method, arguments);
-          } finally {
-            noteToken();
-          }
-        }
-        default -> call(method, arguments);
-      };
-    }
-
-    private @Nullable Object call(Method method, Object[] arguments) throws Throwable {
-      try {
-        return method.invoke(connection, arguments);
-      } catch (InvocationTargetException e) {
-        throw Objects.requireNonNull(e.getCause());
-      }
-    }
-
-    /**
-     * A connection that the pool has evicted still has its last token. One that the pool has lent
-     * again may have a higher one, which is as safe.
-     */
-    private void noteToken() {
-      token.raise(Long.parseLong(Objects.requireNonNull(driver.getParameterStatus(TOKEN))));
     }
   }
 

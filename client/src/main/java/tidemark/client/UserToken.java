@@ -49,7 +49,7 @@ public final class UserToken implements AutoCloseable {
     return CURRENT.get();
   }
 
-  /** What to save for the user's next request. It covers each connection's last commit or close. */
+  /** What to save for the user's next request. It covers every statement that has ended. */
   public String value() {
     return Long.toString(timestamp.get());
   }

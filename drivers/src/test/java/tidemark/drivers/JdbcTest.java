@@ -2,6 +2,7 @@ package tidemark.drivers;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.zaxxer.hikari.HikariDataSource;
@@ -10,6 +11,8 @@ import java.sql.Connection;
 import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +143,46 @@ class JdbcTest {
             stock,
             reader.queryForObject("select stock from items where name = 'lamp'", Integer.class));
         cookie = token.value();
+      }
+    }
+  }
+
+  @Test
+  void everyWayBackToTheConnectionKeepsTheToken() throws Exception {
+    try (UserToken token = UserToken.open(null);
+        Connection lent = new TokenDataSource(near).getConnection()) {
+      Statement statement = lent.createStatement();
+      ResultSet rows = statement.executeQuery("select 1");
+      assertSame(statement, rows.getStatement());
+      for (Connection way :
+          List.of(
+              statement.getConnection(),
+              statement.unwrap(Statement.class).getConnection(),
+              lent.prepareStatement("select 1").getConnection(),
+              lent.getMetaData().getConnection(),
+              lent.getMetaData().getTypeInfo().getStatement().getConnection(),
+              lent.unwrap(Connection.class))) {
+        assertSame(lent, way);
+      }
+      statement.execute("insert into items (name) values ('left by a side door')");
+      String written = Long.toString(new Session(lent).token());
+      statement.getConnection().close();
+      assertEquals(written, token.value());
+    }
+  }
+
+  @Test
+  void aConnectionThatWasGivenBackTakesNothingFromTheNextBorrower() throws Exception {
+    TokenDataSource source = new TokenDataSource(near);
+    try (UserToken first = UserToken.open("11")) {
+      Connection returned = source.getConnection();
+      returned.close();
+      try (UserToken _ = UserToken.open("22");
+          Session next = new Session(source.getConnection())) {
+        returned.close();
+        assertThrows(SQLException.class, returned::rollback);
+        assertEquals("11", first.value());
+        assertEquals(22, next.token());
       }
     }
   }
