@@ -68,3 +68,20 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.file }} on {{ $labels.instance }} expires within 30 days."
+          description: Replace it, as with `tidemark init --renew`. The node needs no restart.
+
+      - alert: TidemarkCertificateUnusable
+        expr: tidemark_certificates_unusable > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a certificate in its folder."
+          description: It keeps the last good one, but would not start again. Its log says why.

@@ -73,3 +73,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkReadsRefused", site="ap"}', value: 1 }
           - { labels: '{alertname="TidemarkNodeDown", site="eu"}', value: 1 }
+
+  - name: a certificate has a week left, and another cannot be used
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="ap"}', values: 604800+0x6 }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="eu"}', values: 9000000+0x6 }
+      - { series: 'tidemark_certificates_unusable{site="ap"}', values: 0+0x6 }
+      - { series: 'tidemark_certificates_unusable{site="eu"}', values: 1+0x6 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpiring", site="ap"}', value: 1 }
+          - { labels: '{alertname="TidemarkCertificateUnusable", site="eu"}', value: 1 }

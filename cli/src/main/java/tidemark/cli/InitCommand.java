@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tidemark.frontend.security.Users;
+import tidemark.frontend.security.UsersFile;
 import tidemark.node.Secrets;
 import tidemark.transport.CertificateAuthority;
+import tidemark.transport.NodeRole;
 import tidemark.transport.Pem;
 
 /** Makes a cluster's certificates and first user, or the secrets of nodes that join later. */
@@ -30,6 +32,7 @@ import tidemark.transport.Pem;
     })
 final class InitCommand implements Callable<Integer> {
   private static final String FIRST_USER = "tidemark";
+  private static final Pattern USUAL_REPLICA = Pattern.compile("db(-.*|\\d*)");
 
   @Option(
       names = "--dir",
@@ -38,11 +41,24 @@ final class InitCommand implements Callable<Integer> {
       description = "Where the secrets go.")
   private Path dir = Path.of("");
 
+  @Option(
+      names = "--replicas",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "The nodes that are database replicas; the rest are caches. Default: those named like db-1 or db1, and renewed replicas.")
+  private @Nullable List<String> replicas;
+
+  @Option(
+      names = "--renew",
+      description =
+          "Replace the certificates of nodes that have some, and extend DIR/ca.crt. Running nodes notice the new files.")
+  private boolean renew;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "NAME=HOST[,HOST...]",
-      description =
-          "A node, and the names and addresses by which clients and other nodes reach it.")
+      description = "A node, and the names and addresses by which clients reach it.")
   private List<String> nodes = List.of();
 
   @Override
@@ -51,18 +67,26 @@ final class InitCommand implements Callable<Integer> {
     Secrets cluster = new Secrets(dir);
     Path authorityKey = dir.resolve("ca.key");
     if (!Files.exists(cluster.authority())) {
+      if (renew) {
+        throw new UserError("there is nothing to renew: %s does not exist", cluster.authority());
+      }
       found(cluster, authorityKey);
     }
     CertificateAuthority authority = CertificateAuthority.load(cluster.authority(), authorityKey);
+    if (renew) {
+      authority = authority.renewed();
+      PrivateFiles.update(cluster.authority(), authority.own().certificate());
+    }
     for (Map.Entry<String, List<String>> node : hostsByNode.entrySet()) {
-      Pem asNode = authority.issueNode(node.getKey(), node.getValue().toArray(String[]::new));
+      String name = node.getKey();
       Pem asServer = authority.issueServer(node.getValue());
-      Secrets secrets = new Secrets(PrivateFiles.createDirectories(nodeDir(dir, node.getKey())));
-      Files.copy(cluster.authority(), secrets.authority());
-      Files.copy(cluster.users(), secrets.users());
-      write(asNode, secrets.nodeCertificate(), secrets.nodeKey());
+      Secrets secrets = new Secrets(PrivateFiles.createDirectories(nodeDir(dir, name)));
+      NodeRole role = roleOf(name, secrets);
+      Files.writeString(secrets.authority(), Files.readString(cluster.authority()));
+      PrivateFiles.update(secrets.users(), Files.readString(cluster.users()));
+      write(authority.issueNode(name, role), secrets.nodeCertificate(), secrets.nodeKey());
       write(asServer, secrets.serverCertificate(), secrets.serverKey());
-      System.out.printf("%s: %s%n", node.getKey(), secrets.dir());
+      System.out.printf("%s: %s (%s)%n", name, secrets.dir(), role);
     }
     return 0;
   }
@@ -79,21 +103,34 @@ final class InitCommand implements Callable<Integer> {
         throw new UserError("a node is given as NAME=HOST[,HOST...], which '%s' is not", text);
       }
       String name = Names.check(node.group(1));
-      if (Files.exists(nodeDir(dir, name))) {
-        throw new UserError(
-            "%s has its secrets already; delete %s to make new ones", name, nodeDir(dir, name));
+      if (!renew && Files.exists(nodeDir(dir, name))) {
+        throw new UserError("%s has its secrets already; --renew replaces its certificates", name);
       }
       if (hostsByNode.put(name, List.of(node.group(2).split(",", -1))) != null) {
         throw new UserError("%s is named twice", name);
       }
     }
+    if (replicas != null && !hostsByNode.keySet().containsAll(replicas)) {
+      throw new UserError("--replicas names a node that is not given as NAME=HOST");
+    }
     return hostsByNode;
+  }
+
+  private NodeRole roleOf(String name, Secrets secrets) throws IOException {
+    boolean isReplica =
+        replicas != null
+            ? replicas.contains(name)
+            : USUAL_REPLICA.matcher(name).matches()
+                || (Files.exists(secrets.nodeCertificate())
+                    && CertificateAuthority.isForReplica(
+                        Files.readString(secrets.nodeCertificate())));
+    return isReplica ? NodeRole.REPLICA : NodeRole.CACHE;
   }
 
   private void found(Secrets cluster, Path authorityKey) throws IOException {
     PrivateFiles.createDirectories(dir);
     String password = UserCommand.randomPassword();
-    Users.put(cluster.users(), FIRST_USER, password, true);
+    PrivateFiles.update(cluster.users(), new UsersFile().put(FIRST_USER, password, true).text());
     write(CertificateAuthority.create("Tidemark").own(), cluster.authority(), authorityKey);
     System.out.printf(
         "user: %s%npassword: %s%n(it is stored only as a hash: note it now)%n",
@@ -101,7 +138,7 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private static void write(Pem pem, Path certificate, Path key) throws IOException {
-    PrivateFiles.write(key, pem.privateKey());
+    PrivateFiles.update(key, pem.privateKey());
     Files.writeString(certificate, pem.certificate());
   }
 }

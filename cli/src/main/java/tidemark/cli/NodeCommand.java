@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,6 +82,14 @@ abstract class NodeCommand implements Callable<Integer> {
       paramLabel = "PORT",
       description = "For queries over HTTP, health, metrics and the status page. Default: 7480.")
   private int httpPort = 7480;
+
+  @Option(
+      names = "--http-names",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "Without --secrets, the names to which the HTTP port answers, besides --host, localhost and addresses.")
+  private List<String> httpNames = List.of();
 
   @Option(
       names = "--node-port",
@@ -156,8 +165,9 @@ abstract class NodeCommand implements Callable<Integer> {
           listenOn.getHostAddress());
     }
     List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
+    List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
-        self, listenOn, nodePort, sqlPort, httpPort, peers, memoryBytes, secrets());
+        self, listenOn, nodePort, sqlPort, httpPort, names, peers, memoryBytes, secrets());
   }
 
   private List<Peer> replicaPeers() {

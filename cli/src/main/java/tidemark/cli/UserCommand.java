@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tidemark.frontend.security.Users;
+import tidemark.frontend.security.UsersFile;
 import tidemark.node.Secrets;
 
 /** Edits the users in a folder of secrets. */
@@ -36,7 +36,8 @@ final class UserCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "add|remove",
-      description = "Adding a user who exists replaces them.")
+      description =
+          "Adding a user who exists changes their password, and keeps their rights unless a flag says otherwise.")
   private Action action = Action.ADD;
 
   @Parameters(index = "1", paramLabel = "NAME", description = "The user.")
@@ -52,6 +53,9 @@ final class UserCommand implements Callable<Integer> {
   @Option(names = "--read-only", description = "The user may not write.")
   private boolean readOnly;
 
+  @Option(names = "--read-write", description = "The user may write. Default for a new user.")
+  private boolean readWrite;
+
   @Option(
       names = "--password-stdin",
       description = "Read the password from standard input. Default: make one up and print it.")
@@ -63,25 +67,42 @@ final class UserCommand implements Callable<Integer> {
     if (!Files.exists(users)) {
       throw new UserError("%s has no users file: `tidemark init` makes one", dir);
     }
-    if (action == Action.ADD) {
-      String password = passwordOnStdin ? readPassword() : randomPassword();
-      Users.put(users, name, password, !readOnly);
-      if (!passwordOnStdin) {
-        System.out.printf("password: %s%n", password);
-      }
-    } else if (!Users.remove(users, name)) {
-      throw new UserError("there is no user '%s'", name);
+    if (readOnly && readWrite) {
+      throw new UserError("give --read-only or --read-write, not both");
     }
+    UsersFile content = UsersFile.read(users);
+    String outcome = action == Action.ADD ? add(content) : remove(content);
+    PrivateFiles.update(users, content.text());
     Path nodes = InitCommand.nodeDir(dir, "");
     if (Files.isDirectory(nodes)) {
       try (Stream<Path> folders = Files.list(nodes)) {
         for (Path folder : folders.filter(Files::isDirectory).toList()) {
-          PrivateFiles.write(new Secrets(folder).users(), Files.readString(users));
+          PrivateFiles.update(new Secrets(folder).users(), content.text());
         }
       }
     }
-    System.out.printf("%s %s%n", action == Action.ADD ? "added" : "removed", name);
+    System.out.println(outcome);
     return 0;
+  }
+
+  private String add(UsersFile content) throws IOException {
+    Boolean couldWrite = content.rights().get(name);
+    boolean mayWrite = readWrite || (!readOnly && (couldWrite == null || couldWrite));
+    String password = passwordOnStdin ? readPassword() : randomPassword();
+    content.put(name, password, mayWrite);
+    return "%s%s %s (%s)"
+        .formatted(
+            passwordOnStdin ? "" : "password: " + password + "\n",
+            couldWrite == null ? "added" : "changed",
+            name,
+            mayWrite ? "read-write" : "read-only");
+  }
+
+  private String remove(UsersFile content) {
+    if (!content.remove(name)) {
+      throw new UserError("there is no user '%s'", name);
+    }
+    return "removed " + name;
   }
 
   static String randomPassword() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
 class AlertsTest {
+  static final String ABOUT_CERTIFICATES = "tidemark_certificate";
   private static final Path RULES = Path.of("../deploy/alerts.yml");
 
   @Test
@@ -35,14 +37,22 @@ class AlertsTest {
     }
     String published =
         cluster.get("db-1", "/metrics").body() + cluster.get("eu-1", "/metrics").body();
+    // Only nodes with certificates have the others, so SecureClusterTest looks for those.
+    assertEquals(
+        List.of(),
+        missingFrom(published).stream()
+            .filter(name -> !name.startsWith(ABOUT_CERTIFICATES))
+            .toList());
+  }
+
+  /** The metrics that the rules or the manual name, and this text lacks. */
+  static List<String> missingFrom(String published) throws IOException {
     String named = Files.readString(RULES) + Files.readString(Path.of("../docs/operations.md"));
-    List<String> missing =
-        Pattern.compile("tidemark_\\w+")
-            .matcher(named)
-            .results()
-            .map(MatchResult::group)
-            .filter(name -> !published.contains("# TYPE " + name + " "))
-            .toList();
-    assertEquals(List.of(), missing);
+    return Pattern.compile("tidemark_\\w+")
+        .matcher(named)
+        .results()
+        .map(MatchResult::group)
+        .filter(name -> !published.contains("# TYPE " + name + " "))
+        .toList();
   }
 }

@@ -6,15 +6,26 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -111,6 +122,69 @@ class SecureClusterTest {
               .getSQLState());
     }
     assertFalse(status(password).output().contains("eu-2"));
+  }
+
+  @Test
+  void aRemovedUserLosesAnOpenConnection() throws Exception {
+    String secret = password("user", "add", "leaver", "--dir=" + secrets);
+    Eventually.expect(
+        "the new user",
+        () -> {
+          connect(10, secrets, "leaver", secret).close();
+          return true;
+        });
+    try (Session leaver = connect(10, secrets, "leaver", secret)) {
+      Programs.run(Programs.tidemark("user", "remove", "leaver", "--dir=" + secrets))
+          .requireSuccess();
+      Eventually.expect("the connection to end", () -> !leaver.jdbc().isValid(0));
+    }
+  }
+
+  @Test
+  void clientsSeeARenewedCertificateWithoutARestart() throws Exception {
+    String url =
+        "jdbc:postgresql://localhost:%d/tidemark?sslmode=verify-full&sslrootcert=%s"
+            .formatted(basePort + 10, secrets.resolve("ca.crt"));
+    assertThrows(SQLException.class, () -> DriverManager.getConnection(url, "tidemark", password));
+    try (Session before = connect(10, secrets, "tidemark", password)) {
+      Programs.run(
+              Programs.tidemark("init", "--renew", "--dir=" + secrets, "eu-1=127.0.0.1,localhost"))
+          .requireSuccess();
+      Eventually.expect(
+          "the certificate for the new name",
+          () -> {
+            DriverManager.getConnection(url, "tidemark", password).close();
+            return true;
+          });
+      assertEquals("1", before.read("SELECT id FROM note"));
+    }
+  }
+
+  @Test
+  void nodesPublishWhatTheCertificateAlertsNeed() throws Exception {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (InputStream in = Files.newInputStream(secrets.resolve("ca.crt"))) {
+      trusted.setCertificateEntry(
+          "ours", CertificateFactory.getInstance("X.509").generateCertificate(in));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    byte[] login = ("reports:" + readerPassword).getBytes(StandardCharsets.UTF_8);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + (basePort + 11) + "/metrics"))
+            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      String published = client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+      assertEquals(
+          List.of(),
+          AlertsTest.missingFrom(published).stream()
+              .filter(name -> name.startsWith(AlertsTest.ABOUT_CERTIFICATES))
+              .toList());
+    }
   }
 
   @Test

@@ -131,12 +131,17 @@ public final class Frontend {
     return listen(address, sqlLoops, port, sqlListeners);
   }
 
-  /** Serves {@code /healthz}, {@code /readyz}, {@code /v1/query} and the routes. Gives the port. */
-  public int listenHttp(InetSocketAddress address, List<HttpRoute> routes) throws IOException {
+  /**
+   * Serves {@code /healthz}, {@code /readyz}, {@code /v1/query} and the routes. Gives the port.
+   *
+   * @param names what the node may be called without TLS, besides localhost and any address
+   */
+  public int listenHttp(InetSocketAddress address, List<String> names, List<HttpRoute> routes)
+      throws IOException {
     return listen(
         address,
         loop,
-        new HttpPort(sessions, clients, security, backend::isReady, routes),
+        new HttpPort(sessions, clients, security, names, backend::isReady, routes),
         httpListeners);
   }
 

@@ -32,6 +32,7 @@ import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import tidemark.core.Metrics;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.security.Users;
+import tidemark.frontend.security.UsersFile;
 
 /** Real sockets and real clients, with TLS and passwords on. */
 class SecurePortsTest {
@@ -67,18 +68,17 @@ class SecurePortsTest {
             .setIsCertificateAuthority(true)
             .buildSelfSigned();
     Path users = folder.resolve("users");
-    Users.put(users, "writer", PASSWORD, true);
-    Users.put(users, "reader", PASSWORD, false);
+    Files.writeString(
+        users, new UsersFile().put("writer", PASSWORD, true).put("reader", PASSWORD, false).text());
+    Files.writeString(folder.resolve("cert.pem"), certificate.getCertificatePEM());
     security =
-        Security.load(
-            Files.writeString(folder.resolve("cert.pem"), certificate.getCertificatePEM()),
-            Files.writeString(folder.resolve("key.pem"), certificate.getPrivateKeyPEM()),
-            users);
+        new Security(
+            certificate.getKeyPair().getPrivate(), certificate.getCertificatePath(), users);
     frontend =
         new Frontend(loop, NioServerSocketChannel.class, backend, null, Metrics.NONE, security);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     sqlPort = frontend.listenSql(anyPort);
-    httpPort = frontend.listenHttp(anyPort, List.of());
+    httpPort = frontend.listenHttp(anyPort, List.of(), List.of());
   }
 
   @AfterEach
@@ -144,9 +144,7 @@ class SecurePortsTest {
 
   @Test
   void httpsHasTheSameUsers() throws Exception {
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
-    try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+    try (HttpClient client = https()) {
       assertEquals(200, status(client, request("/healthz")));
       assertEquals(401, status(client, delete()));
       assertEquals(403, status(client, as("reader:" + PASSWORD)));
@@ -154,6 +152,57 @@ class SecurePortsTest {
       assertEquals(401, status(client, as("writer:wrong")));
       assertEquals(401, status(client, as("nobody:" + PASSWORD)));
     }
+  }
+
+  @Test
+  void aRemovedOrDemotedUserLosesOpenConnectionsAndOthersKeepTheirs() throws Exception {
+    Path users = folder.resolve("users");
+    try (Connection writer = connect("writer", PASSWORD, "verify-full");
+        Connection reader = connect("reader", PASSWORD, "verify-full");
+        HttpClient client = https()) {
+      assertEquals(403, status(client, as("reader:" + PASSWORD)));
+      writer.setAutoCommit(false);
+      writer.createStatement().execute("SELECT * FROM hotels");
+      Files.writeString(
+          users, Files.readString(users).replace("writer read-write", "writer read-only"));
+      await(() -> !writer.isValid(0));
+      assertEquals(403, status(client, as("writer:" + PASSWORD)));
+      assertTrue(reader.isValid(0));
+
+      Files.writeString(users, Files.readString(users).replace("reader ", "# "));
+      await(() -> !reader.isValid(0));
+      assertEquals(401, status(client, as("reader:" + PASSWORD)));
+      assertRefused("28P01", "reader", PASSWORD, "verify-full");
+    }
+  }
+
+  @Test
+  void nobodyHasRightsWhileTheUsersFileCannotBeRead() throws Exception {
+    Path users = folder.resolve("users");
+    try (Connection writer = connect("writer", PASSWORD, "verify-full");
+        HttpClient client = https()) {
+      Files.move(users, folder.resolve("aside"));
+      await(() -> !writer.isValid(0));
+      assertRefused("57P03", "writer", PASSWORD, "verify-full");
+      assertEquals(503, status(client, as("writer:" + PASSWORD)));
+      assertEquals(503, status(client, request("/readyz")));
+      Files.move(folder.resolve("aside"), users);
+      await(() -> status(client, request("/readyz")) == 200);
+      connect("writer", PASSWORD, "verify-full").close();
+    }
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    for (int tries = 0; !condition.call(); tries++) {
+      assertTrue(tries < 600, "still not so after 30 s");
+      Thread.sleep(50);
+    }
+  }
+
+  private HttpClient https() throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
+    return HttpClient.newBuilder().sslContext(tls).build();
   }
 
   @Test
@@ -171,10 +220,12 @@ class SecurePortsTest {
   void theUsersFileKeepsNoPasswordAndNamesAFaultyLine() throws IOException {
     Path users = folder.resolve("users");
     assertFalse(Files.readString(users).contains(PASSWORD));
-    assertTrue(Users.remove(users, "writer"));
-    assertEquals(Map.of("reader", false), Users.list(users));
+    UsersFile content = UsersFile.read(users);
+    assertTrue(content.remove("writer"));
+    Files.writeString(users, "\uFEFF" + content.text().replace("\n", "\r\n"));
+    assertEquals(Map.of("reader", false), UsersFile.read(users).rights());
     Files.writeString(users, Files.readString(users) + "eve read-write secret\n");
-    String message = assertThrows(IOException.class, () -> Users.load(users)).getMessage();
+    String message = assertThrows(IOException.class, () -> UsersFile.read(users)).getMessage();
     assertTrue(message.endsWith("line 3: not a SCRAM-SHA-256 verifier"), message);
   }
 

@@ -3,9 +3,12 @@ package tidemark.node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.api.Peer;
@@ -38,16 +41,21 @@ public final class Node {
     this.settings = settings;
     parserLoaded =
         CompletableFuture.runAsync(Statements::warmUp, task -> new Thread(task, "warm-up").start());
+    PrometheusMetrics metrics = new PrometheusMetrics();
     Secrets secrets = settings.secrets();
     Credentials credentials = Credentials.insecure();
     Security security = null;
     if (secrets != null) {
-      credentials =
-          Credentials.load(secrets.authority(), secrets.nodeCertificate(), secrets.nodeKey());
-      security = Security.load(secrets.serverCertificate(), secrets.serverKey(), secrets.users());
+      Set<String> replicas =
+          settings.replicas().stream().map(Peer::name).collect(Collectors.toSet());
+      Certificates certificates =
+          new Certificates(secrets, settings.self().name(), replicas, InstantSource.system());
+      certificates.publish(metrics);
+      certificates.watch();
+      credentials = certificates.credentials();
+      security = certificates.security();
     }
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
-    PrometheusMetrics metrics = new PrometheusMetrics();
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
     wiring =
         new Wiring(
@@ -85,7 +93,10 @@ public final class Node {
     wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
     parserLoaded.join();
     frontend.listenSql(address(settings.sqlPort()));
-    frontend.listenHttp(address(settings.httpPort()), new Pages(wiring.metrics(), status).routes());
+    frontend.listenHttp(
+        address(settings.httpPort()),
+        settings.httpNames(),
+        new Pages(wiring.metrics(), status).routes());
     LOG.info(
         "{} of site {} listens on {}: SQL port {}, HTTP port {}, node port {}; {}",
         settings.self().name(),

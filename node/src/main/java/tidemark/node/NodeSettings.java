@@ -9,6 +9,7 @@ import tidemark.api.Peer;
  * What every node is told.
  *
  * @param bind the local address on which all of its ports listen
+ * @param httpNames the host names to which the HTTP port answers without TLS
  * @param replicas the database replicas, at the addresses by which this node reaches them
  * @param secrets null to run without TLS and passwords
  */
@@ -18,6 +19,7 @@ public record NodeSettings(
     int nodePort,
     int sqlPort,
     int httpPort,
+    List<String> httpNames,
     List<Peer> replicas,
     long memoryBytes,
     @Nullable Secrets secrets) {}

@@ -13,6 +13,7 @@ import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.store.DiskDatabase;
 import tidemark.store.StoreSettings;
+import tidemark.transport.Credentials;
 import tidemark.transport.EventLoopScheduler;
 
 /** A database replica: the store, and the servers through which caches reach it. */
@@ -30,7 +31,7 @@ public final class Replica {
 
   Role open(Wiring wiring) throws IOException {
     DiskDatabase opened =
-        DiskDatabase.open(storeSettings(wiring.settings()), wiring.scheduler(), wiring.metrics());
+        DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
     store = opened;
     return wiring.scheduler().call(() -> new Serving(wiring, opened));
   }
@@ -40,16 +41,16 @@ public final class Replica {
     return Objects.requireNonNull(store).backup(dir);
   }
 
-  private StoreSettings storeSettings(NodeSettings node) {
-    Secrets secrets = node.secrets();
+  private StoreSettings storeSettings(Wiring wiring) {
+    NodeSettings node = wiring.settings();
+    Credentials credentials = wiring.network().credentials();
     return new StoreSettings(
         dataDir,
         node.self().name(),
         node.replicas().stream().map(Replica::member).toList(),
-        secrets == null
-            ? null
-            : new StoreSettings.Tls(
-                secrets.authority(), secrets.nodeCertificate(), secrets.nodeKey()),
+        credentials.isSecure()
+            ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
+            : null,
         node.memoryBytes());
   }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
@@ -81,10 +81,12 @@ final class RaftConfiguration {
         parameters, (server, _) -> server.intercept(filter).callExecutor(new AppendsInPlace()));
     StoreSettings.Tls tls = settings.tls();
     if (tls != null) {
-      GrpcConfigKeys.TLS.setConf(
-          parameters,
-          new GrpcTlsConfig(
-              tls.key().toFile(), tls.certificate().toFile(), tls.authority().toFile(), true));
+      RaftTls guard = new RaftTls(tls, settings.members());
+      GrpcConfigKeys.TLS.setConf(parameters, guard.config());
+      GrpcServices.Customizer inner = GrpcConfigKeys.Server.servicesCustomizer(parameters);
+      // The interceptor that is added last sees a call first.
+      GrpcConfigKeys.Server.setServicesCustomizer(
+          parameters, (server, types) -> inner.customize(server, types).intercept(guard));
     }
     return parameters;
   }

@@ -1,7 +1,10 @@
 package tidemark.store;
 
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.KeyManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +20,14 @@ public record StoreSettings(
   /** A replica, and the {@code host:port} at which it takes the others' connections. */
   public record Member(String name, String address) {}
 
-  /** PEM files: the cluster's authority, and this replica's certificate and PKCS#8 key. */
-  public record Tls(Path authority, Path certificate, Path key) {}
+  /** This replica's certificate, and how to tell the others by theirs. */
+  public record Tls(KeyManager keys, ReplicaNames replicas) {}
+
+  /** Checks certificates. */
+  public interface ReplicaNames {
+    /** Fails unless the cluster's authority issued the certificate to one of the replicas. */
+    String nameOf(X509Certificate[] chain) throws CertificateException;
+  }
 
   public StoreSettings {
     if (members.stream().filter(member -> member.name.equals(self)).count() != 1) {

@@ -54,16 +54,34 @@ public final class CertificateAuthority {
 
   public static CertificateAuthority create(String clusterName) {
     try {
-      KeyPair keys = newKeys();
-      X500Name name = commonName(clusterName + " authority");
-      X509v3CertificateBuilder builder =
-          builder(name, name, keys)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      return new CertificateAuthority(sign(builder, keys.getPrivate(), keys));
+      return selfSigned(commonName(clusterName + " authority"), newKeys());
     } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
       throw new IllegalStateException("cannot make a certificate authority", e);
     }
+  }
+
+  /**
+   * The same authority for ten more years. Either certificate vouches for what the other issued.
+   */
+  public CertificateAuthority renewed() throws IOException {
+    try {
+      return selfSigned(ownName(), new KeyPair(certificate.getPublicKey(), key));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot renew the certificate authority", e);
+    }
+  }
+
+  private static CertificateAuthority selfSigned(X500Name name, KeyPair keys)
+      throws GeneralSecurityException, OperatorCreationException, IOException {
+    X509v3CertificateBuilder builder =
+        builder(name, name, keys)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    return new CertificateAuthority(sign(builder, keys.getPrivate(), keys));
+  }
+
+  private X500Name ownName() {
+    return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
   }
 
   public static CertificateAuthority load(Path certificateFile, Path keyFile) throws IOException {
@@ -76,13 +94,18 @@ public final class CertificateAuthority {
     return own;
   }
 
-  /**
-   * Whoever holds this is a member of the cluster, under any name and at any address. Only Raft
-   * checks the hosts, which must include the one by which other replicas dial a replica.
-   */
-  public Pem issueNode(String name, String... hosts) {
-    return issue(
-        name, List.of(hosts), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+  /** Whoever holds this is the node of that name and role, at any address. */
+  public Pem issueNode(String name, NodeRole role) {
+    X500Name subject =
+        new X500NameBuilder().addRDN(BCStyle.OU, role.toString()).addRDN(BCStyle.CN, name).build();
+    return issue(subject, List.of(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /** Whether a node's certificate says that it is a replica's. */
+  public static boolean isForReplica(String certificate) throws IOException {
+    return NodeRole.REPLICA
+        .toString()
+        .equals(Roster.field(Pem.parseCertificates(certificate)[0], BCStyle.OU));
   }
 
   /** For the SQL and HTTP ports under these host names or addresses. Nodes do not accept it. */
@@ -90,15 +113,14 @@ public final class CertificateAuthority {
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("a server certificate needs a host name or an address");
     }
-    return issue("Tidemark server", hosts, KeyPurposeId.id_kp_serverAuth);
+    return issue(commonName("Tidemark server"), hosts, KeyPurposeId.id_kp_serverAuth);
   }
 
-  private Pem issue(String name, List<String> hosts, KeyPurposeId... purposes) {
+  Pem issue(X500Name name, List<String> hosts, KeyPurposeId... purposes) {
     try {
       KeyPair keys = newKeys();
-      X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
       X509v3CertificateBuilder builder =
-          builder(issuer, commonName(name), keys)
+          builder(ownName(), name, keys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

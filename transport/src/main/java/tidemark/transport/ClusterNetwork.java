@@ -86,6 +86,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     connectKeptPeers();
   }
 
+  /** May be called from any thread. */
+  public Credentials credentials() {
+    return node.credentials();
+  }
+
   public void cut(Cut from) {
     cut = from;
   }

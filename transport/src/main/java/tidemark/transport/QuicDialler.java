@@ -149,6 +149,7 @@ final class QuicDialler implements QuicSession.Owner {
 
   @Override
   public void onEstablished(QuicSession established) {
+    established.requirePeer(replica.name());
     QuicSession old = session;
     QuicConnectionPathStats stats = old == null ? null : old.stats();
     if (stats != null && !silence.isSuspect(stats.recv())) {
@@ -170,7 +171,9 @@ final class QuicDialler implements QuicSession.Owner {
 
   @Override
   public void onEnvelope(QuicSession from, Envelope envelope) {
-    connection.receive(envelope);
+    if (from.isProven()) {
+      connection.receive(envelope);
+    }
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.netty.handler.codec.quic.QuicClientCodecBuilder;
 import io.netty.handler.codec.quic.QuicCodecBuilder;
 import io.netty.handler.codec.quic.QuicCongestionControlAlgorithm;
 import io.netty.handler.codec.quic.QuicServerCodecBuilder;
-import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.SegmentedDatagramPacketAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -75,11 +74,12 @@ final class QuicEndpoint implements AutoCloseable {
 
   /** One socket a thread. The kernel keeps each remote address on the same socket. */
   void listen(InetSocketAddress address) throws IOException {
-    QuicSslContext tls = node.credentials().quicServer();
+    // Made here, or the first caller would wait for it.
+    var _ = node.credentials().quicServer();
     for (int i = 0; i < LISTENING_THREADS; i++) {
       ChannelHandler codec =
           configure(new QuicServerCodecBuilder())
-              .sslContext(tls)
+              .sslEngineProvider(quic -> node.credentials().quicServer().newEngine(quic.alloc()))
               .option(QuicChannelOption.SEGMENTED_DATAGRAM_PACKET_ALLOCATOR, segmenter())
               .handler(
                   new ChannelInitializer<QuicChannel>() {
@@ -132,7 +132,7 @@ final class QuicEndpoint implements AutoCloseable {
     if (diallingSocket == null) {
       ChannelHandler codec =
           configure(new QuicClientCodecBuilder())
-              .sslContext(node.credentials().quicClient())
+              .sslEngineProvider(quic -> node.credentials().quicClient().newEngine(quic.alloc()))
               .build();
       diallingSocket = Sockets.udp(diallingLoop, codec).bind(0);
     }

@@ -44,6 +44,7 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   private final Executor thread;
   private final ParcelReceiver parcels = new ParcelReceiver(this::onEnvelope);
   private @Nullable QuicSender sender;
+  private boolean proven;
   private boolean closed;
 
   QuicSession(NodeContext node, QuicChannel channel, Owner owner) {
@@ -55,6 +56,16 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
 
   Executor thread() {
     return thread;
+  }
+
+  /** Throws {@code SqlException} unless the other end's certificate is that node's. */
+  void requirePeer(String name) {
+    node.credentials().requirePeer(channel.sslEngine(), name);
+    proven = true;
+  }
+
+  boolean isProven() {
+    return proven;
   }
 
   QuicSender startSending(SitePath path) {

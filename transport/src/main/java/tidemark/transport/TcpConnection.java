@@ -11,10 +11,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Network;
 import tidemark.api.Peer;
@@ -42,6 +45,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private final Runnable flushTask = this::flush;
   private @Nullable Peer peer;
   private @Nullable Channel channel;
+  private @Nullable SSLEngine tlsEngine;
+
+  /** Whether the other end has shown that it is the peer. Nothing passes before that. */
+  private boolean proven;
+
   private long queuedBytes;
   private boolean closed;
 
@@ -107,7 +115,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
     socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     if (tls != null) {
-      socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+      SslHandler handler = tls.newHandler(socket.alloc());
+      tlsEngine = handler.engine();
+      socket.pipeline().addLast(handler);
     }
     socket.pipeline().addLast(this);
   }
@@ -131,7 +141,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   private void flush() {
-    if (channel == null || closed) {
+    if (channel == null || !proven || closed) {
       return;
     }
     Envelope[] batch = unsent.toArray(new Envelope[0]);
@@ -155,6 +165,23 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    if (tlsEngine == null && peer != null) {
+      prove(peer);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()
+        && peer != null) {
+      prove(peer);
+    }
+  }
+
+  private void prove(Peer claimed) {
+    node.credentials().requirePeer(tlsEngine, claimed.name());
+    proven = true;
     flush();
   }
 
@@ -163,10 +190,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     Envelope envelope;
     while (!closed && (envelope = frames.next(in)) != null) {
       if (peer == null) {
-        peer = Hello.read(envelope, node.self());
+        Peer caller = Hello.read(envelope, node.self());
+        prove(caller);
+        peer = caller;
         frames.allow(Network.MAX_MESSAGE_BYTES);
         node.events().onAccepted(this);
-      } else if (envelope.isMessage()) {
+      } else if (proven && envelope.isMessage()) {
         node.events().onMessage(this, envelope);
       } else {
         throw ByteReader.malformed();

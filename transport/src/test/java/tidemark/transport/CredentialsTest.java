@@ -10,7 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.Set;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,27 +30,82 @@ class CredentialsTest {
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @TempDir Path folder;
 
-  private Credentials load(Pem pem) throws IOException {
-    return Credentials.load(
-        Files.writeString(folder.resolve("ca.pem"), OURS.own().certificate()),
-        Files.writeString(folder.resolve("node.pem"), pem.certificate()),
-        Files.writeString(folder.resolve("node.key"), pem.privateKey()));
+  private static Credentials load(String self, Pem pem) throws IOException {
+    return Credentials.of(self, Set.of("db-1"), OURS.own().certificate(), pem);
   }
 
-  /** Nodes that are willing to talk to members, but are not members. */
-  private static List<Credentials> strangers() throws IOException, GeneralSecurityException {
+  private static Credentials member(String name) throws IOException {
+    return load(
+        name, OURS.issueNode(name, name.equals("db-1") ? NodeRole.REPLICA : NodeRole.CACHE));
+  }
+
+  /** As release 0.1.0 issued them. */
+  private static Pem withoutRole(String name) {
+    return OURS.issue(
+        new X500Name("CN=" + name),
+        List.of("127.0.0.1"),
+        KeyPurposeId.id_kp_serverAuth,
+        KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /** Nodes that are willing to talk to members, but have no right to this name. */
+  private static List<Credentials> strangers(String name)
+      throws IOException, GeneralSecurityException {
     MemberTrust trust = new MemberTrust(OURS.own().chain());
     return List.of(
         Credentials.insecure(),
-        Credentials.of(THEIRS.issueNode("node"), trust),
-        Credentials.of(OURS.issueServer(List.of("127.0.0.1", "localhost")), trust));
+        Credentials.unchecked(THEIRS.issueNode(name, NodeRole.REPLICA), trust),
+        Credentials.unchecked(OURS.issueServer(List.of("127.0.0.1", "localhost")), trust),
+        Credentials.unchecked(OURS.issueNode("another", NodeRole.REPLICA), trust),
+        Credentials.unchecked(withoutRole("another"), trust),
+        Credentials.unchecked(OURS.issueNode("db-1", NodeRole.CACHE), trust));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"home", "far"})
   void membersTalk(String site) throws Exception {
-    TestNode db = cluster.start("db-1", "home", load(OURS.issueNode("db-1")));
-    TestNode cache = cluster.start("cache", site, load(OURS.issueNode("cache")));
+    TestNode db = cluster.start("db-1", "home", member("db-1"));
+    TestNode cache = cluster.start("cache", site, member("cache"));
+    assertTalk(cache, db);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "far"})
+  void certificatesWithoutARoleStillServeTheirOwnNodes(String site) throws Exception {
+    TestNode db = cluster.start("db-1", "home", load("db-1", withoutRole("db-1")));
+    assertTalk(cluster.start("cache", site, load("cache", withoutRole("cache"))), db);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "far"})
+  void runningNodesMoveToAnotherAuthority(String site) throws Exception {
+    Credentials ofDb = member("db-1");
+    Credentials ofCache = member("cache");
+    TestNode db = cluster.start("db-1", "home", ofDb);
+    TestNode cache = cluster.start("cache", site, ofCache);
+    String next = THEIRS.own().certificate();
+    ofDb.replace("db-1", next, THEIRS.issueNode("db-1", NodeRole.REPLICA));
+    cache.send(db.peer, Lane.REQUEST, new byte[] {1});
+    assertEquals(db.peer, TestNode.next(cache.unreachable));
+    ofCache.replace("cache", next, THEIRS.issueNode("cache", NodeRole.CACHE));
+    assertTalk(cache, db);
+  }
+
+  @Test
+  void onlyAListedReplicaPassesAsOne() throws Exception {
+    Credentials db = member("db-1");
+    assertEquals("db-1", db.replicaOf(withoutRole("db-1").chain()));
+    for (Pem other :
+        List.of(
+            withoutRole("eu-1"),
+            OURS.issueNode("db-1", NodeRole.CACHE),
+            OURS.issueNode("db-9", NodeRole.REPLICA),
+            THEIRS.issueNode("db-1", NodeRole.REPLICA))) {
+      assertThrows(CertificateException.class, () -> db.replicaOf(other.chain()));
+    }
+  }
+
+  private static void assertTalk(TestNode cache, TestNode db) throws Exception {
     TestNode.await(
         () -> {
           cache.send(db.peer, Lane.REQUEST, new byte[] {1});
@@ -59,8 +118,8 @@ class CredentialsTest {
   @ParameterizedTest
   @ValueSource(strings = {"home", "far"})
   void aStrangerCannotCallAMember(String site) throws Exception {
-    TestNode db = cluster.start("db-1", "home", load(OURS.issueNode("db-1")));
-    for (Credentials credentials : strangers()) {
+    TestNode db = cluster.start("db-1", "home", member("db-1"));
+    for (Credentials credentials : strangers("stranger")) {
       assertRefused(cluster.start("stranger", site, credentials), db);
     }
   }
@@ -68,8 +127,8 @@ class CredentialsTest {
   @ParameterizedTest
   @ValueSource(strings = {"home", "far"})
   void aMemberTellsAStrangerNothing(String site) throws Exception {
-    for (Credentials credentials : strangers()) {
-      TestNode cache = cluster.start("cache", site, load(OURS.issueNode("cache")));
+    for (Credentials credentials : strangers("db-1")) {
+      TestNode cache = cluster.start("cache", site, member("cache"));
       assertRefused(cache, cluster.start("db-1", "home", credentials));
     }
   }
@@ -82,16 +141,19 @@ class CredentialsTest {
   }
 
   @Test
-  void filesThatCannotWorkAreRefusedByName() {
-    Pem good = OURS.issueNode("node");
+  void certificatesThatCannotWorkAreRefused() {
+    Pem good = OURS.issueNode("db-1", NodeRole.REPLICA);
     for (Pem bad :
         List.of(
-            THEIRS.issueNode("node"),
+            THEIRS.issueNode("db-1", NodeRole.REPLICA),
+            OURS.issueNode("db-1", NodeRole.CACHE),
+            OURS.issueNode("db-2", NodeRole.REPLICA),
             OURS.issueServer(List.of("localhost")),
             new Pem("", good.privateKey()),
+            new Pem(good.certificate().replace('A', '!'), good.privateKey()),
+            new Pem(good.certificate(), withoutRole("db-1").privateKey()),
             new Pem(good.certificate(), "not a key"))) {
-      IOException refusal = assertThrows(IOException.class, () -> load(bad));
-      assertTrue(refusal.getMessage().contains("node.pem"), refusal.getMessage());
+      assertThrows(IOException.class, () -> load("db-1", bad));
     }
   }
 
@@ -101,6 +163,11 @@ class CredentialsTest {
         CertificateAuthority.load(
             Files.writeString(folder.resolve("stored.pem"), OURS.own().certificate()),
             Files.writeString(folder.resolve("stored.key"), OURS.own().privateKey()));
-    assertNotNull(load(stored.issueNode("later")).tcpServer());
+    assertNotNull(load("later", stored.issueNode("later", NodeRole.CACHE)).tcpServer());
+    CertificateAuthority renewed = stored.renewed();
+    assertNotNull(load("later", renewed.issueNode("later", NodeRole.CACHE)).tcpServer());
+    assertTrue(
+        Credentials.of("old", Set.of(), renewed.own().certificate(), withoutRole("old"))
+            .isSecure());
   }
 }

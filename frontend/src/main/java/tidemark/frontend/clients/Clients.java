@@ -64,6 +64,13 @@ public final class Clients {
       return Clients.this.isDraining();
     }
 
+    /** Closes the connection now, unless it is closed already. */
+    public void evict(SqlException reason) {
+      if (open) {
+        Clients.evict(this, reason);
+      }
+    }
+
     public void close() {
       if (open) {
         open = false;

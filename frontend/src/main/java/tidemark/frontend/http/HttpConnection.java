@@ -215,6 +215,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private void authenticate(HttpRequest head, Consumer<Identity> then) {
     Security security = port.security;
     if (security == null) {
+      // With TLS a browser checks the name itself, and a strange page has no password.
+      port.names.require(head.headers().get(HttpHeaderNames.HOST));
       then.accept(ANYONE);
       return;
     }
@@ -222,7 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     security
         .logIn(login.user(), login.password())
         .whenComplete(
-            (mayWrite, failure) ->
+            (accepted, failure) ->
                 later(
                     () -> {
                       if (failure != null) {
@@ -232,7 +234,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
                             ? refusal
                             : Users.wrongPassword(login.user());
                       }
-                      then.accept(new Identity(login.user(), mayWrite, 0));
+                      security
+                          .users()
+                          .admit(accepted, channel, Objects.requireNonNull(account)::evict);
+                      then.accept(new Identity(login.user(), accepted.mayWrite(), 0));
                     }));
   }
 

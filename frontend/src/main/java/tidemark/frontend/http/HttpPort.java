@@ -21,19 +21,28 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   final Sessions sessions;
   final Clients clients;
   final @Nullable Security security;
+  final HostNames names;
   final List<HttpRoute> routes = new ArrayList<>();
 
   public HttpPort(
       Sessions sessions,
       Clients clients,
       @Nullable Security security,
+      List<String> names,
       BooleanSupplier isReady,
       List<HttpRoute> moreRoutes) {
     this.sessions = sessions;
     this.clients = clients;
     this.security = security;
+    this.names = new HostNames(names);
     routes.add(probe("/healthz", () -> true));
-    routes.add(probe("/readyz", () -> !clients.isDraining() && isReady.getAsBoolean()));
+    routes.add(
+        probe(
+            "/readyz",
+            () ->
+                !clients.isDraining()
+                    && (security == null || security.users().isReadable())
+                    && isReady.getAsBoolean()));
     routes.addAll(moreRoutes);
   }
 

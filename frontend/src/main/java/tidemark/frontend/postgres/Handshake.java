@@ -176,8 +176,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       LOG.info("Wrong user or password on {}", this);
       throw Users.wrongPassword(Objects.requireNonNull(startup).user);
     }
+    Users users = Objects.requireNonNull(port.security).users();
+    users.admit(exchange.login(), channel, Objects.requireNonNull(account)::evict);
     sendSasl(SASL_FINAL, signature);
-    logIn(exchange.mayWrite());
+    logIn(exchange.login().mayWrite());
   }
 
   private static String rest(Fields fields) {

@@ -18,14 +18,14 @@ public final class ScramExchange {
   private static final Pattern FINAL =
       Pattern.compile("(c=([^,]*),r=([^,]*)(?:,.*)?),p=([A-Za-z0-9+/]{43}=)");
 
-  private final Users.User user;
+  private final Login login;
   private final String serverNonce;
   private String header = "";
   private String nonce = "";
   private String transcript = "";
 
-  ScramExchange(Users.User user, String serverNonce) {
-    this.user = user;
+  ScramExchange(Login login, String serverNonce) {
+    this.login = login;
     this.serverNonce = serverNonce;
   }
 
@@ -36,7 +36,7 @@ public final class ScramExchange {
   /** Answers the client's first message. */
   public String challenge(String clientFirst) {
     Matcher parts = match(FIRST, clientFirst);
-    Verifier verifier = user.verifier();
+    Verifier verifier = login.user.verifier();
     header = Verifier.base64(parts.group(1).getBytes(StandardCharsets.US_ASCII));
     nonce = parts.group(3) + serverNonce;
     String challenge =
@@ -51,7 +51,7 @@ public final class ScramExchange {
     if (!parts.group(2).equals(header) || !parts.group(3).equals(nonce)) {
       throw malformed();
     }
-    Verifier verifier = user.verifier();
+    Verifier verifier = login.user.verifier();
     String signed = transcript + parts.group(1);
     byte[] proof = Base64.getDecoder().decode(parts.group(4));
     if (!ScramFunctions.verifyClientProof(
@@ -63,8 +63,9 @@ public final class ScramExchange {
     return "v=" + Verifier.base64(signature);
   }
 
-  public boolean mayWrite() {
-    return user.mayWrite();
+  /** Who the client is, once {@link #verify} has accepted its proof. */
+  public Login login() {
+    return login;
   }
 
   private static Matcher match(Pattern pattern, String message) {

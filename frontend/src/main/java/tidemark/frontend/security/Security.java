@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,8 +20,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
@@ -28,18 +28,16 @@ import tidemark.core.SqlState;
  * run on threads of their own and never hold up a read.
  */
 public final class Security implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Security.class);
   private static final int MAX_WAITING_CHECKS = 256;
   private static final int MAX_KNOWN_LOGINS = 1000;
-  private static final long RELOAD_SECONDS = 2;
+  private static final long POLL_MILLIS = 500;
 
-  private final SslContext tls;
+  private volatile SslContext tls;
   private final Users users;
 
   /** Its queue is bounded by the number of connections, each of which waits for its one task. */
-  private final ScheduledExecutorService handshakes =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("tls").daemon().factory());
+  private final ExecutorService handshakes =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tls").daemon().factory());
 
   private final ExecutorService passwordChecks =
       new ThreadPoolExecutor(
@@ -56,25 +54,22 @@ public final class Security implements AutoCloseable {
   private final Cache<String, Boolean> knownLogins =
       Caffeine.newBuilder().maximumSize(MAX_KNOWN_LOGINS).build();
 
-  private boolean usersUnreadable;
+  /** Apart from the handshakes, so that no flood of them delays a user's removal. */
+  private final ScheduledExecutorService polls =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("users").daemon().factory());
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public Security(SslContext tls, Users users) {
-    this.tls = tls;
-    this.users = users;
-    handshakes.scheduleWithFixedDelay(
-        this::reloadUsers, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+  /** Follows the users file from now on. */
+  public Security(PrivateKey key, X509Certificate[] chain, Path usersFile) throws IOException {
+    tls = SslContextBuilder.forServer(key, chain).build();
+    users = new Users(usersFile);
+    var _ =
+        polls.scheduleWithFixedDelay(users::poll, POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Loads a certificate chain and its PKCS #8 key, both PEM, and a users file. */
-  public static Security load(Path certificate, Path key, Path usersFile) throws IOException {
-    SslContext tls;
-    try {
-      tls = SslContextBuilder.forServer(certificate.toFile(), key.toFile()).build();
-    } catch (IllegalArgumentException unreadable) {
-      throw new IOException(unreadable.getMessage(), unreadable);
-    }
-    return new Security(tls, Users.load(usersFile));
+  /** Takes effect at the next handshake; open connections stay. */
+  public void replaceCertificate(PrivateKey key, X509Certificate[] chain) throws IOException {
+    tls = SslContextBuilder.forServer(key, chain).build();
   }
 
   public Users users() {
@@ -86,17 +81,18 @@ public final class Security implements AutoCloseable {
   }
 
   /**
-   * Checks a password that was sent as it is, and gives whether the user may write. Fails with
-   * 28P01, or with 53000 if too many checks are waiting.
+   * Checks a password that was sent as it is, and gives the login. Fails with 28P01, or with 53000
+   * if too many checks are waiting.
    */
-  public CompletableFuture<Boolean> logIn(String name, String password) {
-    Users.User user = users.find(name);
+  public CompletableFuture<Login> logIn(String name, String password) {
+    Login found = users.find(name);
+    UsersFile.User user = found.user;
     byte[] typed = password.getBytes(StandardCharsets.UTF_8);
     String login =
         Verifier.base64(
             ScramFunctions.hmac(Verifier.MECHANISM, user.verifier().storedKey(), typed));
     if (knownLogins.getIfPresent(login) != null) {
-      return CompletableFuture.completedFuture(user.mayWrite());
+      return CompletableFuture.completedFuture(found);
     }
     try {
       return CompletableFuture.supplyAsync(
@@ -105,7 +101,7 @@ public final class Security implements AutoCloseable {
               throw Users.wrongPassword(name);
             }
             knownLogins.put(login, true);
-            return user.mayWrite();
+            return found;
           },
           passwordChecks);
     } catch (RejectedExecutionException full) {
@@ -114,22 +110,9 @@ public final class Security implements AutoCloseable {
     }
   }
 
-  private void reloadUsers() {
-    try {
-      if (users.reload()) {
-        LOG.info("Read the changed users file");
-      }
-      usersUnreadable = false;
-    } catch (IOException problem) {
-      if (!usersUnreadable) {
-        LOG.warn("Keeping the users as they were: {}", problem.toString());
-      }
-      usersUnreadable = true;
-    }
-  }
-
   @Override
   public void close() {
+    polls.shutdownNow();
     handshakes.shutdownNow();
     passwordChecks.shutdownNow();
   }

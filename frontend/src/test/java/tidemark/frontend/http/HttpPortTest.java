@@ -32,6 +32,7 @@ class HttpPortTest {
           new Sessions(backend, () -> 0),
           new Clients(10, 1L << 30, Metrics.NONE),
           null,
+          List.of("node"),
           backend::isReady,
           List.of(echo));
   private final EmbeddedChannel channel = new EmbeddedChannel(port);
@@ -109,6 +110,25 @@ class HttpPortTest {
     assertTrue(send(post("Origin: https://elsewhere.example\r\n", delete)).startsWith("403"));
     assertEquals("", backend.parts());
     assertTrue(send(post("Origin: http://node:80\r\n", delete)).startsWith("200"));
+  }
+
+  @Test
+  void aPageOnANameThatWasPointedHereGetsNothing() {
+    for (String host : List.of("other.example:80", "localhost.example", "127.0.0.1.example", "")) {
+      String delete = post("Origin: http://node:80\r\n", "{\"sql\": \"DELETE FROM hotels\"}");
+      assertTrue(send(delete.replace("node:80", host)).startsWith("403"), host);
+      assertTrue(get("/echo?say=a", host).startsWith("403"), host);
+      assertEquals("200 ok\n", get("/readyz", host));
+    }
+    assertEquals("", backend.parts());
+    for (String host :
+        List.of("NODE.", "localhost:9", "127.0.0.1:7480", "10.0.0.1", "[::1]", "[::1]:7480")) {
+      assertEquals("200 a\n", get("/echo?say=a", host), host);
+    }
+  }
+
+  private String get(String path, String host) {
+    return send("GET %s HTTP/1.1\r\nHost: %s\r\n\r\n".formatted(path, host));
   }
 
   @Test
