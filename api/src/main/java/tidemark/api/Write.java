@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.UUID;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
 import tidemark.sql.Call;
+import tidemark.sql.Signature;
 
 /**
  * A transaction that writes, or its next part. One that begins and commits in a single part, with
@@ -22,7 +24,7 @@ public record Write(
     List<Step> steps,
     Ending ending) {
 
-  /** What follows the part's last step. A step that fails rolls the transaction back. */
+  /** What follows the part's last step. See {@link #staysOpenAfter} for a step that fails. */
   public enum Ending {
     COMMIT,
     STAY_OPEN,
@@ -41,6 +43,16 @@ public record Write(
   public record Step(Call call, List<byte[]> moreArguments) {}
 
   private static final Ending[] ENDINGS = Ending.values();
+
+  /**
+   * Whether the transaction awaits another part. An error rolls it back, except that a later part
+   * just stops before a step whose {@link Signature} does not match: the client has seen what the
+   * earlier parts gave, so its session cannot start them again.
+   */
+  public boolean staysOpenAfter(WriteOutcome outcome) {
+    SqlException error = outcome.error();
+    return error == null ? ending == Ending.STAY_OPEN : part > 0 && Signature.isMismatch(error);
+  }
 
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {

@@ -173,6 +173,10 @@ public final class CacheNode implements Backend {
 
   @Override
   public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
+    if (holdings != null && holdings.history.hasLost(token)) {
+      reply.fail(Floor.lostToken(token));
+      return;
+    }
     long nowNanos = scheduler.nowNanos();
     Floor floor = floor(token, maxStalenessNanos, nowNanos);
     Runnable answer =

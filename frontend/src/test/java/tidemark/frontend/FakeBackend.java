@@ -26,6 +26,7 @@ import tidemark.sql.Query;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
+import tidemark.sql.Signature;
 
 /** A database in the test's own thread, which records what it is asked and can be made to wait. */
 public final class FakeBackend implements Backend {
@@ -46,6 +47,11 @@ public final class FakeBackend implements Backend {
   /** Whether the node is behind every token, so that each catalog has to be asked for. */
   public boolean behind;
 
+  /** Whether no fresh catalog is to be had. */
+  public boolean cutOff;
+
+  public int catalogRequests;
+
   public Source source = Source.NODE;
   public SqlException writeFailure;
 
@@ -55,6 +61,7 @@ public final class FakeBackend implements Backend {
   private Tables initial;
   private Catalog catalog = Catalog.EMPTY;
   private Catalog frozen;
+  private long frozenTs;
   private long lastTs = 100;
 
   public static FakeBackend withHotels() {
@@ -82,6 +89,7 @@ public final class FakeBackend implements Backend {
   /** From now on the node's own catalog stays as it is. */
   public void freezeCatalog() {
     frozen = catalog;
+    frozenTs = lastTs;
   }
 
   public void release() {
@@ -121,14 +129,19 @@ public final class FakeBackend implements Backend {
       return null;
     }
     if (frozen != null) {
-      return token > frozen.version() + 1 ? null : frozen;
+      return token > frozenTs ? null : frozen;
     }
     return token > lastTs ? null : catalog;
   }
 
   @Override
   public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
-    answer(reply, token, () -> catalog);
+    catalogRequests++;
+    if (cutOff) {
+      reply.fail(new SqlException(SqlState.READ_REFUSED, "cut off"));
+    } else {
+      answer(reply, token, () -> catalog);
+    }
   }
 
   @Override
@@ -146,10 +159,19 @@ public final class FakeBackend implements Backend {
         reply,
         read.token(),
         () -> {
-          ResultRows rows = cached.computeIfAbsent(key, _ -> tables.run(call).returned());
+          ResultRows rows = cached.computeIfAbsent(key, _ -> select(call));
           long label = read.pinnedTs() == 0 ? lastTs : read.pinnedTs();
           return new ReadResult(rows, label, catalog.version(), source);
         });
+  }
+
+  private ResultRows select(Call call) {
+    try {
+      return tables.run(call).returned();
+    } catch (SqlException error) {
+      // The tables do not know their catalog's version.
+      throw Signature.isMismatch(error) ? Signature.mismatch(catalog) : error;
+    }
   }
 
   @Override
@@ -188,7 +210,11 @@ public final class FakeBackend implements Backend {
         throw new SqlException(SqlState.SERIALIZATION_FAILURE, "conflict");
       }
     } catch (SqlException error) {
-      return new WriteOutcome(results, error, lastTs);
+      WriteOutcome failure = new WriteOutcome(results, error, lastTs);
+      if (write.staysOpenAfter(failure)) {
+        open.put(write.transaction(), view);
+      }
+      return failure;
     }
     switch (write.ending()) {
       case COMMIT -> install(view);

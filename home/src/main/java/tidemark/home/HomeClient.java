@@ -177,6 +177,10 @@ public final class HomeClient {
   }
 
   public void catalog(Floor floor, long deadlineNanos, Reply<Catalog> reply) {
+    if (scheduler.nowNanos() >= deadlineNanos) {
+      reply.fail(refusal());
+      return;
+    }
     submit(
         HomeProtocol.CATALOG,
         floor::writeTo,

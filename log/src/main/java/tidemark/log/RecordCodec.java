@@ -39,7 +39,7 @@ final class RecordCodec {
         out.list(bulk.reorderedIndexes(), (id, to) -> to.varLong(id));
         out.bool(bulk.statement() != null);
         if (bulk.statement() != null) {
-          bulk.statement().writeTo(out);
+          bulk.statement().writeUnsigned(out);
         }
       }
       case SchemaChange schema -> out.int8(SCHEMA).bytes(schema.catalog());
@@ -61,7 +61,7 @@ final class RecordCodec {
               in.varLong(),
               in.list(KeyRange::readFrom),
               in.list(ByteReader::varInt),
-              in.bool() ? Call.readFrom(in) : null);
+              in.bool() ? Call.readUnsigned(in) : null);
       case SCHEMA -> new SchemaChange(commitTs, in.bytes());
       default -> throw ByteReader.malformed();
     };

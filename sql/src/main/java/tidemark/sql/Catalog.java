@@ -35,6 +35,14 @@ public final class Catalog {
     return new Catalog(commitTs, nextId, tables);
   }
 
+  /** The tables that an older catalog has just as they are here. */
+  public Catalog unchangedSince(Catalog older) {
+    return new Catalog(
+        version,
+        nextId,
+        tables.stream().filter(table -> table.equals(older.table(table.name()))).toList());
+  }
+
   /** In the order of their creation. */
   public List<Table> tables() {
     return tables;

@@ -2,6 +2,7 @@ package tidemark.sql;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
 
 /** The plans of one catalog. It is bounded, and safe for any thread. */
 public final class Plans {
@@ -17,20 +18,40 @@ public final class Plans {
             .executor(Runnable::run)
             .maximumWeight(CACHED_CHARS)
             .weigher((Shape shape, Plan plan) -> shape.weight())
-            .build(shape -> compile(shape, catalog));
+            .build(shape -> compileAsSigned(shape, catalog));
   }
 
   public Catalog catalog() {
     return catalog;
   }
 
-  /** The plan of a shape, the same object for as long as it stays cached. */
+  /**
+   * The plan of a shape, the same object for as long as it stays cached. Throws {@link
+   * Signature#mismatch} if the shape was signed under a catalog that reads it otherwise.
+   */
   public Plan plan(Shape shape) {
     return cache.get(shape);
   }
 
+  /** The shape whose plan inserts one line of a load, with a parameter for each field. */
+  public static Shape shapeOf(Statement.CopyIn copy) {
+    String columns = copy.columns().isEmpty() ? "" : " (" + Names.quoteAll(copy.columns()) + ")";
+    return new Shape("COPY " + Names.quote(copy.table()) + columns + " FROM STDIN", List.of());
+  }
+
+  private static Plan compileAsSigned(Shape shape, Catalog catalog) {
+    Plan plan = compile(shape.unsigned(), catalog);
+    if (shape.signature() != Signature.NONE && shape.signature() != Signature.of(plan)) {
+      throw Signature.mismatch(catalog);
+    }
+    return plan;
+  }
+
   private static Plan compile(Shape shape, Catalog catalog) {
     Parser.Syntax syntax = Parser.parse(shape);
+    if (syntax.statement() instanceof Statement.CopyIn copy) {
+      return compile(copy.insert(catalog), catalog);
+    }
     if (!(syntax.statement() instanceof Statement.Plannable statement)
         || syntax.command() == null) {
       throw Errors.unsupported("this statement outside a client's session");

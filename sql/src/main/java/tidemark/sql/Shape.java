@@ -5,10 +5,27 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlType;
 
-/** A statement's text, with its declared parameter types. Equal shapes have the same plan. */
-public record Shape(String sql, List<SqlType> parameterTypes) {
+/**
+ * A statement's text, with its declared parameter types. Equal shapes have the same plan.
+ *
+ * @param signature the {@link Signature} that its plan must have
+ */
+public record Shape(String sql, List<SqlType> parameterTypes, long signature) {
   private static final SqlType[] TYPES = SqlType.values();
   private static final int ENTRY_WEIGHT = 64;
+
+  public Shape(String sql, List<SqlType> parameterTypes) {
+    this(sql, parameterTypes, Signature.NONE);
+  }
+
+  /** This shape, for only those catalogs under which it takes and gives what the plan does. */
+  public Shape signedBy(Plan plan) {
+    return new Shape(sql, parameterTypes, Signature.of(plan));
+  }
+
+  Shape unsigned() {
+    return new Shape(sql, parameterTypes);
+  }
 
   /** What it counts for in a cache that is bounded by characters of SQL. */
   int weight() {
@@ -16,11 +33,11 @@ public record Shape(String sql, List<SqlType> parameterTypes) {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  public void writeTo(ByteWriter out) {
+  void writeUnsigned(ByteWriter out) {
     out.string(sql).list(parameterTypes, (type, to) -> to.int8(type.ordinal()));
   }
 
-  public static Shape readFrom(ByteReader in) {
-    return new Shape(in.string(), in.list(from -> from.oneOf(TYPES)));
+  static Shape readFrom(ByteReader in, long signature) {
+    return new Shape(in.string(), in.list(from -> from.oneOf(TYPES)), signature);
   }
 }

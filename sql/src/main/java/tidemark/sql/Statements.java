@@ -50,6 +50,13 @@ public final class Statements {
     return new Parsed(Parser.parse(shape).statement(), List.of(), scanner.takeToken());
   }
 
+  /** The highest token in a text's comments, or 0. */
+  public static long tokenOf(String text) {
+    Lexer lexer = new Lexer(text);
+    while (lexer.next() != Lexer.Kind.END) {}
+    return lexer.takeToken();
+  }
+
   /** Loads the parser and planner, so that a node's first client does not wait for that. */
   public static void warmUp() {
     MemoryTables tables = new MemoryTables();

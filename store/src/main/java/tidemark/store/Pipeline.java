@@ -61,6 +61,7 @@ final class Pipeline {
   private final Sequences sequences = new Sequences();
   private final Stager stager;
   private final RecentChanges recent;
+  private final RecentCatalogs catalogs;
   private final ArrayDeque<Draft> inFlight = new ArrayDeque<>();
   private final List<Layer> layers = new ArrayList<>();
   private Draft open = new Draft();
@@ -89,6 +90,7 @@ final class Pipeline {
     this.sealedNanos = environment.nanos().getAsLong() - IDLE_NANOS;
     this.stager = new Stager(start.progress().lastRunId(), isBacklogged);
     this.recent = inherit(start);
+    this.catalogs = new RecentCatalogs(plans.catalog());
     restack();
   }
 
@@ -137,6 +139,11 @@ final class Pipeline {
     return sequences;
   }
 
+  RecentCatalogs catalogs() {
+    return catalogs;
+  }
+
+  /** Whether the rows that were read are still so. It says nothing of their tables' definitions. */
   boolean isUnchanged(Reading reading, long sinceTs) {
     long lastTs = timestamps.last();
     recent.close(lastTs);
@@ -164,12 +171,14 @@ final class Pipeline {
     head = commit;
     for (LogRecord record : commit.records()) {
       open.records.add(record);
-      recent.append(record);
       if (record instanceof SchemaChange schema) {
         open.catalog = schema.catalog();
         Catalog catalog = transaction.catalog().withVersion(commitTs);
         plans = new Plans(catalog);
         recent.retainIndexes(id -> catalog.index(id) != null);
+        catalogs.add(catalog);
+      } else {
+        recent.append(record);
       }
     }
     open.writes.putAll(changes.rows());

@@ -9,6 +9,7 @@ import tidemark.sql.Plan;
 import tidemark.sql.Query;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
+import tidemark.sql.Shape;
 
 /** The ranges that one statement read, and which changes in them matter to it. */
 final class Reading implements ScanFilters {
@@ -28,6 +29,10 @@ final class Reading implements ScanFilters {
 
   List<Scanned> scanned() {
     return scanned;
+  }
+
+  Shape shape() {
+    return call.shape();
   }
 
   boolean isFiltered() {

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.core.SqlException;
 import tidemark.log.BulkChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
@@ -138,18 +139,26 @@ final class TableChanges {
     }
   }
 
+  /** The one statement that made the changes, if a cache can run it on each row that it holds. */
+  private @Nullable Call replayable(Plans plans) {
+    try {
+      return statement != null
+              && plans.plan(statement.shape()) instanceof Mutation mutation
+              && mutation.asRewrite(statement) != null
+          ? statement.unsigned()
+          : null;
+    } catch (SqlException changedByItsOwnTransaction) {
+      return null;
+    }
+  }
+
   void addRecords(Table table, Plans plans, long commitTs, List<LogRecord> records) {
     if (edits == null) {
       List<KeyRange> covered = new ArrayList<>();
       ranges.values().forEach(index -> index.addTo(covered));
       List<Integer> moved =
           table.indexes().stream().map(Index::id).filter(reordered::contains).toList();
-      boolean canReplay =
-          statement != null
-              && plans.plan(statement.shape()) instanceof Mutation mutation
-              && mutation.asRewrite(statement) != null;
-      records.add(
-          new BulkChange(commitTs, changedColumns, covered, moved, canReplay ? statement : null));
+      records.add(new BulkChange(commitTs, changedColumns, covered, moved, replayable(plans)));
       return;
     }
     edits.forEach(

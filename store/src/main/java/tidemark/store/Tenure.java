@@ -1,6 +1,5 @@
 package tidemark.store;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -204,7 +203,8 @@ final class Tenure {
 
   boolean areCurrent(List<Execution.Earlier> reads) {
     for (Execution.Earlier read : reads) {
-      if (!pipeline.isUnchanged(read.reading(), read.label())) {
+      if (!pipeline.isUnchanged(read.reading(), read.label())
+          || !pipeline.catalogs().meansTheSame(read.reading().shape(), read.label())) {
         return false;
       }
     }
@@ -212,22 +212,14 @@ final class Tenure {
   }
 
   long commit(Transaction transaction, List<Long> runIds) {
-    if (transaction.changes().newCatalog() == null) {
-      return pipeline.commit(transaction, runIds);
-    }
-    // The log holds a schema change to touch everything. Spare those whose tables it leaves alone.
-    List<SmallTransaction> spared = new ArrayList<>();
-    for (OpenTransaction other : open.values()) {
-      if (other instanceof SmallTransaction small) {
-        small.isDoomed |= !small.transaction.survives(transaction.plans());
-        if (small.check(pipeline)) {
-          spared.add(small);
+    if (transaction.changes().newCatalog() != null) {
+      for (OpenTransaction other : open.values()) {
+        if (other instanceof SmallTransaction small) {
+          small.isDoomed |= !small.transaction.survives(transaction.plans());
         }
       }
     }
-    long commitTs = pipeline.commit(transaction, runIds);
-    spared.forEach(small -> small.checkedTs = commitTs);
-    return commitTs;
+    return pipeline.commit(transaction, runIds);
   }
 
   void abort(Request request, List<StepResult> results, SqlException error) {
@@ -237,9 +229,7 @@ final class Tenure {
   /** Gives a part its outcome. The transaction is kept if it has more parts to come. */
   void finish(Request request, @Nullable OpenTransaction transaction, WriteOutcome outcome) {
     Write write = request.write;
-    if (transaction != null
-        && outcome.error() == null
-        && write.ending() == Write.Ending.STAY_OPEN) {
+    if (transaction != null && write.staysOpenAfter(outcome)) {
       transaction.nextPart = write.part() + 1;
       transaction.lastUsedNanos = environment.nanos().getAsLong();
       transaction.isBusy = false;

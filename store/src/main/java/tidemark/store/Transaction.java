@@ -1,7 +1,6 @@
 package tidemark.store;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,14 +14,14 @@ import tidemark.sql.Table;
 
 /** What a transaction has written so far, and the schema as it sees it. */
 final class Transaction {
-  private static final int MAX_SHAPES = 64;
+  private static final int MAX_SHAPES = 1_024;
 
   private final Changes changes;
 
   /** The primary indexes of the tables that it has read or written. */
   private final Set<Integer> tables = new TreeSet<>();
 
-  private final List<Shape> shapes = new ArrayList<>(2);
+  private final Set<Shape> shapes = new HashSet<>(4);
   private boolean dependsOnWholeSchema;
   private Plans plans;
 
@@ -72,7 +71,7 @@ final class Transaction {
     Plan plan = plans.plan(shape);
     if (plan instanceof Definition || shapes.size() == MAX_SHAPES) {
       dependsOnWholeSchema = true;
-    } else if (!shapes.contains(shape)) {
+    } else {
       shapes.add(shape);
     }
     return plan;

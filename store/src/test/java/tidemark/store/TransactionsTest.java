@@ -27,9 +27,14 @@ import tidemark.api.Write;
 import tidemark.api.WriteOutcome;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlState;
 import tidemark.log.Frame;
+import tidemark.sql.Call;
+import tidemark.sql.Plans;
+import tidemark.sql.Shape;
+import tidemark.sql.Signature;
 
 class TransactionsTest {
   private final SimulatedReplicas db = new SimulatedReplicas(1, 2, StoreLimits.DEFAULT);
@@ -189,6 +194,41 @@ class TransactionsTest {
     assertEquals("ok", state(db.write(new Write(id, 0, 0, reads, steps, COMMIT))));
     db.run("INSERT INTO t VALUES (3, 0, 'phantom')");
     assertEquals("40001", state(db.write(new Write(new UUID(2, 2), 0, 0, reads, steps, COMMIT))));
+  }
+
+  private String writeAfterReading(String query, String... meanwhile) {
+    var reads = List.of(new Write.EarlierRead(Sql.call(query), db.database().closedTs()));
+    List.of(meanwhile).forEach(db::run);
+    List<Write.Step> steps = List.of(step("UPDATE t SET n = n + 1 WHERE id = 1"));
+    return state(db.write(new Write(UUID.randomUUID(), 0, 0, reads, steps, COMMIT)));
+  }
+
+  @Test
+  void anEarlierReadOutlivesChangesToTablesThatItDoesNotName() {
+    String create = "CREATE TABLE u (id int PRIMARY KEY)";
+    String ofT = "SELECT note FROM t WHERE id = 2";
+    assertEquals("ok", writeAfterReading(ofT, create, "DROP TABLE u", create));
+    assertEquals(
+        "40001", writeAfterReading(ofT, "UPDATE t SET note = 'new'", "CREATE INDEX ON u (id)"));
+    assertEquals("40001", writeAfterReading("SELECT id FROM u", "TRUNCATE u"));
+    assertEquals("40001", writeAfterReading("SELECT id FROM u LIMIT 0", "DROP TABLE u", create));
+  }
+
+  @Test
+  void aStepThatWasBoundUnderOtherTypesDoesNotRunAndALaterPartStaysOpen() {
+    db.run("CREATE TABLE u (id int PRIMARY KEY)");
+    Shape insert = new Shape("INSERT INTO u VALUES ($1)", List.of());
+    Shape signed = insert.signedBy(new Plans(db.database().catalog()).plan(insert));
+    Write.Step stale =
+        new Write.Step(new Call(signed, Rows.encode(new Object[] {7L}), "UTC", 0), List.of());
+    db.run("DROP TABLE u");
+    db.run("CREATE TABLE u (id text PRIMARY KEY)");
+    Write.Step next = step("INSERT INTO u VALUES ('b')");
+    assertTrue(Signature.isMismatch(db.write(Sql.whole(next, stale)).error()));
+    db.write(Sql.part(id, 0, Write.Ending.STAY_OPEN, step("INSERT INTO u VALUES ('a')")));
+    assertTrue(Signature.isMismatch(db.write(Sql.part(id, 1, COMMIT, next, stale)).error()));
+    WriteOutcome end = db.write(Sql.part(id, 2, COMMIT, step("SELECT id FROM u")));
+    assertEquals(List.of(List.of("a"), List.of("b")), end.results().getFirst().rows().decode());
   }
 
   @Test

@@ -91,12 +91,13 @@ public final class LineReader {
         error.state(), "COPY %s, line %d%s: %s".formatted(table, line, column, error.getMessage()));
   }
 
-  private void onLine(byte[] line, int length) {
+  private void onLine(byte[] line, int length, boolean hasEnding) {
     if (sawEndMarker) {
       if (length > 0) {
         throw badFormat("data follows the end marker \\.");
       }
-    } else if (length == 2 && line[0] == '\\' && line[1] == '.') {
+    } else if (length == 2 && line[0] == '\\' && line[1] == '.' && (hasEnding || !options.csv())) {
+      // In CSV these two characters are also a value, which only a line's ending makes a marker.
       sawEndMarker = true;
     } else if (splitter.lineNumber() > 1) {
       readRow(line, length);

@@ -14,7 +14,7 @@ final class LineSplitter {
 
   /** Takes each line, without its ending. */
   interface Listener {
-    void onLine(byte[] line, int length);
+    void onLine(byte[] line, int length, boolean hasEnding);
   }
 
   private enum Ending {
@@ -81,7 +81,7 @@ final class LineSplitter {
     if (afterReturn) {
       endLine(Ending.CR);
     } else if (line.size() > 0) {
-      listener.onLine(line.array(), line.size());
+      listener.onLine(line.array(), line.size(), false);
     }
   }
 
@@ -121,7 +121,7 @@ final class LineSplitter {
               .formatted(found, ending, options.csv() ? "quote" : "escape"));
     }
     ending = found;
-    listener.onLine(line.array(), line.size());
+    listener.onLine(line.array(), line.size(), true);
     line.clear();
     lineNumber += 1 + innerBreaks;
     innerBreaks = 0;

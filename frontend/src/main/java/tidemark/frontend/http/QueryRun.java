@@ -11,7 +11,6 @@ import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
-import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
@@ -23,7 +22,6 @@ final class QueryRun implements Script {
   private final Json.QueryRequest request;
   private final List<Command> commands;
   private final @Nullable Execution[] executions;
-  private @Nullable Prepared prepared;
   private int position;
   private @Nullable Answer answer;
   private ZoneId zone = ZoneOffset.UTC;
@@ -105,12 +103,8 @@ final class QueryRun implements Script {
     if (request.params().isEmpty()) {
       return scope.bindLiterals(command);
     }
-    if (prepared == null) {
-      prepared = scope.prepare(command);
-    }
-    return prepared == null
-        ? null
-        : scope.bind(prepared, Json.arguments(request, prepared.parameterTypes(), scope.zone()));
+    return scope.bind(
+        command, (prepared, in) -> Json.arguments(request, prepared.parameterTypes(), in));
   }
 
   @Override

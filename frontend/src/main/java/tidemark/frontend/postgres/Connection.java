@@ -30,7 +30,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private final Clients.Account account;
   private final MessageDecoder decoder = new MessageDecoder();
   private final Shortcut shortcut;
-  private final Inbox inbox = new Inbox();
+  private final Inbox inbox;
   private final Output out;
   private final Session session;
   private final Conversation conversation;
@@ -53,6 +53,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
     shortcut = port.shortcut;
     out = port.output;
     session = port.sessions.open(identity, this::wake);
+    inbox = new Inbox(session::nowNanos);
     conversation = new Conversation(session, inbox, out, port.rowFormats);
   }
 

@@ -5,6 +5,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
+import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Setting;
@@ -81,7 +82,11 @@ final class Conversation implements Script {
         return continueExecute(execute);
       }
       Message message = inbox.peek(0);
-      if (message == null || message instanceof Message.Last || !handle(message)) {
+      if (message == null || message instanceof Message.Last) {
+        return false;
+      }
+      session.onTurnOf(inbox.arrivalNanos());
+      if (!handle(message)) {
         return false;
       }
       inbox.remove();
@@ -115,7 +120,7 @@ final class Conversation implements Script {
     return isIdle() && inbox.isEmpty();
   }
 
-  Prepared statement(String name) {
+  ClientStatement statement(String name) {
     return namespace.statement(name);
   }
 
@@ -125,6 +130,7 @@ final class Conversation implements Script {
    */
   boolean runBound(Portal portal, boolean describes) {
     ready = false;
+    session.onTurnOfNew();
     out.signal('2');
     describeIsDue = describes;
     try {
@@ -252,24 +258,32 @@ final class Conversation implements Script {
   }
 
   private boolean describe(Message.Describe message) {
-    Prepared prepared = namespace.described(message);
+    Scope scope = session.scope();
     if (!message.ofPortal) {
+      Prepared prepared = namespace.statement(message.name).describe(scope);
+      if (prepared == null) {
+        return false;
+      }
       out.parameterDescription(prepared.parameterTypes());
       describe(prepared, Formats.TEXT);
       return true;
     }
+    Portal portal = namespace.portal(message.name);
     if (!inbox.holdsWholeGroup()) {
       return false;
     }
-    Portal portal = namespace.portal(message.name);
     if (inbox.peek(1) instanceof Message.Execute next
         && next.portalName.equals(message.name)
         && !portal.started
         && !isCopy(portal.execution.statement())) {
       describeIsDue = true;
-    } else {
-      describe(prepared, portal.formats);
+      return true;
     }
+    if (!portal.started && !scope.hasGoneHome() && !scope.rebind(portal.execution)) {
+      return false;
+    }
+    portal.show(portal.execution.prepared().columns(), true);
+    describe(portal.execution.prepared(), portal.formats);
     return true;
   }
 
@@ -362,11 +376,10 @@ final class Conversation implements Script {
     }
   }
 
-  private void answer(Portal portal, Answer given, long maxRows) {
+  private void answer(Portal portal, Answer answer, long maxRows) {
     Execution execution = portal.execution;
     boolean describes = query != null || describeIsDue;
-    Answer answer =
-        describes && portal.formats.isUniform() ? given : given.as(execution.prepared().columns());
+    portal.show(answer.columns(), describes);
     status.reportChanges(out);
     warn(answer.warning());
     if (answer.columns().isEmpty()) {

@@ -1,24 +1,35 @@
 package tidemark.frontend.postgres;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.frontend.copy.LineReader;
 import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.Signature;
 import tidemark.sql.Statement;
 
 /**
  * {@code COPY ... FROM STDIN}. Its rows go home as parts of one transaction. One part is parsed
  * while the one before it is in flight; beyond that the inbox fills and the client is held back.
+ *
+ * <p>The node's idea of the table may be out of date. So the input is kept until home has taken a
+ * part of it, and is read again on home's catalog if home, or a line, does not fit that idea.
  */
 final class CopyIn implements Transfer {
   private static final int PART_BYTES = 2 << 20;
+
+  /** Input that shrinks when it is parsed must not pile up while it is kept. */
+  private static final int MAX_KEPT_BYTES = 4 * PART_BYTES;
+
+  private static final int MAX_REREADS = 8;
 
   /** What an array, a line number and their places in lists add to a row. */
   private static final int ROW_OVERHEAD_BYTES = 48;
@@ -30,7 +41,23 @@ final class CopyIn implements Transfer {
   private final Execution insert;
   private final Inbox inbox;
   private final Conversation conversation;
-  private final LineReader lines;
+  private final Statement.CopyIn statement;
+  private LineReader lines;
+
+  /** The input that has been read, or null once home has taken a part. */
+  private @Nullable ArrayDeque<Message> kept = new ArrayDeque<>();
+
+  /** The input to be read again, before any more from the client. */
+  private ArrayDeque<Message> toReread = new ArrayDeque<>();
+
+  private long keptBytes;
+  private int rereads;
+
+  /** Whether the load has stopped for fear that the table is not as the node knows it. */
+  private boolean isInDoubt;
+
+  /** What a line failed with, if that caused the doubt. */
+  private @Nullable SqlException lineError;
 
   private List<byte[]> rows = new ArrayList<>();
   private List<Long> lineNumbers = new ArrayList<>();
@@ -55,10 +82,15 @@ final class CopyIn implements Transfer {
     this.insert = insert;
     this.inbox = inbox;
     this.conversation = conversation;
-    List<ResultColumn> fields = session.beginCopy(insert, statement);
-    lines =
-        new LineReader(statement.table(), fields, statement.options(), insert.zone(), this::add);
+    this.statement = statement;
+    session.beginCopy(insert);
+    List<ResultColumn> fields = Session.fieldsOf(insert, statement);
+    lines = readerOf(fields);
     out.copyResponse('G', fields.size());
+  }
+
+  private LineReader readerOf(List<ResultColumn> fields) {
+    return new LineReader(statement.table(), fields, statement.options(), insert.zone(), this::add);
   }
 
   private void add(byte[] row) {
@@ -73,16 +105,21 @@ final class CopyIn implements Transfer {
   public Progress proceed(Output out) {
     while (true) {
       boolean isLastPart = ended && rows.isEmpty();
-      if (inFlight != null && isLoaded(inFlight, isLastPart ? conversation : Script.UNKNOWN)) {
-        inFlight = null;
-        linesInFlight = List.of();
+      if (inFlight != null) {
+        await(inFlight, isLastPart ? conversation : Script.UNKNOWN);
+      }
+      if (isInDoubt) {
+        if (inFlight != null || !startAgain()) {
+          return Progress.WAITING;
+        }
+        continue;
       }
       if (isLastPart && inFlight == null) {
         conversation.reportChanges();
         out.commandComplete("COPY", rowCount);
         return Progress.DONE;
       }
-      if (!ended && (rowBytes < PART_BYTES || rows.size() == 1)) {
+      if (!ended && (!isPartFull() || rows.size() <= 1)) {
         if (!readMessage()) {
           return Progress.WAITING;
         }
@@ -97,15 +134,60 @@ final class CopyIn implements Transfer {
     }
   }
 
-  private boolean isLoaded(Execution part, Script script) {
+  private boolean isPartFull() {
+    return rowBytes >= PART_BYTES || (kept != null && keptBytes >= MAX_KEPT_BYTES);
+  }
+
+  private void await(Execution part, Script script) {
     try {
-      return session.execute(part, script) != null;
-    } catch (SqlException error) {
-      if (error.argumentRow().isEmpty() || !ROW_ERRORS.contains(error.state().substring(0, 2))) {
-        throw error;
+      if (session.execute(part, script) == null) {
+        return;
       }
-      throw lines.located(error, linesInFlight.get(error.argumentRow().getAsInt()));
+      kept = null;
+      keptBytes = toReread.stream().mapToLong(Message::heldBytes).sum();
+    } catch (SqlException error) {
+      if (!Signature.isMismatch(error)) {
+        throw located(error);
+      }
+      isInDoubt = true;
     }
+    inFlight = null;
+    linesInFlight = List.of();
+  }
+
+  /** Goes back to the first line, on home's newest catalog. Gives false while it waits. */
+  private boolean startAgain() {
+    if (kept == null) {
+      throw lineError != null
+          ? lineError
+          : new SqlException(SqlState.SERIALIZATION_FAILURE, "the table was redefined during COPY");
+    }
+    if (!session.scope().rebindOnNewest(insert)) {
+      return false;
+    }
+    session.onFlush();
+    if (++rereads > MAX_REREADS) {
+      throw new SqlException(SqlState.OVERLOADED, "nothing was loaded: the table keeps changing");
+    }
+    kept.addAll(toReread);
+    toReread = kept;
+    kept = new ArrayDeque<>();
+    lines = readerOf(Session.fieldsOf(insert, statement));
+    rows.clear();
+    lineNumbers.clear();
+    rowBytes = 0;
+    dataBytes = 0;
+    rowCount = 0;
+    ended = false;
+    isInDoubt = false;
+    lineError = null;
+    return true;
+  }
+
+  private SqlException located(SqlException error) {
+    return error.argumentRow().isEmpty() || !ROW_ERRORS.contains(error.state().substring(0, 2))
+        ? error
+        : lines.located(error, linesInFlight.get(error.argumentRow().getAsInt()));
   }
 
   /** The last part waits for the Sync that follows CopyDone, so that it can carry the commit. */
@@ -129,23 +211,23 @@ final class CopyIn implements Transfer {
   }
 
   private boolean readMessage() {
+    if (!toReread.isEmpty()) {
+      parse(toReread.remove());
+      return true;
+    }
     Message message = inbox.peek(0);
     switch (message) {
       case null -> {
         return false;
       }
-      case Message.CopyData data -> {
+      case Message.CopyEnd end when end.failure != null -> {
         inbox.remove();
-        dataBytes += data.bytes.length;
-        lines.read(data.bytes);
+        throw new SqlException("57014", "COPY from stdin failed: " + end.failure);
       }
-      case Message.CopyEnd end -> {
+      case Message.CopyData _, Message.CopyEnd _ -> {
         inbox.remove();
-        if (end.failure != null) {
-          throw new SqlException("57014", "COPY from stdin failed: " + end.failure);
-        }
-        lines.finish();
-        ended = true;
+        keptBytes = kept == null ? 0 : keptBytes + message.heldBytes();
+        parse(message);
       }
       // A client sends these before it learns that the statement is a COPY.
       case Message.Sync _, Message.Flush _ -> inbox.remove();
@@ -154,9 +236,32 @@ final class CopyIn implements Transfer {
     return true;
   }
 
+  private void parse(Message input) {
+    if (kept != null) {
+      kept.add(input);
+    }
+    try {
+      if (input instanceof Message.CopyData data) {
+        dataBytes += data.bytes.length;
+        lines.read(data.bytes);
+      } else {
+        lines.finish();
+        ended = true;
+        // With no row to send, nothing else would show that the table is still there.
+        isInDoubt = rowCount == 0 && rereads == 0;
+      }
+    } catch (SqlException error) {
+      if (kept == null || (rereads > 0 && inFlight == null)) {
+        throw error;
+      }
+      lineError = error;
+      isInDoubt = true;
+    }
+  }
+
   @Override
   public long heldBytes() {
     long building = rowBytes + (long) ROW_OVERHEAD_BYTES * (rows.size() + linesInFlight.size());
-    return building + (inFlight == null ? 0 : 2L * PART_BYTES) + lines.heldBytes();
+    return building + keptBytes + (inFlight == null ? 0 : 2L * PART_BYTES) + lines.heldBytes();
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that wait for their turn. */
@@ -7,21 +8,31 @@ final class Inbox {
   /** The most that is read ahead in search of the end of a transaction. */
   private static final long MAX_BYTES = 8 << 20;
 
+  private final LongSupplier nanoTime;
   private Message[] messages = new Message[8];
+  private long[] arrivals = new long[8];
   private int head;
   private int size;
   private int groupEnds;
   private long bytes;
 
+  Inbox(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
   void add(Message message) {
     if (size == messages.length) {
       Message[] larger = new Message[size * 2];
+      long[] theirArrivals = new long[size * 2];
       for (int i = 0; i < size; i++) {
+        theirArrivals[i] = arrivals[slot(i)];
         larger[i] = messages[slot(i)];
       }
       messages = larger;
+      arrivals = theirArrivals;
       head = 0;
     }
+    arrivals[slot(size)] = nanoTime.getAsLong();
     messages[slot(size++)] = message;
     bytes += message.heldBytes();
     groupEnds += message.endsGroup() ? 1 : 0;
@@ -30,6 +41,11 @@ final class Inbox {
   /** The message so many places from the front, or null if there are not that many. */
   @Nullable Message peek(int index) {
     return index < size ? messages[slot(index)] : null;
+  }
+
+  /** When the message at the front arrived. */
+  long arrivalNanos() {
+    return arrivals[head];
   }
 
   void remove() {
@@ -59,6 +75,6 @@ final class Inbox {
   }
 
   long heldBytes() {
-    return bytes + (long) Integer.BYTES * messages.length;
+    return bytes + (long) (Integer.BYTES + Long.BYTES) * messages.length;
   }
 }

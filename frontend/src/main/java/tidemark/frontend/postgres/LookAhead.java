@@ -60,7 +60,13 @@ final class LookAhead implements Script.Cursor {
       case Message.Parse parse -> {
         return namespace().parse(parse, scope);
       }
-      case Message.Describe describe -> namespace().described(describe);
+      case Message.Describe describe -> {
+        if (describe.ofPortal) {
+          namespace().portal(describe.name);
+        } else {
+          namespace().statement(describe.name).foreseeDescribe();
+        }
+      }
       case Message.Close close -> namespace().close(close);
       case Message.SimpleQuery next -> {
         namespace().closeUnnamed();

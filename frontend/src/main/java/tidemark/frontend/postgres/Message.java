@@ -16,6 +16,7 @@ import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.Values;
 
 /**
  * A message from a client that has logged in. One that creates something remembers it, so that what
@@ -84,7 +85,7 @@ abstract sealed class Message {
       Portal portal = portals[index];
       if (portal == null || !portal.suits(scope)) {
         Execution execution = scope.bindLiterals(Objects.requireNonNull(commands).get(index));
-        portal = execution == null ? null : new Portal(execution, Formats.TEXT, 0);
+        portal = execution == null ? null : new Portal(execution, null, Formats.TEXT, 0);
         portals[index] = portal;
       }
       return portal;
@@ -105,7 +106,7 @@ abstract sealed class Message {
     final String sql;
     private final int[] typeOids;
     private @Nullable Command command;
-    private @Nullable Prepared prepared;
+    private @Nullable ClientStatement statement;
 
     Parse(Fields fields) {
       super(fields.remaining());
@@ -115,15 +116,16 @@ abstract sealed class Message {
       Arrays.setAll(typeOids, i -> fields.int32());
     }
 
-    @Nullable Prepared prepared(Scope scope) {
+    @Nullable ClientStatement statement(Scope scope) {
       if (command == null) {
         command = Command.of(sql, parameterTypes());
       }
       scope.requireUsable(command);
-      if (prepared == null) {
-        prepared = scope.prepare(command);
+      if (statement == null) {
+        Prepared prepared = scope.prepare(command);
+        statement = prepared == null ? null : new ClientStatement(prepared, !name.isEmpty());
       }
-      return prepared;
+      return statement;
     }
 
     private List<SqlType> parameterTypes() {
@@ -138,10 +140,10 @@ abstract sealed class Message {
     final String statementName;
     private final Formats parameterFormats;
     final Formats resultFormats;
-    private final byte[] body;
     private final int valueCount;
-    private final int valuesStart;
-    private final int valuesEnd;
+    private byte[] body;
+    private int valuesStart;
+    private int valuesEnd;
     private @Nullable Portal portal;
 
     Bind(Fields fields) {
@@ -160,18 +162,34 @@ abstract sealed class Message {
       resultFormats = Formats.read(fields);
     }
 
-    @Nullable Portal portal(Prepared prepared, Scope scope) {
-      scope.requireUsable(prepared.command());
-      if (portal == null || !portal.isOf(prepared) || !portal.suits(scope)) {
-
-        Execution execution = scope.bind(prepared, arguments(prepared, scope.zone()));
-        portal = execution == null ? null : new Portal(execution, resultFormats, body.length);
+    @Nullable Portal portal(ClientStatement statement, Scope scope) {
+      scope.requireUsable(statement.prepared().command());
+      if (portal == null || !statement.equals(portal.statement) || !portal.suits(scope)) {
+        Execution execution = scope.bind(statement.prepared(), valuesFor(statement));
+        portal = execution == null ? null : portalOf(execution, statement);
       }
       return portal;
     }
 
+    /** It holds the values twice: as they were sent, and encoded. */
+    Portal portalOf(Execution execution, ClientStatement statement) {
+      return new Portal(execution, statement, resultFormats, 2 * heldBytes());
+    }
+
+    Values valuesFor(ClientStatement statement) {
+      return (prepared, zone) -> arguments(statement, prepared, zone);
+    }
+
+    /** Copies the values out of a buffer that is about to be reused. */
+    void keepValues() {
+      body = Arrays.copyOfRange(body, valuesStart, valuesEnd);
+      valuesStart = 0;
+      valuesEnd = body.length;
+    }
+
     /** The values as one row. Throws if the message does not fit the statement. */
-    byte[] arguments(Prepared prepared, ZoneId zone) {
+    byte[] arguments(ClientStatement statement, Prepared prepared, ZoneId zone) {
+      statement.follow(prepared);
       resultFormats.require(prepared.columns().size(), "result columns");
       List<SqlType> types = prepared.parameterTypes();
       if (valueCount != types.size()) {
@@ -188,6 +206,7 @@ abstract sealed class Message {
         if (length == -1) {
           Rows.append(row, null);
         } else if (parameterFormats.isBinary(i)) {
+          statement.requireBinaryType(i, types.get(i));
           Rows.append(row, BinaryFormat.parse(types.get(i), body, values.skip(length), length));
         } else {
           Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));

@@ -5,7 +5,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
 import tidemark.sql.Statement;
 
@@ -19,7 +18,7 @@ final class Namespace {
 
   private static final int BYTES_PER_STATEMENT = 256;
 
-  private record Entry(Prepared prepared, long bytes) {}
+  private record Entry(ClientStatement statement, long bytes) {}
 
   private Map<String, Entry> statements = Map.of();
   private Map<String, Portal> portals = Map.of();
@@ -52,12 +51,12 @@ final class Namespace {
     } else if (statements.size() >= MAX_STATEMENTS) {
       throw tooMany(MAX_STATEMENTS, "prepared statements");
     }
-    Prepared prepared = message.prepared(scope);
-    if (prepared == null) {
+    ClientStatement statement = message.statement(scope);
+    if (statement == null) {
       return false;
     }
     Entry entry =
-        new Entry(prepared, BYTES_PER_STATEMENT + (long) BYTES_PER_CHAR * message.sql.length());
+        new Entry(statement, BYTES_PER_STATEMENT + (long) BYTES_PER_CHAR * message.sql.length());
     if (name.isEmpty()) {
       unnamedStatement = entry;
     } else {
@@ -92,12 +91,12 @@ final class Namespace {
     unnamedPortal = portal;
   }
 
-  Prepared statement(String name) {
+  ClientStatement statement(String name) {
     Entry entry = name.isEmpty() ? unnamedStatement : statements.get(name);
     if (entry == null) {
       throw new SqlException("26000", "prepared statement \"" + name + "\" does not exist");
     }
-    return entry.prepared;
+    return entry.statement;
   }
 
   Portal portal(String name) {
@@ -106,11 +105,6 @@ final class Namespace {
       throw new SqlException("34000", "portal \"" + name + "\" does not exist");
     }
     return portal;
-  }
-
-  /** The statement that a Describe asks about. */
-  Prepared described(Message.Describe message) {
-    return message.ofPortal ? portal(message.name).execution.prepared() : statement(message.name);
   }
 
   void close(Message.Close message) {
@@ -123,13 +117,18 @@ final class Namespace {
     }
   }
 
-  /** Does this side's part of {@code DEALLOCATE} and {@code DISCARD ALL}. */
+  /** Does this side's part of {@code DEALLOCATE}, {@code DISCARD ALL} and a transaction's end. */
   void apply(Statement statement) {
+    boolean discardsAll = statement instanceof Statement.Discard(String what) && what.equals("ALL");
+    if (discardsAll
+        || statement instanceof Statement.Commit
+        || statement instanceof Statement.Rollback) {
+      closePortals();
+    }
     if (statement instanceof Statement.Deallocate(String name) && name != null) {
       statement(name);
       closeStatement(name);
-    } else if (statement instanceof Statement.Deallocate
-        || (statement instanceof Statement.Discard(String what) && what.equals("ALL"))) {
+    } else if (statement instanceof Statement.Deallocate || discardsAll) {
       statements = Map.of();
       ownsStatements = false;
       statementBytes = 0;

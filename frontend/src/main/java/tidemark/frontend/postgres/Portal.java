@@ -1,16 +1,21 @@
 package tidemark.frontend.postgres;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
-import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
+import tidemark.sql.ResultColumn;
 
 /** A bound statement, and how far its client has read the result. */
 final class Portal {
   final Execution execution;
   final Formats formats;
+
+  /** Null in a simple query. */
+  final @Nullable ClientStatement statement;
+
   private final int argumentBytes;
 
   /** Whether its statement's turn has come. */
@@ -27,15 +32,24 @@ final class Portal {
   /** The look ahead that last met its Execute. */
   @Nullable Object foreseenBy;
 
-  Portal(Execution execution, Formats formats, int argumentBytes) {
+  Portal(
+      Execution execution,
+      @Nullable ClientStatement statement,
+      Formats formats,
+      int argumentBytes) {
+    this.statement = statement;
     this.execution = execution;
     this.formats = formats;
     this.argumentBytes = argumentBytes;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  boolean isOf(Prepared prepared) {
-    return execution.prepared() == prepared;
+  /** Notes that the client learns the columns, or relies on those that it learnt before. */
+  void show(List<ResultColumn> columns, boolean describes) {
+    if (statement != null && describes) {
+      statement.tell(columns);
+    } else if (statement != null) {
+      statement.requireColumns(columns);
+    }
   }
 
   /** Whether binding it now would give the same arguments. */

@@ -31,9 +31,10 @@ final class Shortcut {
 
   /** One statement, whose messages end at {@code end}. A Sync follows the last of a group. */
   private record Step(
+      Message.Bind bind,
+      ClientStatement statement,
       Prepared prepared,
       byte[] arguments,
-      Formats formats,
       boolean describes,
       int end,
       boolean endsGroup) {}
@@ -60,8 +61,8 @@ final class Shortcut {
         return;
       }
       in.readerIndex(start + step.end);
-      if (!conversation.runBound(
-          new Portal(execution, step.formats, step.arguments.length), step.describes)) {
+      if (!conversation.runBound(step.bind.portalOf(execution, step.statement), step.describes)) {
+        step.bind.keepValues();
         return;
       }
       if (step.endsGroup) {
@@ -97,14 +98,16 @@ final class Shortcut {
       Message.Bind bind = new Message.Bind(body);
       body.end();
       boolean describes = messages.skipIf(DESCRIBE);
-      Prepared prepared = conversation.statement(bind.statementName);
+      ClientStatement statement = conversation.statement(bind.statementName);
+      Prepared prepared = statement.prepared();
       if (!bind.portalName.isEmpty() || !prepared.isQuery() || !messages.skipIf(EXECUTE)) {
         return null;
       }
       return new Step(
+          bind,
+          statement,
           prepared,
-          bind.arguments(prepared, zone),
-          bind.resultFormats,
+          bind.arguments(statement, prepared, zone),
           describes,
           messages.position(),
           messages.skipIf(SYNC));
@@ -124,14 +127,11 @@ final class Shortcut {
   }
 
   private static @Nullable Execution bind(Step step, Scope scope) {
-    try {
-      Execution execution = scope.bind(step.prepared, step.arguments);
-      if (execution != null) {
-        execution.noteThatNoWriteFollows();
-      }
-      return execution;
-    } catch (SqlException reportedInItsTurn) {
-      return null;
+    Execution execution =
+        scope.bindIfCurrent(step.prepared, step.bind.valuesFor(step.statement), step.arguments);
+    if (execution != null) {
+      execution.noteThatNoWriteFollows();
     }
+    return execution;
   }
 }

@@ -1,7 +1,5 @@
 package tidemark.frontend.session;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -43,30 +41,6 @@ public record Answer(
 
   static Answer listed(String tag, List<ResultColumn> columns, List<@Nullable Object[]> rows) {
     return new Answer(tag, NO_COUNT, columns, encode(rows), false, null);
-  }
-
-  /**
-   * This answer for a client that was told of other columns before the table changed. A read can
-   * simply fail. A write may have committed, so it gives the columns that were asked for if it can,
-   * and otherwise never claims to have failed.
-   */
-  public Answer as(List<ResultColumn> told) {
-    if (told.equals(columns)) {
-      return this;
-    }
-    if (!atHome) {
-      throw Prepared.resultTypeChanged();
-    }
-    int[] positions = told.stream().mapToInt(columns::indexOf).toArray();
-    if (Arrays.stream(positions).anyMatch(position -> position < 0)) {
-      throw Prepared.resultTypeChanged();
-    }
-    List<@Nullable Object[]> kept = new ArrayList<>(rows.count());
-    for (ByteReader in = new ByteReader(rows.bytes()); in.remaining() > 0; ) {
-      @Nullable Object[] row = nextRow(in);
-      kept.add(Arrays.stream(positions).mapToObj(position -> row[position]).toArray());
-    }
-    return new Answer(tag, count, told, encode(kept), true, warning);
   }
 
   /** Decodes the next row from a reader of {@link ResultRows#bytes}. */

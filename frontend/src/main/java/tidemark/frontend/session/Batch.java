@@ -79,8 +79,12 @@ final class Batch {
       case Statement.Rollback _ -> ending = Ending.ROLL_BACK;
       case Statement.CopyIn _ -> {}
       default -> {
+        if (!fork.makeReady(execution)) {
+          return false;
+        }
         if (execution.prepared.access == Command.Access.NONE) {
           LocalStatements.run(execution, fork);
+          execution.isForeseen = true;
         } else {
           add(execution, fork);
         }
@@ -102,6 +106,18 @@ final class Batch {
     steps.add(step);
     token = Math.max(token, fork.parameters.token());
     bytes += HomeTransaction.sizeOf(step.prepared.shape(), step.arguments);
+  }
+
+  /** Hands the first {@code kept} steps their results, and has the others bound again. */
+  void distributeMismatch(WriteOutcome outcome, int kept) {
+    steps.get(outcome.results().size()).onMismatch();
+    for (int i = 0; i < steps.size(); i++) {
+      if (i < kept) {
+        steps.get(i).result = outcome.results().get(i);
+      } else {
+        steps.get(i).needsBinding = true;
+      }
+    }
   }
 
   /** Hands each step its result, and the error to the statement that is to report it. */

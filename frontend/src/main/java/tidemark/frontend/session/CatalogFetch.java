@@ -14,6 +14,7 @@ final class CatalogFetch {
   private final WaitClock clock;
   private final Runnable wake;
   private @Nullable Pending<Catalog> request;
+  private long requestedNanos;
   private long token;
   private long maxStalenessNanos = Long.MAX_VALUE;
 
@@ -25,11 +26,14 @@ final class CatalogFetch {
 
   /** A catalog that is at least this fresh, or null while it is on its way. */
   @Nullable Catalog get(long neededToken, long neededStalenessNanos) {
-    if (request == null || token < neededToken || maxStalenessNanos > neededStalenessNanos) {
+    if (request == null
+        || !reaches(request, neededToken)
+        || maxStalenessNanos > neededStalenessNanos) {
       // Each request is as strict as all before it, so that two statements never undo each other's.
       token = Math.max(token, neededToken);
       maxStalenessNanos = Math.min(maxStalenessNanos, neededStalenessNanos);
       request = new Pending<>();
+      requestedNanos = clock.nowNanos();
       backend.catalog(token, maxStalenessNanos, clock.waitedNanos(), request);
     }
     if (!request.isDoneOr(wake)) {
@@ -41,6 +45,18 @@ final class CatalogFetch {
     } catch (SqlException error) {
       forget();
       throw error;
+    }
+  }
+
+  private boolean reaches(Pending<Catalog> asked, long neededToken) {
+    Catalog catalog = asked.peek();
+    return neededToken <= token || (catalog != null && neededToken <= catalog.version());
+  }
+
+  /** A catalog proves nothing for a message that arrived after it was asked for. */
+  void onTurnOf(long arrivalNanos) {
+    if (request != null && requestedNanos - arrivalNanos < 0) {
+      forget();
     }
   }
 

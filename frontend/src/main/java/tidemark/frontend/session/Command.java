@@ -14,17 +14,16 @@ import tidemark.sql.Statements;
 /**
  * A statement as a client sent it, before any catalog has a say.
  *
- * @param systemQuery if not null, this answers the statement, and {@code parsed} is empty
+ * @param systemQuery if not null, this answers the statement, and {@code parsed} has only a token
  */
 public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
-  private static final Parsed NOTHING = new Parsed(new Statement.Empty(), List.of(), 0);
   private static final RecentCommands RECENT = new RecentCommands();
 
   /** The statements of a text that has no parameters. */
   public static List<Command> allOf(String sql) {
     SystemQuery system = SystemQueries.recognize(sql, List.of());
     if (system != null) {
-      return List.of(new Command(NOTHING, system));
+      return List.of(new Command(onlyTheToken(sql), system));
     }
     List<Parsed> statements = Statements.simple(sql);
     List<Command> commands = new ArrayList<>(statements.size());
@@ -41,7 +40,12 @@ public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
 
   private static Command parse(String sql, List<SqlType> parameterTypes) {
     SystemQuery system = SystemQueries.recognize(sql, parameterTypes);
-    return new Command(system == null ? Statements.prepared(sql, parameterTypes) : NOTHING, system);
+    return new Command(
+        system == null ? Statements.prepared(sql, parameterTypes) : onlyTheToken(sql), system);
+  }
+
+  private static Parsed onlyTheToken(String sql) {
+    return new Parsed(new Statement.Empty(), List.of(), Statements.tokenOf(sql));
   }
 
   public Statement statement() {
@@ -73,6 +77,19 @@ public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
       return Access.NONE;
     }
     return plannable.kind() == Kind.SELECT ? Access.READ : Access.WRITE;
+  }
+
+  /** Whether its types depend on the catalog. */
+  boolean needsSchema() {
+    Statement.Plannable plannable = plannable();
+    return plannable == null
+        ? statement() instanceof Statement.CopyIn
+        : plannable.kind() != Kind.TABLELESS_SELECT && !isDefinition();
+  }
+
+  /** Whether the session answers it from the catalog, so that nobody else checks that. */
+  boolean showsSchema() {
+    return systemQuery != null || (statement() instanceof Statement.Explain && needsSchema());
   }
 
   boolean isDefinition() {

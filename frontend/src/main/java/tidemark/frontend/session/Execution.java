@@ -2,16 +2,23 @@ package tidemark.frontend.session;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.WriteOutcome;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.sql.Call;
+import tidemark.sql.Catalog;
+import tidemark.sql.Signature;
 import tidemark.sql.Statement;
 
 /** One run of a statement, with whatever has been done for it ahead of its turn. */
 public final class Execution implements Script.Next {
-  final Prepared prepared;
-  final byte[] arguments;
+  private static final int MAX_MISMATCHES = 8;
+
+  private final Values values;
+  Prepared prepared;
+  byte[] arguments;
   final List<byte[]> moreArguments;
   final Settings settings;
 
@@ -21,6 +28,17 @@ public final class Execution implements Script.Next {
   /** Whether its transaction is known to end without a write, so that home will never check it. */
   boolean noWriteFollows;
 
+  /** Whether it has to be bound again before it runs. */
+  boolean needsBinding;
+
+  private int mismatches;
+
+  /** The catalog that answers it, if it {@link Command#showsSchema}. */
+  @Nullable Catalog shown;
+
+  /** Whether a batch has passed over it, and counts on what it then gave. */
+  boolean isForeseen;
+
   Reader.@Nullable Attempt attempt;
 
   /** What home made of this statement, if it went with a batch. At most one of the two is set. */
@@ -28,7 +46,13 @@ public final class Execution implements Script.Next {
 
   @Nullable SqlException error;
 
-  Execution(Prepared prepared, byte[] arguments, List<byte[]> moreArguments, Settings settings) {
+  Execution(
+      Prepared prepared,
+      Values values,
+      byte[] arguments,
+      List<byte[]> moreArguments,
+      Settings settings) {
+    this.values = values;
     this.prepared = prepared;
     this.arguments = arguments;
     this.moreArguments = moreArguments;
@@ -53,9 +77,37 @@ public final class Execution implements Script.Next {
     noWriteFollows = true;
   }
 
-  /** The same statement, once for each row of arguments. There must be at least one. */
+  /**
+   * The same statement, once for each row of arguments. There must be at least one. Only the caller
+   * can read them as other types, so running it throws {@link Signature#mismatch} if that is due.
+   */
   public Execution forEach(List<byte[]> rows) {
-    return new Execution(prepared, rows.getFirst(), rows.subList(1, rows.size()), settings);
+    Values asTheyAre =
+        (other, _) -> {
+          throw Signature.mismatch(Objects.requireNonNull(other.catalog));
+        };
+    return new Execution(
+        prepared, asTheyAre, rows.getFirst(), rows.subList(1, rows.size()), settings);
+  }
+
+  /** Notes that the catalog which was to run it would read it otherwise. */
+  void onMismatch() {
+    if (++mismatches > MAX_MISMATCHES) {
+      throw new SqlException(
+          SqlState.OVERLOADED, "the statement was not run: its tables keep being redefined");
+    }
+    needsBinding = true;
+  }
+
+  /** Takes the same command as another catalog prepares it. */
+  Execution bindTo(Prepared other) {
+    if (!other.shape().equals(prepared.shape())) {
+      arguments = values.encode(other, zone());
+      attempt = null;
+    }
+    prepared = other;
+    needsBinding = false;
+    return this;
   }
 
   Call call(long nowMicros) {

@@ -12,6 +12,7 @@ import tidemark.api.WriteOutcome;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.sql.Shape;
+import tidemark.sql.Signature;
 
 /** A transaction that writes, from its first part to its outcome. One part is in flight at most. */
 final class HomeTransaction {
@@ -21,6 +22,7 @@ final class HomeTransaction {
   private final UUID id;
   private int nextPart;
   private @Nullable Batch batch;
+  private @Nullable Write write;
   private @Nullable Pending<WriteOutcome> inFlight;
   private long label;
   private long heldBytes;
@@ -29,6 +31,7 @@ final class HomeTransaction {
   private boolean open;
 
   private boolean committed;
+  private boolean mustStartAgain;
 
   HomeTransaction(Backend backend, UUID id) {
     this.backend = backend;
@@ -50,10 +53,8 @@ final class HomeTransaction {
     }
     batch = next;
     inFlight = new Pending<>();
-    backend.write(
-        new Write(id, nextPart++, next.token, earlierReads, steps, next.ending),
-        waitedNanos,
-        inFlight);
+    write = new Write(id, nextPart++, next.token, earlierReads, steps, next.ending);
+    backend.write(write, waitedNanos, inFlight);
   }
 
   boolean isInFlight() {
@@ -64,11 +65,13 @@ final class HomeTransaction {
   boolean receive(Parameters parameters, Runnable wake) {
     Pending<WriteOutcome> sent = Objects.requireNonNull(inFlight);
     Batch answered = Objects.requireNonNull(batch);
+    Write part = Objects.requireNonNull(write);
     if (!sent.isDoneOr(wake)) {
       return false;
     }
     inFlight = null;
     batch = null;
+    write = null;
     WriteOutcome outcome;
     try {
       outcome = sent.get();
@@ -90,11 +93,25 @@ final class HomeTransaction {
     for (WriteOutcome.StepResult result : outcome.results()) {
       heldBytes += result.rows().bytes().length;
     }
-    open = outcome.error() == null && answered.ending == Ending.STAY_OPEN;
+    open = part.staysOpenAfter(outcome);
     committed = outcome.error() == null && answered.ending == Ending.COMMIT;
     parameters.raiseToken(label);
-    answered.distribute(outcome);
+    SqlException error = outcome.error();
+    if (error != null && Signature.isMismatch(error)) {
+      mustStartAgain = !open;
+      answered.distributeMismatch(outcome, open ? outcome.results().size() : 0);
+    } else {
+      answered.distribute(outcome);
+    }
     return true;
+  }
+
+  /**
+   * Whether home rolled the first part back for a signature. That outcome is recorded, so no copy
+   * of the part will ever commit, and its statements may go again as a new transaction.
+   */
+  boolean mustStartAgain() {
+    return mustStartAgain;
   }
 
   /** The size of the last outcome, whose rows wait for their statements' turns. */

@@ -43,7 +43,7 @@ final class LocalStatements {
     Parameters parameters = scope.parameters;
     SystemQuery system = prepared.command.systemQuery();
     if (system != null) {
-      Catalog catalog = Objects.requireNonNull(prepared.catalog);
+      Catalog catalog = Objects.requireNonNull(execution.shown);
       return Answer.selected(
           prepared.columns(),
           Answer.encode(

@@ -41,6 +41,10 @@ class Pending<T> implements Reply<T> {
     return value;
   }
 
+  final @Nullable SqlException error() {
+    return error;
+  }
+
   /** The value of a request that is done. Throws its error. */
   final T get() {
     if (error != null) {

@@ -13,8 +13,8 @@ import tidemark.sql.Shape;
 import tidemark.sql.Statement;
 
 /**
- * A command with the types of its parameters and its result, which never change afterwards.
- * Sessions may share one.
+ * A command with the types that one catalog gives its parameters and its result. It is immutable,
+ * and sessions may share it.
  */
 public final class Prepared {
   final Command command;
@@ -22,19 +22,40 @@ public final class Prepared {
   private final boolean isQuery;
   private final List<SqlType> parameterTypes;
   private final List<ResultColumn> columns;
+  private final Schema.@Nullable Planned planned;
 
-  /** The catalog that the types were last checked against; null if they depend on none. */
-  @Nullable Catalog catalog;
-
-  Schema.@Nullable Planned planned;
+  /** Where the types come from; null if they depend on no catalog. */
+  final @Nullable Catalog catalog;
 
   Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
+    this(command, parameterTypes, columns, null, null);
+  }
+
+  Prepared(Command command, Schema.Planned planned, @Nullable Catalog catalog) {
+    this(
+        command,
+        command.statement() instanceof Statement.CopyIn ? List.of() : planned.parameterTypes,
+        command.statement() instanceof Statement.Explain
+            ? LocalStatements.columnsOf(command.statement())
+            : planned.columns,
+        planned,
+        catalog);
+  }
+
+  private Prepared(
+      Command command,
+      List<SqlType> parameterTypes,
+      List<ResultColumn> columns,
+      Schema.@Nullable Planned planned,
+      @Nullable Catalog catalog) {
     this.command = command;
     this.access = command.access();
     this.isQuery =
         command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
+    this.planned = planned;
+    this.catalog = catalog;
   }
 
   public Command command() {

@@ -6,20 +6,21 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Read;
 import tidemark.api.ReadResult;
+import tidemark.api.Source;
 import tidemark.api.Write;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.sql.Call;
-import tidemark.sql.Catalog;
 import tidemark.sql.Query;
-import tidemark.sql.ResultColumn;
+import tidemark.sql.Signature;
 
 /**
  * A session's reads outside a writing transaction.
  *
  * <p>While one read waits, those behind it in the script are issued too. An early answer counts
- * only if its label is still at or above the token when its turn comes; otherwise the read is
- * issued again. So answers keep their order, and labels never go back on a connection.
+ * only if it is known to be at or above the token when its turn comes, be it rows or an error;
+ * otherwise the read is issued again. So answers keep their order, and labels never go back on a
+ * connection.
  */
 final class Reader {
   private static final int MAX_READS_AHEAD = 64;
@@ -27,17 +28,15 @@ final class Reader {
   /** An early answer larger than this is dropped, and asked for again in its turn. */
   private static final int MAX_EARLY_BYTES = 256 << 10;
 
-  private static final int MAX_CATALOG_RETRIES = 3;
   private static final long MAX_REMEMBERED_BYTES = 8 << 20;
 
   private final Scope scope;
   private final WaitClock clock;
   private final Runnable wake;
-  private List<Write.EarlierRead> remembered = new ArrayList<>();
+  private final List<Write.EarlierRead> remembered = new ArrayList<>();
   private long rememberedBytes;
   private long pinnedTs;
   private long earlyBytes;
-  private int catalogRetries;
 
   /** One request for a read. */
   final class Attempt extends Pending<ReadResult> {
@@ -69,11 +68,19 @@ final class Reader {
     }
 
     private boolean isOutdated(Parameters parameters) {
-      ReadResult result = peek();
       long token = parameters.token();
       return read.pinnedTs() != pinnedTs
           || read.maxStalenessNanos() > parameters.settings().maxStalenessNanos()
-          || (result != null && result.label() < token && read.token() < token);
+          || (read.token() < token && mayBeBelow(token));
+    }
+
+    /** An error has no label, so it is only known to be as recent as its read's token. */
+    private boolean mayBeBelow(long token) {
+      ReadResult result = peek();
+      SqlException error = error();
+      return result != null
+          ? result.label() < token
+          : error != null && !Session.isForWantOfHome(error) && !Signature.isMismatch(error);
     }
   }
 
@@ -90,6 +97,9 @@ final class Reader {
       throw conflict("the token is newer than the transaction's snapshot");
     }
     while (true) {
+      if (execution.needsBinding && !rebind(execution)) {
+        return null;
+      }
       Attempt attempt = execution.attempt;
       if (attempt == null || attempt.dropped || attempt.isOutdated(parameters)) {
         attempt = issue(execution, scope, false);
@@ -100,17 +110,29 @@ final class Reader {
         readAhead(script);
         return null;
       }
-      ReadResult result = attempt.get();
-      List<ResultColumn> columns = columnsAt(result.catalogVersion(), execution.prepared);
-      if (columns != null) {
-        execution.attempt = null;
+      execution.attempt = null;
+      SqlException error = attempt.error();
+      if (error == null || !Signature.isMismatch(error)) {
+        ReadResult result = attempt.get();
         accept(execution, attempt.read.call(), result);
-        return Answer.selected(columns, result.rows());
+        return Answer.selected(execution.prepared.columns(), result.rows());
       }
-      if (!catchUpWith(result, execution)) {
-        return null;
-      }
+      parameters.raiseToken(Signature.catalogVersionOf(error));
+      execution.onMismatch();
     }
+  }
+
+  /** Binds a read on a newer catalog, and keeps it from running under an older one. */
+  private boolean rebind(Execution execution) {
+    if (!scope.rebind(execution)) {
+      return false;
+    }
+    long version = Objects.requireNonNull(execution.prepared.catalog).version();
+    scope.parameters.raiseToken(version);
+    if (pinnedTs != 0 && version > pinnedTs) {
+      throw conflict("a table has been redefined since the transaction's snapshot");
+    }
+    return true;
   }
 
   private Attempt issue(Execution execution, Scope in, boolean early) {
@@ -122,7 +144,7 @@ final class Reader {
     Read read = new Read(execution.call(nowMicros), in.parameters.token(), staleness, pinnedTs);
     Attempt attempt = new Attempt(read, early);
     execution.attempt = attempt;
-    scope.backend.read(read, early ? 0 : clock.waitedNanos(), attempt);
+    scope.backend.read(read, early ? clock.overdueNanos() : clock.waitedNanos(), attempt);
     return attempt;
   }
 
@@ -150,8 +172,8 @@ final class Reader {
   private void issueEarly(Execution execution, Scope fork) {
     Parameters parameters = fork.parameters;
     parameters.raiseToken(execution.prepared.command.parsed().token());
-    if (((Query) execution.prepared.plan()).isVolatile()) {
-      // Its time is that of a transaction which may not have begun.
+    // A volatile read's time is that of a transaction which may not have begun.
+    if (execution.needsBinding || ((Query) execution.prepared.plan()).isVolatile()) {
       return;
     }
     Attempt attempt = execution.attempt;
@@ -164,45 +186,13 @@ final class Reader {
     }
   }
 
-  /** The columns that a catalog gives the statement, or null if that catalog is not at hand. */
-  private @Nullable List<ResultColumn> columnsAt(long catalogVersion, Prepared prepared) {
-    if (Objects.requireNonNull(prepared.catalog).version() == catalogVersion) {
-      return prepared.columns();
-    }
-    Schema schema = scope.schemas.withVersion(catalogVersion);
-    return schema == null ? null : schema.plan(prepared.shape()).columns;
-  }
-
-  /**
-   * Gets the catalog of a result. If the node has moved on to a newer one, the read is to be issued
-   * again at that one. Gives false while it waits.
-   */
-  private boolean catchUpWith(ReadResult result, Execution execution) {
-    Catalog catalog = scope.fetch.get(result.catalogVersion(), Read.MAX_STALENESS_NANOS);
-    if (catalog == null) {
-      return false;
-    }
-    if (pinnedTs != 0 ? catalog.version() != result.catalogVersion() : tooManyRetries()) {
-      throw conflict("the schema changed during the read");
-    }
-    scope.schemas.of(catalog);
-    if (catalog.version() != result.catalogVersion()) {
-      scope.parameters.raiseToken(catalog.version());
-      execution.attempt = null;
-    }
-    return true;
-  }
-
-  private boolean tooManyRetries() {
-    return ++catalogRetries > MAX_CATALOG_RETRIES;
-  }
-
   private void accept(Execution execution, Call call, ReadResult result) {
     Parameters parameters = scope.parameters;
     parameters.label(result.label());
     parameters.answeredAt(result.source());
-    catalogRetries = 0;
-
+    if (result.source() == Source.HOME) {
+      clock.forgive();
+    }
     if (parameters.settings().sharesSnapshot()) {
       pinnedTs = result.label();
     }
@@ -215,26 +205,26 @@ final class Reader {
   }
 
   /** What the transaction has read so far, for home to check. */
-  List<Write.EarlierRead> takeEarlierReads() {
+  List<Write.EarlierRead> earlierReads() {
     if (rememberedBytes > MAX_REMEMBERED_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the reads before a transaction's first write may take %d MiB of statements at most"
               .formatted(MAX_REMEMBERED_BYTES >> 20));
     }
-    List<Write.EarlierRead> reads = remembered;
-    remembered = new ArrayList<>();
+    return List.copyOf(remembered);
+  }
+
+  void forgetEarlierReads() {
+    remembered.clear();
     rememberedBytes = 0;
-    return reads;
   }
 
   void endTransaction(boolean committed) {
-    remembered.clear();
-    rememberedBytes = 0;
+    forgetEarlierReads();
     pinnedTs = 0;
     if (!committed) {
       earlyBytes = 0;
-      catalogRetries = 0;
     }
   }
 

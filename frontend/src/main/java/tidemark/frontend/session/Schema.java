@@ -3,33 +3,35 @@ package tidemark.frontend.session;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
 import tidemark.sql.Catalog;
 import tidemark.sql.Plan;
 import tidemark.sql.Plans;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
+import tidemark.sql.Statement;
 
-/** The plans of one catalog, each under a shape that names all of its parameter types. */
+/** The plans of one catalog. */
 final class Schema {
   private static final long MAX_TEXT_CHARS = 4 << 20;
   private static final int ENTRY_CHARS = 1024;
 
-  /**
-   * A plan, and the shape under which other nodes know it. Since that shape leaves nothing to
-   * infer, no later catalog can read the same arguments as values of other types.
-   */
+  /** A plan, and the signed shape under which other nodes know it. */
   static final class Planned {
     final Shape shape;
     final Plan plan;
+    final List<SqlType> parameterTypes;
     final List<ResultColumn> columns;
 
     /** The statement as connections last prepared it. Sharing it keeps it in the CPU's cache. */
-    @Nullable Prepared prepared;
+    private @Nullable Prepared prepared;
 
     private Planned(Shape declared, Plan plan) {
-      this.shape = new Shape(declared.sql(), plan.parameterTypes());
+      this.shape = declared.signedBy(plan);
       this.plan = plan;
+      this.parameterTypes = plan.parameterTypes();
       this.columns = plan.columns();
     }
   }
@@ -48,6 +50,23 @@ final class Schema {
 
   Catalog catalog() {
     return plans.catalog();
+  }
+
+  /** Prepares a command that names a table. */
+  Prepared prepare(Command command) {
+    Planned known =
+        plan(
+            command.statement() instanceof Statement.CopyIn copy
+                ? Plans.shapeOf(copy)
+                : Objects.requireNonNull(command.plannable()).shape());
+    Prepared prepared = known.prepared;
+    if (prepared == null || !prepared.command.equals(command)) {
+      prepared = new Prepared(command, known, catalog());
+      if (command.parsed().literals().isEmpty()) {
+        known.prepared = prepared;
+      }
+    }
+    return prepared;
   }
 
   Planned plan(Shape shape) {

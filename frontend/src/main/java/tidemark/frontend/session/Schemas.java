@@ -29,7 +29,7 @@ public final class Schemas {
     return last;
   }
 
-  @Nullable Schema withVersion(long version) {
+  private @Nullable Schema withVersion(long version) {
     for (Schema schema : recent) {
       if (schema.catalog().version() == version) {
         return schema;

@@ -2,7 +2,6 @@ package tidemark.frontend.session;
 
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +9,12 @@ import tidemark.api.Backend;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.core.SqlType;
 import tidemark.frontend.catalog.SystemQuery;
 import tidemark.sql.Call;
 import tidemark.sql.Catalog;
-import tidemark.sql.ResultColumn;
-import tidemark.sql.Shape;
+import tidemark.sql.Parsed;
+import tidemark.sql.Signature;
 import tidemark.sql.Statement;
-import tidemark.sql.Statement.Kind;
 
 /**
  * What gives a statement its meaning: the session's parameters, and the catalog as its transaction
@@ -25,6 +22,9 @@ import tidemark.sql.Statement.Kind;
  *
  * <p>A method that gives null is waiting for a catalog, and is to be called again once the session
  * has been woken.
+ *
+ * <p>The node's catalog may be out of date. What succeeds on it carries a {@link Signature}, which
+ * whoever runs the statement checks. What fails on it is tried again on a fresh one.
  */
 public final class Scope {
   private static final byte[] NO_ARGUMENTS = Rows.encode(new Object[0]);
@@ -114,89 +114,121 @@ public final class Scope {
 
   public @Nullable Prepared prepare(Command command) {
     requireUsable(command);
-    Statement.Plannable plannable = command.plannable();
-    if (command.isDefinition()) {
-      return new Prepared(command, List.of(), List.of());
-    }
-    if (plannable != null && plannable.kind() == Kind.TABLELESS_SELECT) {
-      return planned(command, schemas.empty.plan(plannable.shape()));
-    }
+    return command.needsSchema()
+        ? withSchema(command, schema -> schema.prepare(command))
+        : prepareWithoutSchema(command);
+  }
+
+  private Prepared prepareWithoutSchema(Command command) {
     SystemQuery system = command.systemQuery();
     if (system != null) {
       return new Prepared(command, system.parameterTypes(), system.columns());
     }
-    if (plannable == null && !(command.statement() instanceof Statement.CopyIn)) {
-      return new Prepared(command, List.of(), LocalStatements.columnsOf(command.statement()));
-    }
-    return withSchema(command, schema -> prepare(command, schema));
+    Statement.Plannable plannable = command.plannable();
+    return plannable == null || command.isDefinition()
+        ? new Prepared(command, List.of(), LocalStatements.columnsOf(command.statement()))
+        : new Prepared(command, schemas.empty.plan(plannable.shape()), null);
   }
 
-  private static Prepared prepare(Command command, Schema schema) {
-    Shape shape =
-        command.statement() instanceof Statement.CopyIn copy
-            ? copy.insert(schema.catalog())
-            : Objects.requireNonNull(command.plannable()).shape();
-    Schema.Planned planned = schema.plan(shape);
-    Prepared prepared = planned.prepared;
-    if (prepared == null
-        || !schema.catalog().equals(prepared.catalog)
-        || !prepared.command.equals(command)) {
-      prepared = planned(command, planned);
-      prepared.catalog = schema.catalog();
-      if (command.parsed().literals().isEmpty()) {
-        planned.prepared = prepared;
-      }
-    }
-    return prepared;
-  }
-
-  private static Prepared planned(Command command, Schema.Planned planned) {
-    List<SqlType> parameterTypes =
-        command.statement() instanceof Statement.CopyIn
-            ? List.of()
-            : planned.shape.parameterTypes();
-    List<ResultColumn> columns =
-        command.statement() instanceof Statement.Explain
-            ? LocalStatements.columnsOf(command.statement())
-            : planned.columns;
-    Prepared prepared = new Prepared(command, parameterTypes, columns);
-    prepared.planned = planned;
-    return prepared;
-  }
-
-  /** Prepares a command that has no parameters but its own literals, and binds those. */
+  /** Binds a command that has no parameters but its own literals. */
   public @Nullable Execution bindLiterals(Command command) {
-    SystemQuery system = command.systemQuery();
-    if (system != null) {
-      requireNoParameters(system.parameterTypes().size());
-      return bind(new Prepared(command, List.of(), system.columns()), NO_ARGUMENTS);
-    }
-    Prepared prepared = prepare(command);
-    if (prepared == null) {
-      return null;
-    }
-    requireNoParameters(prepared.parameterTypes().size() - command.parsed().literals().size());
-    byte[] arguments =
-        prepared.parameterTypes().isEmpty()
-            ? NO_ARGUMENTS
-            : command.parsed().arguments(prepared.plan(), zone());
-    return new Execution(prepared, arguments, List.of(), parameters.settings());
+    return bind(command, Scope::literals);
   }
 
-  private static void requireNoParameters(int count) {
-    if (count > 0) {
+  private static byte[] literals(Prepared prepared, ZoneId zone) {
+    Parsed parsed = prepared.command.parsed();
+    if (prepared.parameterTypes().size() > parsed.literals().size()) {
       throw new SqlException("42P02", "there is no parameter $1");
     }
+    return prepared.parameterTypes().isEmpty()
+        ? NO_ARGUMENTS
+        : parsed.arguments(prepared.plan(), zone);
   }
 
-  /** Binds arguments, encoded as one row, to a statement that may have been prepared long ago. */
-  public @Nullable Execution bind(Prepared prepared, byte[] arguments) {
+  public @Nullable Execution bind(Command command, Values values) {
+    requireUsable(command);
+    return command.needsSchema()
+        ? withSchema(command, schema -> encode(schema.prepare(command), values))
+        : encode(prepareWithoutSchema(command), values);
+  }
+
+  /** Binds values to a statement that may have been prepared long ago. */
+  public @Nullable Execution bind(Prepared prepared, Values values) {
     requireUsable(prepared.command);
-    if (needsCheck(prepared)
-        && withSchema(prepared.command, schema -> check(prepared, schema)) == null) {
-      return null;
+    if (isCurrent(prepared)) {
+      try {
+        return encode(prepared, values);
+      } catch (SqlException unconfirmed) {
+        // It comes again, unless a newer catalog does away with it.
+      }
     }
-    return new Execution(prepared, arguments, List.of(), parameters.settings());
+    return bind(prepared.command, values);
+  }
+
+  /** The same for values that are encoded already. Gives null if the statement is out of date. */
+  public @Nullable Execution bindIfCurrent(Prepared prepared, Values values, byte[] arguments) {
+    return !failed && isCurrent(prepared)
+        ? new Execution(prepared, values, arguments, List.of(), parameters.settings())
+        : null;
+  }
+
+  private Execution encode(Prepared prepared, Values values) {
+    byte[] arguments = values.encode(prepared, zone());
+    return new Execution(prepared, values, arguments, List.of(), parameters.settings());
+  }
+
+  /** A node that is behind the token waits for nothing here, since the signature will tell. */
+  private boolean isCurrent(Prepared prepared) {
+    if (prepared.catalog == null) {
+      return true;
+    }
+    Catalog newest = backend.catalogAt(0);
+    return definitions == null
+        && (newest == null || newest.version() <= prepared.catalog.version());
+  }
+
+  /** Whether a statement's types are final, because it may have gone home with its transaction. */
+  public boolean hasGoneHome() {
+    return writes;
+  }
+
+  /** Binds a statement again, on a catalog that has reached the token. False while it waits. */
+  public boolean rebind(Execution execution) {
+    Command command = execution.prepared.command;
+    return !command.needsSchema()
+        || withSchema(command, schema -> execution.bindTo(schema.prepare(command))) != null;
+  }
+
+  /** The same on home's newest catalog. */
+  public boolean rebindOnNewest(Execution write) {
+    Catalog catalog = fresh(parameters.token(), 0, true);
+    if (catalog != null) {
+      write.bindTo(viewOf(catalog).prepare(write.prepared.command));
+    }
+    return catalog != null;
+  }
+
+  /** Does what the catalog still has to do for a statement to run now. False while it waits. */
+  boolean makeReady(Execution execution) {
+    Command command = execution.prepared.command;
+    if (!command.showsSchema()) {
+      return !execution.needsBinding || rebind(execution);
+    }
+    Settings settings = parameters.settings();
+    Catalog catalog = fresh(parameters.token(), settings.maxStalenessNanos(), false);
+    if (catalog == null) {
+      return false;
+    }
+    if (!settings.sharesSnapshot()) {
+      // Later statements are to find the tables that this one shows.
+      parameters.raiseToken(catalog.version());
+    }
+    Schema schema = viewOf(catalog);
+    execution.shown = schema.catalog();
+    if (command.needsSchema()) {
+      execution.bindTo(schema.prepare(command));
+    }
+    return true;
   }
 
   public Call callOf(Prepared prepared, byte[] arguments) {
@@ -208,32 +240,11 @@ public final class Scope {
     backend.expect(reads);
   }
 
-  /** A node that is behind the token waits for nothing here: the result names its own catalog. */
-  private boolean needsCheck(Prepared prepared) {
-    if (prepared.catalog == null || prepared.command.systemQuery() != null) {
-      return prepared.command.systemQuery() != null;
-    }
-    Catalog newest = backend.catalogAt(parameters.token());
-    return newest != null && (definitions != null || newest.version() > prepared.catalog.version());
-  }
-
-  private static Prepared check(Prepared prepared, Schema schema) {
-    if (prepared.planned != null) {
-      Schema.Planned again = schema.plan(prepared.planned.shape);
-      if (!again.columns.equals(prepared.planned.columns)) {
-        throw Prepared.resultTypeChanged();
-      }
-      prepared.planned = again;
-    }
-    prepared.catalog = schema.catalog();
-    return prepared;
-  }
-
   /**
-   * Plans on the node's catalog. That may lack a table which the statement would find, so an error
-   * counts only on a catalog as fresh as the statement's own view: for a write, the newest.
+   * Plans on the node's catalog. The statement might not fail where it runs, so an error counts
+   * only on a catalog as fresh as the statement's own view: for a write, the newest.
    */
-  private @Nullable Prepared withSchema(Command command, Function<Schema, Prepared> planning) {
+  private <T> @Nullable T withSchema(Command command, Function<Schema, T> planning) {
     long token = Math.max(parameters.token(), command.parsed().token());
     long staleness = parameters.settings().maxStalenessNanos();
     boolean atHome = writes || command.access() == Command.Access.WRITE;
@@ -244,8 +255,7 @@ public final class Scope {
     try {
       return catalog == null ? null : planning.apply(viewOf(catalog));
     } catch (SqlException unconfirmed) {
-      boolean needsNewest = atHome && !unconfirmed.state().equals(SqlState.FEATURE_NOT_SUPPORTED);
-      catalog = fresh(token, needsNewest ? 0 : staleness, atHome);
+      catalog = fresh(token, atHome ? 0 : staleness, atHome);
       return catalog == null ? null : planning.apply(viewOf(catalog));
     }
   }

@@ -90,6 +90,22 @@ public final class Session {
     clock.reset();
   }
 
+  /** The time, for {@link #onTurnOf}. */
+  public long nowNanos() {
+    return clock.nowNanos();
+  }
+
+  /** Says when the message arrived whose turn it is, if it has been queued. */
+  public void onTurnOf(long arrivalNanos) {
+    clock.onTurnOf(arrivalNanos);
+    scope.fetch.onTurnOf(arrivalNanos);
+  }
+
+  /** Says that the message whose turn it is has just arrived. */
+  public void onTurnOfNew() {
+    clock.forgive();
+  }
+
   private @Nullable Answer run(Execution execution, Script script) {
     Command command = execution.prepared.command;
     scope.requireUsable(command);
@@ -101,20 +117,28 @@ public final class Session {
     return switch (command.statement()) {
       case Statement.Commit _ -> commit(execution);
       case Statement.Rollback _ -> rollBack();
-      default -> LocalStatements.run(execution, scope);
+      default -> runLocally(execution);
     };
   }
 
-  /** Checks that a {@code COPY} may start, and gives the name and type of each of its fields. */
-  public List<ResultColumn> beginCopy(Execution copy, Statement.CopyIn statement) {
+  private @Nullable Answer runLocally(Execution execution) {
+    // Once its batch has gone, the catalog may hold what the statements after it have done.
+    boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
+    return isReady ? LocalStatements.run(execution, scope) : null;
+  }
+
+  /** Checks that a {@code COPY} may start. */
+  public void beginCopy(Execution copy) {
     scope.requireUsable(copy.prepared.command);
     parameters.requireWritable();
     onFlush();
+    clock.forgive();
+  }
+
+  /** The name and type of each field of a {@code COPY}, as it is now bound. */
+  public static List<ResultColumn> fieldsOf(Execution copy, Statement.CopyIn statement) {
     List<String> names = statement.columnsIn(Objects.requireNonNull(copy.prepared.catalog));
-    List<SqlType> types = copy.prepared.shape().parameterTypes();
-    if (names.size() != types.size()) {
-      throw Prepared.resultTypeChanged();
-    }
+    List<SqlType> types = copy.prepared.plan().parameterTypes();
     List<ResultColumn> fields = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       fields.add(new ResultColumn(names.get(i), types.get(i)));
@@ -124,7 +148,9 @@ public final class Session {
 
   /** Ends a pipeline or a message, and so an implicit transaction. Gives false while it waits. */
   public boolean endGroup() {
-    onFlush();
+    if (home == null || !home.isInFlight()) {
+      onFlush();
+    }
     if (scope.explicit) {
       return true;
     }
@@ -140,6 +166,7 @@ public final class Session {
    * nothing was committed, so one that comes too late for that is turned into 08007.
    */
   public SqlException abort(SqlException error) {
+    noteFailure(error);
     boolean tooLate = mayHaveCommitted();
     boolean explicit = scope.explicit;
     endTransaction(false);
@@ -151,18 +178,32 @@ public final class Session {
         : error;
   }
 
+  static boolean isForWantOfHome(SqlException error) {
+    return switch (error.state()) {
+      case SqlState.READ_REFUSED, SqlState.OVERLOADED, SqlState.OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
+
+  private void noteFailure(SqlException error) {
+    if (isForWantOfHome(error)) {
+      clock.onGivingUp();
+    }
+  }
+
   /** Rolls back whatever is open. */
   public void close() {
     endTransaction(false);
   }
 
   private @Nullable Answer accessTables(Execution execution, Script script) {
-    if (execution.result == null && execution.error == null) {
+    while (execution.result == null && execution.error == null) {
       if (home == null && execution.readsAlone) {
         return reader.read(execution, script);
       }
       if (home == null || !home.isInFlight()) {
-        Batch batch = Batch.gather(execution, script, scope.fork());
+        Batch batch =
+            scope.makeReady(execution) ? Batch.gather(execution, script, scope.fork()) : null;
         if (batch == null) {
           return null;
         }
@@ -174,11 +215,25 @@ public final class Session {
         }
         send(batch);
       }
-      if (!Objects.requireNonNull(home).receive(parameters, wake)) {
+      if (!receive(Objects.requireNonNull(home))) {
         return null;
       }
     }
     return answerFromHome(execution);
+  }
+
+  private boolean receive(HomeTransaction transaction) {
+    if (!transaction.receive(parameters, wake)) {
+      clock.start();
+      return false;
+    }
+    clock.forgive();
+    if (transaction.mustStartAgain()) {
+      home = null;
+    } else {
+      reader.forgetEarlierReads();
+    }
+    return true;
   }
 
   private void send(Batch batch) {
@@ -187,7 +242,7 @@ public final class Session {
       throw new SqlException(
           SqlState.OVERLOADED, "home was slow to answer, so the write was not sent");
     }
-    List<Write.EarlierRead> earlierReads = reader.takeEarlierReads();
+    List<Write.EarlierRead> earlierReads = reader.earlierReads();
     if (home == null) {
       home = new HomeTransaction(sessions.backend, sessions.newTransactionId());
       scope.writes = true;
@@ -212,9 +267,8 @@ public final class Session {
       scope.define(execution);
       return Answer.done(tag);
     }
-    List<ResultColumn> expected = execution.prepared.columns();
-    List<ResultColumn> columns = expected.equals(result.columns()) ? expected : result.columns();
-    return new Answer(tag, result.rowCount(), columns, result.rows(), true, null);
+    return new Answer(
+        tag, result.rowCount(), execution.prepared.columns(), result.rows(), true, null);
   }
 
   private @Nullable Answer commit(Execution execution) {
@@ -230,6 +284,7 @@ public final class Session {
         return null;
       }
     } catch (SqlException error) {
+      noteFailure(error);
       endTransaction(false);
       throw error;
     }
@@ -254,10 +309,10 @@ public final class Session {
     if (home.isOpen() && !home.isInFlight()) {
       send(Batch.commit(parameters.token()));
     }
-    if (home.isInFlight() && !home.receive(parameters, wake)) {
+    if (home.isInFlight() && !receive(home)) {
       return false;
     }
-    parameters.label(home.label());
+    parameters.label(Objects.requireNonNull(home).label());
     return true;
   }
 

@@ -3,6 +3,7 @@ package tidemark.frontend.session;
 import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import tidemark.api.Backend;
 
 /** Opens the sessions of one node, and holds what they share. */
@@ -10,10 +11,16 @@ public final class Sessions {
   final Backend backend;
   final LongSupplier nanoTime;
   final Schemas schemas = new Schemas();
-  private final long nodeId = new SecureRandom().nextLong();
-  private long nextTransaction = new SecureRandom().nextLong();
+  private final long nodeId;
+  private long nextTransaction;
 
   public Sessions(Backend backend, LongSupplier nanoTime) {
+    this(backend, nanoTime, new SecureRandom());
+  }
+
+  public Sessions(Backend backend, LongSupplier nanoTime, RandomGenerator random) {
+    this.nodeId = random.nextLong();
+    this.nextTransaction = random.nextLong();
     this.backend = backend;
     this.nanoTime = nanoTime;
   }

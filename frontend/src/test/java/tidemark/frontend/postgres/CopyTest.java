@@ -95,6 +95,15 @@ class CopyTest extends WireTest {
   }
 
   @Test
+  void inCsvTheEndMarkerNeedsItsLineEnding() {
+    client.ask("CREATE TABLE words (word text PRIMARY KEY)");
+    String copy = "COPY words FROM STDIN CSV";
+    assertEquals("G C(COPY 1) Z(I)", client.query(copy).copyData("a\n\\.\n").copyDone().send());
+    assertEquals("G C(COPY 2) Z(I)", client.query(copy).copyData("b\n\\.").copyDone().send());
+    assertEquals("\\.", client.value("SELECT min(word) FROM words"));
+  }
+
+  @Test
   void copyFailAborts() {
     client.query(COPY).copyData("4,a\n").message('f', Wire.string(new ByteWriter(), "no file"));
     assertEquals("G E(57014) Z(I)", client.send());

@@ -1,9 +1,12 @@
 package tidemark.frontend.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.api.Read;
 import tidemark.api.Write;
 import tidemark.core.Scheduler;
@@ -221,11 +224,50 @@ class TransactionTest extends WireTest {
     assertEquals("2 E(0A000) Z(I)", client.call("s").sync().send());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "COMMIT"})
+  void aPortalEndsWithItsTransaction(String end) {
+    client.parse("s", WRITE).sync().send();
+    for (String begin : List.of("BEGIN", "SELECT 1")) {
+      String answers = client.run(begin).bind("p", "s").run(end).execute("p", 0).sync().send();
+      assertTrue(answers.endsWith("C(" + end + ") E(34000) Z(I)"), answers);
+    }
+    client.run("BEGIN").bind("p", "s").sync().query(end + "; BEGIN").send();
+    assertEquals("E(34000) Z(E)", client.execute("p", 0).sync().send());
+    assertEquals("", backend.parts());
+  }
+
   @Test
-  void aCommittedWriteReturnsTheColumnsThatItWasPreparedWith() {
-    client.parse("s", WRITE + " RETURNING *").sync().send();
-    backend.freezeCatalog();
-    backend.commit("ALTER TABLE hotels ADD COLUMN stars int DEFAULT 3");
-    assertEquals("2 D(4,Plaza) C(INSERT 0 1) Z(I)", client.call("s").sync().send());
+  void theWaitBehindAWriteThatHomeNeverAnsweredCounts() {
+    backend.holding = true;
+    backend.writeFailure = new SqlException(SqlState.OVERLOADED, "not sent");
+    client.query(WRITE).query("BEGIN; ROLLBACK").query(WRITE).send();
+    nowNanos += 3 * Scheduler.SECONDS;
+    client.query(WRITE).send();
+    nowNanos += Scheduler.SECONDS;
+    backend.held.removeFirst().run();
+    assertEquals("E(53000) Z(I) C(BEGIN) C(ROLLBACK) Z(I) E(53000) Z(I)", client.receive());
+    assertEquals(Scheduler.SECONDS, backend.lastWaitedNanos);
+    backend.release();
+    client.receive();
+    nowNanos += 9 * Scheduler.SECONDS;
+    backend.writeFailure = null;
+    assertEquals("C(INSERT 0 1) Z(I)", client.ask(WRITE));
+    assertEquals(0, backend.lastWaitedNanos);
+  }
+
+  @Test
+  void theWaitBehindWritesThatHomeAnswersDoesNot() {
+    backend.holding = true;
+    for (int id = 4; id < 14; id++) {
+      client.run(INSERT, "" + id, "a").sync();
+    }
+    client.send();
+    backend.releaseAll(
+        () -> {
+          nowNanos += Scheduler.SECONDS;
+          client.receive();
+        });
+    assertEquals("13", hotelCount());
   }
 }

@@ -97,6 +97,13 @@ final class Wire {
     return message('B', body.bigEndian(1, 2).bigEndian(1, 2));
   }
 
+  /** Binds the unnamed portal with one value in binary. */
+  Wire bindBinary(String statement, byte[] value) {
+    ByteWriter body = string(string(new ByteWriter(), ""), statement);
+    body.bigEndian(1, 2).bigEndian(1, 2).bigEndian(1, 2).bigEndian(value.length, 4).raw(value);
+    return message('B', body.bigEndian(0, 2));
+  }
+
   Wire describe(char kind, String name) {
     return message('D', string(new ByteWriter().int8(kind), name));
   }
