@@ -68,7 +68,34 @@ final class Binder {
   Expr compare(Comparison comparison, Expr left, Expr right) {
     SqlType type = Coercion.operandType(left.type(), comparison.symbol(), right.type());
     return new Condition.Compare(
-        comparison, coercion.implicit(left, type), coercion.implicit(right, type));
+        comparison, comparable(left, type), comparable(right, type));
+  }
+
+  private Expr comparable(Expr value, SqlType type) {
+    if (value.type() != SqlType.DATE || type == SqlType.DATE) {
+      return coercion.implicit(value, type);
+    }
+    compilation.usesTimeZone |= type == SqlType.TIMESTAMPTZ;
+    return compilation.hoist(new Scalar.DateAmongTimes(value, type));
+  }
+
+  /** As in PostgreSQL, an operator that is given a constant null computes nothing from the row. */
+  private static Expr strict(Expr operation) {
+    List<Expr> operands = operation.operands();
+    boolean mayFail =
+        operands.stream().anyMatch(each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW));
+    return mayFail && operands.stream().anyMatch(Binder::isNull)
+        ? new Scalar.KnownNull(operation)
+        : operation;
+  }
+
+  private static boolean isNull(Expr value) {
+    return switch (value) {
+      case Expr.Constant constant -> constant.value() == null;
+      case Expr.Once once -> isNull(once.operand());
+      case Scalar.Cast cast -> isNull(cast.operand());
+      default -> value instanceof Scalar.KnownNull;
+    };
   }
 
   private static void addConjuncts(Expr condition, List<Expr> conjuncts) {
@@ -88,8 +115,8 @@ final class Binder {
       case Node.Star _ -> throw Errors.syntaxNear("syntax error", "*");
       case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
       case Node.Signed node -> operators().signed(node.negative(), bind(node.operand()));
-      case Node.Infix node -> infix(node);
-      case Node.Compare node -> compare(node.comparison(), bind(node.left()), bind(node.right()));
+      case Node.Infix node -> strict(infix(node));
+      case Node.Compare node -> strict(compare(node.comparison(), bind(node.left()), bind(node.right())));
       case Node.Quantified node -> quantified(node);
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
@@ -118,12 +145,12 @@ final class Binder {
 
   private Expr infix(Node.Infix node) {
     String operator = node.operator();
-    if (node.right() instanceof Node.Interval(String text)
+    if (node.right() instanceof Node.Interval interval
         && (operator.equals("+") || operator.equals("-"))) {
-      return operators().shift(bind(node.left()), operator.equals("-"), text);
+      return operators().shift(bind(node.left()), operator.equals("-"), interval);
     }
-    if (node.left() instanceof Node.Interval(String text) && operator.equals("+")) {
-      return operators().shift(bind(node.right()), false, text);
+    if (node.left() instanceof Node.Interval interval && operator.equals("+")) {
+      return operators().shift(bind(node.right()), false, interval);
     }
     return operators().infix(bind(node.left()), operator, bind(node.right()));
   }

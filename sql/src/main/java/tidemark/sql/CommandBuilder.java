@@ -99,13 +99,14 @@ final class CommandBuilder {
       rows.add(List.of());
     }
     String table = Trees.tableName(tree.qualifiedName());
+    SelectContext query = tree.subselect() != null ? Trees.select(tree.subselect()) : tree.select();
     return new Command.Insert(
         table,
         Objects.requireNonNullElse(Trees.optionalName(tree.name()), table),
         Trees.names(tree.names()),
         tree.OVERRIDING() != null,
         rows,
-        tree.select() == null ? null : selects.select(tree.select()),
+        query == null ? null : selects.select(query),
         tree.onConflict() == null ? null : onConflict(tree.onConflict()),
         returning(tree.returning()));
   }
@@ -222,6 +223,7 @@ final class CommandBuilder {
       } else if (each.CHECK() != null) {
         constraints.add(new Command.NewCheck(constraint, Trees.source(each.expression(), sql)));
       } else if (each.PRIMARY() != null || each.UNIQUE() != null) {
+        notNull |= each.PRIMARY() != null;
         constraints.add(new Command.NewKey(constraint, each.PRIMARY() != null, List.of(name)));
       } else if (defaultSql != null || generation != Generation.NONE) {
         throw Errors.syntax("multiple default values specified for column \"" + name + "\"");

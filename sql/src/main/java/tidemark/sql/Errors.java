@@ -15,13 +15,19 @@ final class Errors {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
   }
 
+  /** For text that the grammar does not know, and that PostgreSQL may or may not take. */
+  static SqlException unsupportedNear(String text) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "the syntax at or near \"" + shorten(text) + "\" is not supported, or is wrong");
+  }
+
   static SqlException syntax(String message) {
     return new SqlException("42601", message);
   }
 
   static SqlException syntaxNear(String problem, String text) {
-    String shown = text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS));
-    return syntax(problem + " at or near \"" + shown + "\"");
+    return syntax(problem + " at or near \"" + shorten(text) + "\"");
   }
 
   static SqlException limit(String message) {
@@ -54,5 +60,9 @@ final class Errors {
 
   static SqlException repeatedColumn(String column) {
     return of("42701", "column \"%s\" specified more than once", column);
+  }
+
+  private static String shorten(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS));
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import tidemark.core.SqlException;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -65,11 +66,26 @@ interface Expr {
     return values;
   }
 
+  /**
+   * PostgreSQL reorders conditions, so any of them may guard another. A bad value is therefore an
+   * error only if no other condition discards the row.
+   */
   static boolean allHold(Expr[] conditions, Run run) {
+    SqlException failure = null;
     for (Expr condition : conditions) {
-      if (!condition.holds(run)) {
-        return false;
+      try {
+        if (!condition.holds(run)) {
+          return false;
+        }
+      } catch (SqlException e) {
+        if (!e.state().startsWith("22") && !e.state().equals("21000")) {
+          throw e;
+        }
+        failure = failure == null ? e : failure;
       }
+    }
+    if (failure != null) {
+      throw failure;
     }
     return true;
   }

@@ -1,5 +1,8 @@
 package tidemark.sql;
 
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.sql.Command.From;
@@ -32,7 +35,7 @@ final class FromClause {
         scope.addAll(joined);
         joined = scope.sibling();
       }
-      Relation relation = relation(item);
+      Relation relation = relation(item, joined);
       List<Expr> on = join(joined, relation, item);
       inputs.add(new JoinOrder.Input(relation, item.join() == Join.LEFT ? on : null));
       if (item.join() != Join.LEFT) {
@@ -67,13 +70,13 @@ final class FromClause {
     return side.resolve(new Node.ColumnName(null, name));
   }
 
-  private Relation relation(From item) {
+  private Relation relation(From item, Scope joined) {
     Relation relation =
         switch (item.origin()) {
           case Command.NamedTable(String name) ->
               compilation.relation(compilation.catalog.requireTable(name), item.alias());
           case Command.DerivedTable(Command.Select select) -> derived(select, item.alias());
-          case Command.GenerateSeries(List<Node> arguments) -> series(arguments, item.alias());
+          case Command.GenerateSeries(List<Node> arguments) -> series(arguments, item.alias(), joined);
         };
     List<ResultColumn> columns = new ArrayList<>(relation.columns());
     List<String> aliases = item.columnAliases();
@@ -93,8 +96,19 @@ final class FromClause {
         .asRelation(compilation, alias);
   }
 
-  private Relation series(List<Node> arguments, String alias) {
-    List<Expr> given = new Binder(compilation, scope.sibling(), "FROM").bindAll(arguments);
+  private Relation series(List<Node> arguments, String alias, Scope joined) {
+    // A function sees the relations before it, and their columns hide those of enclosing queries.
+    Scope before = scope.sibling();
+    before.addAll(scope);
+    before.addAll(joined);
+    List<Expr> given = new Binder(compilation, before, "FROM").bindAll(arguments);
+    if (Expr.slotsOf(given).stream().anyMatch(slot -> before.ownerOf(slot) != null)) {
+      throw Errors.unsupported("a function in FROM that uses an earlier table's columns");
+    }
+    if (given.size() > 1
+        && given.stream().map(Expr::type).allMatch(Set.of(SqlType.UNKNOWN, SqlType.SMALLINT)::contains)) {
+      throw new SqlException("42725", "function generate_series is not unique for these types");
+    }
     List<Expr> bounds = new Functions(compilation, "generate_series", given).series();
     int slot = compilation.newSlots(1);
     List<ResultColumn> columns = List.of(new ResultColumn(alias, bounds.getFirst().type()));

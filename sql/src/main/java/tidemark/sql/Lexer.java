@@ -35,7 +35,12 @@ final class Lexer {
   }
 
   Kind next() {
+    int previousEnd = end;
+    boolean afterQuotes = kind == Kind.STRING && peek(-1) == '\'';
     skipSpace();
+    if (afterQuotes && peek(0) == '\'' && hasLineBreak(previousEnd)) {
+      throw Errors.unsupported("a string that is continued on the next line");
+    }
     start = end;
     kind = end == text.length() ? Kind.END : scan(text.charAt(end++));
     return kind;
@@ -134,6 +139,10 @@ final class Lexer {
       end += 1 + sign;
       skipDigits();
     }
+    boolean radix = first == '0' && end == start + 1 && "xXoObB".indexOf(peek(0)) >= 0;
+    if (radix || peek(0) == '_') {
+      throw Errors.unsupported("a number with underscores or in another base");
+    }
     refuseJunk("numeric literal");
     return Kind.NUMBER;
   }
@@ -142,6 +151,10 @@ final class Lexer {
     skipDigits();
     refuseJunk("parameter");
     return Kind.PARAMETER;
+  }
+
+  private boolean hasLineBreak(int from) {
+    return text.indexOf('\n', from, end) >= 0 || text.indexOf('\r', from, end) >= 0;
   }
 
   private void refuseJunk(String what) {

@@ -58,7 +58,8 @@ sealed interface Node {
 
   record ArrayOf(List<Node> elements) implements Node {}
 
-  record Interval(String text) implements Node {}
+  /** An interval literal, perhaps with the name of the field at which it is cut off. */
+  record Interval(String text, @Nullable String field) implements Node {}
 
   /** A subquery, and how its rows are used. */
   record Subquery(Command.Select select, Use use) implements Node {

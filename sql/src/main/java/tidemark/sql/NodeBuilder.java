@@ -103,8 +103,15 @@ final class NodeBuilder {
           : compareRows(comparison, left, row(tree.right));
     }
     Node right =
-        tree.select() != null ? subquery(tree.select(), Use.ROWS) : expression(tree.expression());
+        tree.select() != null ? subquery(tree.select(), Use.ROWS) : asSet(expression(tree.expression()));
     return new Node.Quantified(comparison, tree.ALL() != null, membership(tree.left), right);
+  }
+
+  /** After {@code IN}, {@code ANY} or {@code ALL}, a subquery is a set in any number of parentheses. */
+  private static Node asSet(Node node) {
+    return node instanceof Node.Subquery(Command.Select select, Use use) && use == Use.SCALAR
+        ? new Node.Subquery(select, Use.ROWS)
+        : node;
   }
 
   /** The fields of {@code (a, b)}, or null if the tree is something else. */
@@ -162,7 +169,11 @@ final class NodeBuilder {
       node =
           new Node.Quantified(Comparison.EQUAL, false, operand, subquery(tree.select(), Use.ROWS));
     } else if (tree.IN() != null) {
-      node = new Node.InList(operand, expressions(tree.expressions().expression()));
+      List<Node> items = expressions(tree.expressions().expression());
+      node =
+          items.size() == 1 && items.getFirst() instanceof Node.Subquery(_, Use use) && use == Use.SCALAR
+              ? new Node.Quantified(Comparison.EQUAL, false, operand, asSet(items.getFirst()))
+              : new Node.InList(operand, items);
     } else {
       Node escape = tree.ESCAPE() == null ? null : value(tree.value(2));
       node = new Node.Match(operand, value(tree.value(1)), escape, tree.ILIKE() != null);
@@ -181,13 +192,32 @@ final class NodeBuilder {
       return new Node.Infix(tree.operator.getText(), value(tree.value(0)), value(tree.value(1)));
     }
     boolean negative = tree.operator.getType() == SqlGrammar.MINUS;
-    // The sign is part of a number, so that the most negative integer is an integer.
-    if (negative
-        && tree.value(0).primary() instanceof LiteralContext literal
-        && literal.INTEGER() != null) {
-      return new Node.Literal(Literals.number("-" + literal.getText()));
+    // As in PostgreSQL, the sign is part of a number, so the most negative integer is an integer.
+    String number = signedNumber(tree);
+    if (number != null) {
+      return new Node.Literal(Literals.number(number));
     }
     return new Node.Signed(negative, value(tree.value(0)));
+  }
+
+  /** The text of a number that has only minus signs and parentheses around it, or else null. */
+  private static @Nullable String signedNumber(ValueContext outermost) {
+    boolean negative = false;
+    for (ValueContext tree = outermost; tree != null; ) {
+      if (tree.getChildCount() == 2 && tree.MINUS() != null) {
+        negative = !negative;
+        tree = tree.value(0);
+      } else if (tree.primary() instanceof ParenthesizedContext inner
+          && inner.expressions().COMMA().isEmpty()) {
+        tree = Trees.loneValue(inner.expressions().expression(0));
+      } else {
+        return tree.primary() instanceof LiteralContext literal
+                && (literal.INTEGER() != null || literal.DECIMAL() != null)
+            ? (negative ? "-" : "") + literal.getText()
+            : null;
+      }
+    }
+    return null;
   }
 
   private Node primary(PrimaryContext tree) {
@@ -196,12 +226,12 @@ final class NodeBuilder {
       case DefaultValueContext _ -> new Node.Default();
       case NiladicContext _ ->
           new Node.FunctionCall(Literals.name(tree.getStart().getText()), List.of(), false);
-      case IntervalContext _ -> new Node.Interval(Literals.string(tree.getStop().getText()));
+      case IntervalContext interval -> new Node.Interval(Literals.string(interval.STRING().getText()), Trees.optionalName(interval.intervalField()));
       case TypedLiteralContext typed ->
           new Node.Cast(
               atom(tree.getStop()),
-              DeclaredType.of(Trees.baseType(typed.typeName(), typed.zone())));
-      case ExistsContext exists -> subquery(exists.select(), Use.EXISTS);
+              Trees.type(typed.typeName(), typed.modifiers(), typed.zone(), false));
+      case ExistsContext exists -> subquery(Trees.select(exists.subselect()), Use.EXISTS);
       case CallContext call -> call(call);
       case ColumnContext column -> column(Trees.parts(column.qualifiedName()));
       case CastContext cast ->

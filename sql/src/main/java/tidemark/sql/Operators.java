@@ -61,7 +61,7 @@ final class Operators {
   }
 
   /** Adds an interval literal to a date or a time, or subtracts it. */
-  Expr shift(Expr time, boolean subtract, String interval) {
+  Expr shift(Expr time, boolean subtract, Node.Interval interval) {
     if (time.type() == SqlType.UNKNOWN) {
       throw Errors.unsupported("an interval added to a value of no given type");
     }

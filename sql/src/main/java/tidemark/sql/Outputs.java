@@ -46,11 +46,12 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
   }
 
   private static Scope.Field field(Command.Item item, Binder binder) {
-    return new Scope.Field(name(item), binder.bind(item.node()));
+    Expr value = binder.bind(item.node());
+    return new Scope.Field(name(item, value), value);
   }
 
-  private static String name(Command.Item item) {
-    String name = item.alias() != null ? item.alias() : ownName(item.node());
+  private static String name(Command.Item item, Expr value) {
+    String name = item.alias() != null ? item.alias() : ownName(item.node(), value);
     if (name != null) {
       return name;
     }
@@ -63,16 +64,23 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
   }
 
   /** The name that an expression keeps even through a cast, or null if it has none. */
-  private static @Nullable String ownName(@Nullable Node node) {
+  private static @Nullable String ownName(@Nullable Node node, Expr whole) {
     return switch (node) {
       case Node.ColumnName column -> column.column();
       case Node.FunctionCall call -> call.name().substring(call.name().lastIndexOf('.') + 1);
-      case Node.Cast cast -> ownName(cast.operand());
-      case Node.Case choice -> ownName(choice.otherwise());
+      case Node.Cast cast -> ownName(cast.operand(), whole);
+      case Node.Case choice -> ownName(choice.otherwise(), whole);
       case Node.ArrayOf _ -> "array";
-      case Node.Subquery(Command.Select select, Node.Subquery.Use use) ->
-          use == Node.Subquery.Use.EXISTS ? "exists" : name(select.items().getFirst());
+      case Node.Subquery(_, Node.Subquery.Use use) ->
+          use == Node.Subquery.Use.EXISTS ? "exists" : subqueryName(whole);
       case null, default -> null;
     };
+  }
+
+  /** The subquery that gives the name is the last operand of each cast or CASE around it. */
+  private static String subqueryName(Expr value) {
+    return value instanceof Scalar.Subquery subquery
+        ? subquery.selection().columns().getFirst().name()
+        : subqueryName(value.operands().getLast());
   }
 }

@@ -45,7 +45,9 @@ final class Parser {
   }
 
   private static Syntax parseAfresh(Shape shape) {
-    return new StatementBuilder(shape).build(run(shape.sql(), SqlGrammar::root).statement());
+    SqlGrammar.StatementContext statement = run(shape.sql(), SqlGrammar::root).statement();
+    Spelling.check(statement);
+    return new StatementBuilder(shape).build(statement);
   }
 
   private static <T> T run(String sql, Function<SqlGrammar, T> rule) {

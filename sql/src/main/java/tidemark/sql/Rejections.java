@@ -13,21 +13,25 @@ import tidemark.core.SqlException;
 import tidemark.sql.grammar.SqlGrammar;
 
 /**
- * Explains why the grammar stopped at a token: as SQL outside the subset, by name, if the words
- * around it are a construct that PostgreSQL has, and otherwise as a syntax error.
+ * Explains why the grammar stopped at a token. The statement is unsupported, unless it is certain
+ * that PostgreSQL would refuse it too. The tables of constructs only give the message a name, so one
+ * that is missing from them still gives 0A000.
  */
 final class Rejections {
   private static final Set<String> COMMANDS =
       words(
           "ANALYSE ANALYZE CALL CHECKPOINT CLOSE CLUSTER COMMENT DECLARE DO EXECUTE FETCH GRANT"
               + " IMPORT LISTEN LOAD LOCK MERGE MOVE NOTIFY PREPARE REASSIGN REFRESH REINDEX"
-              + " RELEASE REVOKE SAVEPOINT SECURITY TABLE UNLISTEN VACUUM VALUES WITH");
+              + " RELEASE REVOKE SAVEPOINT SECURITY TABLE UNLISTEN VACUUM VALUES WITH"
+ + " REPACK WAIT");
 
+  private static final Set<String> DEFINING = words("CREATE ALTER DROP");
   private static final Set<String> OBJECTS =
       words(
           "AGGREGATE CAST COLLATION DATABASE DOMAIN EXTENSION FUNCTION GROUP INDEX LANGUAGE"
               + " OPERATOR OWNED POLICY PROCEDURE PUBLICATION ROLE ROUTINE RULE SCHEMA SEQUENCE"
-              + " SERVER STATISTICS SUBSCRIPTION SYSTEM TABLESPACE TRIGGER TYPE USER VIEW");
+              + " SERVER STATISTICS SUBSCRIPTION SYSTEM TABLESPACE TRIGGER TYPE USER VIEW"
+ + " ACCESS ASSERTION CONVERSION LARGE PROCEDURAL PROPERTY TRANSFORM TRUSTED");
 
   /** Words that only begin the name of a kind of object, as in {@code MATERIALIZED VIEW}. */
   private static final Set<String> QUALIFIERS =
@@ -144,13 +148,22 @@ final class Rejections {
   static SqlException explain(List<Token> tokens, Token offending) {
     boolean atEnd = offending.getType() == Token.EOF;
     int at = atEnd ? tokens.size() : offending.getTokenIndex();
-    String construct = atEnd ? null : new Rejections(tokens, at).construct();
+    Rejections rejections = new Rejections(tokens, at);
+    String construct = atEnd ? null : rejections.construct();
     if (construct != null) {
       return Errors.unsupported(construct);
     }
-    return atEnd
-        ? Errors.syntax("syntax error at end of input")
-        : Errors.syntaxNear("syntax error", offending.getText());
+    if (rejections.isUnknownCommand() || Malformed.isCertain(tokens, at)) {
+      return atEnd
+          ? Errors.syntax("syntax error at end of input")
+          : Errors.syntaxNear("syntax error", offending.getText());
+    }
+    return Errors.unsupportedNear(tokens.get(Math.min(at, tokens.size() - 1)).getText());
+  }
+
+  /** The words that can begin a command, or the name of a kind of object, are all known. */
+  private boolean isUnknownCommand() {
+    return at == 0 || (at == 1 && DEFINING.contains(word(0)));
   }
 
   private @Nullable String construct() {
@@ -159,7 +172,7 @@ final class Rejections {
     if (at == 0) {
       return first.equals("(") ? "a statement in parentheses" : namedIf(COMMANDS, first, first);
     }
-    if (at == 1 && Set.of("CREATE", "ALTER", "DROP").contains(first)) {
+    if (at == 1 && DEFINING.contains(first)) {
       return otherObject();
     }
     if (first.equals("ALTER") && (ALTERATIONS.contains(here) || word(at - 1).equals("DROP"))) {

@@ -30,6 +30,45 @@ interface Scalar extends Expr {
     }
   }
 
+  /** A date that is compared with a timestamp, even if it is beyond the range of timestamps. */
+  record DateAmongTimes(Expr date, SqlType type) implements Scalar {
+    @Override
+    public @Nullable Object eval(Run run) {
+      if (!(date.eval(run) instanceof Long days)) {
+        return null;
+      }
+      try {
+        return Casts.cast(days, SqlType.DATE, type, run.zone());
+      } catch (SqlException _) {
+        // Between the finite timestamps and infinity.
+        return days > 0 ? Long.MAX_VALUE - 1 : Long.MIN_VALUE + 1;
+      }
+    }
+
+    @Override
+    public List<Expr> operands() {
+      return List.of(date);
+    }
+  }
+
+  /** An operation that is not evaluated, but whose columns still count for {@code GROUP BY}. */
+  record KnownNull(Expr operation) implements Scalar {
+    @Override
+    public SqlType type() {
+      return operation.type();
+    }
+
+    @Override
+    public @Nullable Object eval(Run run) {
+      return null;
+    }
+
+    @Override
+    public List<Expr> operands() {
+      return List.of(operation);
+    }
+  }
+
   /** Its operands are each condition with its result, and lastly the result if none holds. */
   record Case(SqlType type, List<Expr> operands) implements Scalar {
     @Override

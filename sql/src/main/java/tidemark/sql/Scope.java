@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,10 +14,21 @@ final class Scope {
   /** A column under the name by which it can be used alone. */
   record Field(String name, Expr value) {}
 
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
+
+  /** PostgreSQL's own functions that take a whole row. */
+  private static final Pattern ROW_FUNCTIONS =
+      Pattern.compile(
+          "count|min|max|any_value|concat|\\w*(json|record|_agg)\\w*|(pg|num|quote)_\\w+");
+
   private final @Nullable Scope outer;
   private final Set<Expr> outerReferences;
   private final List<Relation> relations = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
+
+  /** Relations that PostgreSQL has here and Tidemark lacks. */
+  private Set<String> lacking = Set.of();
 
   /** A scope for a statement, or with an outer one, for a subquery. */
   Scope(@Nullable Scope outer) {
@@ -33,6 +45,12 @@ final class Scope {
     for (Relation relation : relations) {
       scope.add(relation);
     }
+    return scope;
+  }
+
+  static Scope forReturning(Relation target) {
+    Scope scope = of(target);
+    scope.lacking = Set.of("old", "new");
     return scope;
   }
 
@@ -94,17 +112,37 @@ final class Scope {
       return fields;
     }
     Relation relation = find(star.relation());
-    if (relation == null) {
+    if (relation != null) {
+      return fieldsOf(relation);
+    }
+    if (outer == null) {
       throw missingRelation(star.relation());
     }
-    return fieldsOf(relation);
+    List<Field> found = outer.expand(star);
+    found.forEach(field -> outerReferences.add(field.value));
+    return found;
   }
 
   Expr resolve(Node.ColumnName name) {
+    Expr column = lookUp(name);
+    if (column != null) {
+      return column;
+    }
+    if (name.relation() != null) {
+      throw missingRelation(name.relation());
+    }
+    if (canName(name.column())) {
+      throw Errors.unsupported("a whole row as a value");
+    }
+    throw Errors.of("42703", "column \"%s\" does not exist", name.column());
+  }
+
+  /** Searches from this scope outwards. */
+  private @Nullable Expr lookUp(Node.ColumnName name) {
     String qualifier = name.relation();
     Relation relation = qualifier == null ? null : find(qualifier);
-    List<Field> candidates = relation != null ? fieldsOf(relation) : fields;
     if (qualifier == null || relation != null) {
+      List<Field> candidates = relation != null ? fieldsOf(relation) : fields;
       List<Field> found = candidates.stream().filter(f -> f.name.equals(name.column())).toList();
       if (found.size() > 1) {
         throw Errors.of("42702", "column reference \"%s\" is ambiguous", name.column());
@@ -112,21 +150,28 @@ final class Scope {
       if (found.size() == 1) {
         return found.getFirst().value;
       }
+      if (SYSTEM_COLUMNS.contains(name.column()) && !relations.isEmpty()) {
+        throw Errors.unsupported("system column " + name.column());
+      }
     }
     if (relation != null) {
+      // PostgreSQL reads t.f as f(t) if t has no such column.
+      if (ROW_FUNCTIONS.matcher(name.column()).matches()) {
+        throw Errors.unsupported("a function written as a column");
+      }
       throw Errors.of("42703", "column %s.%s does not exist", relation.alias(), name.column());
     }
-    if (qualifier == null && outer == null && find(name.column()) != null) {
-      throw Errors.unsupported("a whole row as a value");
+    Expr column = outer == null ? null : outer.lookUp(name);
+    if (column != null) {
+      outerReferences.add(column);
     }
-    if (outer == null) {
-      throw qualifier != null
-          ? missingRelation(qualifier)
-          : Errors.of("42703", "column \"%s\" does not exist", name.column());
-    }
-    Expr column = outer.resolve(name);
-    outerReferences.add(column);
     return column;
+  }
+
+  private boolean canName(String alias) {
+    return find(alias) != null
+        || lacking.contains(alias)
+        || (outer != null && outer.canName(alias));
   }
 
   private void addRelation(Relation relation) {
@@ -148,7 +193,10 @@ final class Scope {
     return own;
   }
 
-  private static SqlException missingRelation(String alias) {
+  private SqlException missingRelation(String alias) {
+    if (canName(alias)) {
+      return Errors.unsupported(alias + " in RETURNING");
+    }
     return Errors.of("42P01", "missing FROM-clause entry for table \"%s\"", alias);
   }
 }

@@ -1,5 +1,8 @@
 package tidemark.sql;
 
+import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +13,6 @@ import tidemark.sql.Command.Join;
 import tidemark.sql.grammar.SqlGrammar.FromItemContext;
 import tidemark.sql.grammar.SqlGrammar.JoinContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
-import tidemark.sql.grammar.SqlGrammar.LockContext;
 import tidemark.sql.grammar.SqlGrammar.QualifiedNameContext;
 import tidemark.sql.grammar.SqlGrammar.RelationContext;
 import tidemark.sql.grammar.SqlGrammar.SelectContext;
@@ -39,6 +41,11 @@ final class SelectBuilder {
   }
 
   Command.Select select(SelectContext tree) {
+    return select(tree, false);
+  }
+
+  /** A subquery in {@code FROM} is locked by the locking clause of the query around it. */
+  private Command.Select select(SelectContext tree, boolean lockedFromOutside) {
     if (tree.limit().size() > 1 || tree.offset().size() > 1) {
       throw Errors.syntax("multiple LIMIT or OFFSET clauses not allowed");
     }
@@ -47,8 +54,12 @@ final class SelectBuilder {
     }
     Errors.checkListLength(Math.max(tree.groupBy.size(), tree.sortItem().size()));
     List<From> from = new ArrayList<>();
-    tree.fromItem().forEach(item -> addFromItem(item, from));
-    tree.lock().forEach(lock -> checkLocked(lock, from));
+    Set<String> named = new HashSet<>();
+    tree.lock().forEach(lock -> lock.name().forEach(name -> named.add(Trees.name(name))));
+    boolean locksAll = lockedFromOutside || tree.lock().stream().anyMatch(lock -> lock.OF() == null);
+    Predicate<String> locked = alias -> locksAll || named.contains(alias);
+    tree.fromItem().forEach(item -> addFromItem(item, locked, from));
+    checkLocked(named, locked, from);
     hasFrom |= !from.isEmpty();
     locks |= !tree.lock().isEmpty();
     Command.Select select =
@@ -62,7 +73,7 @@ final class SelectBuilder {
             tree.sortItem().stream().map(this::sort).toList(),
             tree.limit().isEmpty() ? null : limit(tree.limit(0)),
             tree.offset().isEmpty() ? null : nodes.expression(tree.offset(0).expression()),
-            !tree.lock().isEmpty());
+            lockedFromOutside || !tree.lock().isEmpty());
     depth--;
     return select;
   }
@@ -86,12 +97,21 @@ final class SelectBuilder {
     return tree == null ? null : nodes.expression(tree.expression());
   }
 
-  /** All that a transaction reads is checked at its commit, so {@code OF} can only be misspelt. */
-  private static void checkLocked(LockContext lock, List<From> from) {
-    for (String name : lock.name().stream().map(Trees::name).toList()) {
+  /** All that a transaction reads is checked at its commit, so this only refuses as PostgreSQL does. */
+  private static void checkLocked(Set<String> named, Predicate<String> locked, List<From> from) {
+    for (String name : named) {
       if (from.stream().noneMatch(relation -> relation.alias().equals(name))) {
         throw Errors.of(
             "42P01", "relation \"%s\" in FOR UPDATE clause not found in FROM clause", name);
+      }
+    }
+    for (From relation : from) {
+      if (relation.origin() instanceof Command.GenerateSeries) {
+        if (named.contains(relation.alias())) {
+          throw Errors.unsupported("FOR UPDATE of a function");
+        }
+      } else if (relation.join() == Join.LEFT && locked.test(relation.alias())) {
+        throw Errors.unsupported("FOR UPDATE of the nullable side of an outer join");
       }
     }
   }
@@ -109,29 +129,45 @@ final class SelectBuilder {
     return tree.value() == null ? new Node.Literal(1L) : nodes.value(tree.value());
   }
 
-  private void addFromItem(FromItemContext item, List<From> from) {
-    if (item.relation().fromItem() != null) {
-      addFromItem(item.relation().fromItem(), from);
+  private void addFromItem(FromItemContext item, Predicate<String> locked, List<From> from) {
+    RelationContext first = item.relation();
+    if (first.name() == null && withinParentheses(first).fromItem() != null) {
+      addFromItem(withinParentheses(first).fromItem(), locked, from);
     } else {
-      from.add(relation(item.relation(), Join.NONE, null, List.of()));
+      from.add(relation(first, locked, Join.NONE, null, List.of()));
     }
     for (JoinContext join : item.join()) {
       Join kind = join.LEFT() != null ? Join.LEFT : Join.INNER;
       Node on = nodes.optional(join.expression());
-      from.add(relation(join.relation(), kind, on, Trees.names(join.names())));
+      from.add(relation(join.relation(), locked, kind, on, Trees.names(join.names())));
     }
   }
 
-  private From relation(RelationContext tree, Join join, @Nullable Node on, List<String> using) {
+  /** Passes over spare parentheses, which only a join or a subquery may have. */
+  private static RelationContext withinParentheses(RelationContext tree) {
+    if (tree.fromItem() == null || !tree.fromItem().join().isEmpty()) {
+      return tree;
+    }
+    RelationContext inner = tree.fromItem().relation();
+    if (inner.name() != null || inner.qualifiedName() != null) {
+      throw Errors.syntaxNear("syntax error", ")");
+    }
+    return withinParentheses(inner);
+  }
+
+  private From relation(
+      RelationContext written, Predicate<String> locked, Join join, @Nullable Node on, List<String> using) {
     Command.Origin origin;
-    String alias = Trees.optionalName(tree.name());
+    String alias = Trees.optionalName(written.name());
+    RelationContext tree = withinParentheses(written);
     if (tree.fromItem() != null) {
-      throw Errors.unsupported("a join nested on the right of another");
+      throw Errors.unsupported(
+          alias != null ? "an alias for a join" : "a join nested on the right of another");
     } else if (tree.select() != null) {
-      origin = new Command.DerivedTable(select(tree.select()));
       if (alias == null) {
-        throw Errors.syntax("subquery in FROM must have an alias");
+        throw Errors.unsupported("a subquery in FROM without an alias");
       }
+      origin = new Command.DerivedTable(select(tree.select(), locked.test(alias)));
     } else if (tree.expressions() != null) {
       String function = Trees.builtInName(tree.qualifiedName());
       if (!function.equals("generate_series")) {
@@ -144,6 +180,6 @@ final class SelectBuilder {
       origin = new Command.NamedTable(table);
       alias = Objects.requireNonNullElse(alias, table);
     }
-    return new From(origin, alias, Trees.names(tree.names()), join, on, using);
+    return new From(origin, alias, Trees.names(written.names()), join, on, using);
   }
 }

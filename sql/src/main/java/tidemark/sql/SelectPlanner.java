@@ -62,7 +62,7 @@ final class SelectPlanner {
     List<Expr> results = new ArrayList<>(values);
     results.addAll(having);
     if (grouped) {
-      results.forEach(this::checkGrouped);
+      results.forEach(result -> checkGrouped(result, result));
     }
     JoinPlan join = from.inputs.isEmpty() ? null : join(from, where, results, grouped);
     Source rows = join == null ? Source.UNIT.filtered(where) : join.joined();
@@ -129,7 +129,8 @@ final class SelectPlanner {
 
   private Source group(Source rows, @Nullable JoinPlan join, List<Expr> results) {
     if (groupKeys.isEmpty()) {
-      return Grouping.whole(rows, aggregates);
+      // With HAVING alone there is one group whatever the rows are, so none is read.
+      return aggregates.isEmpty() ? Source.UNIT : Grouping.whole(rows, aggregates);
     }
     if (join != null && groupsByRowOf(join.driver())) {
       return perDriverRow(join.sources().getFirst(), join);
@@ -156,14 +157,15 @@ final class SelectPlanner {
         && table.primaryKey().columns().stream().map(relation::slot).allMatch(groupKeys::contains);
   }
 
-  /** Checks that an expression has one value for each group. */
-  private void checkGrouped(Expr value) {
+  /** Checks that a part of a result has one value for each group. */
+  private void checkGrouped(Expr value, Expr result) {
     if (groupKeys.contains(value)) {
       return;
     }
     if (value instanceof Expr.Slot(int slot, _)) {
       Relation owner = scope.ownerOf(slot);
       if (owner != null && !groupsByPrimaryKeyOf(owner)) {
+        groupKeys.forEach(key -> refuseToMatchSubqueries(key, result));
         throw Errors.of(
             "42803",
             "column \"%s.%s\" must appear in the GROUP BY clause or be used in an aggregate"
@@ -172,7 +174,14 @@ final class SelectPlanner {
             owner.columns().get(slot - owner.firstSlot()).name());
       }
     }
-    value.operands().forEach(this::checkGrouped);
+    value.operands().forEach(operand -> checkGrouped(operand, result));
+  }
+
+  /** PostgreSQL takes two subqueries for one if they are written alike. Ours are never equal. */
+  private static void refuseToMatchSubqueries(Expr one, Expr other) {
+    if (one.depends(Expr.ON_TABLES) && other.depends(Expr.ON_TABLES)) {
+      throw Errors.unsupported("a subquery that must match one in another clause");
+    }
   }
 
   private void addSort(Command.Sort sort, Binder binder) {
@@ -182,6 +191,7 @@ final class SelectPlanner {
       position = values.indexOf(value);
       if (position < 0) {
         if (select.distinct()) {
+          values.forEach(output -> refuseToMatchSubqueries(output, value));
           throw new SqlException(
               "42P10", "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
         }
@@ -224,6 +234,7 @@ final class SelectPlanner {
       for (int i = 0; i < columns.size(); i++) {
         if (columns.get(i).name().equals(name.column())) {
           if (found >= 0 && !values.get(found).equals(values.get(i))) {
+            refuseToMatchSubqueries(values.get(found), values.get(i));
             throw Errors.of("42702", "%s \"%s\" is ambiguous", clause, name.column());
           }
           found = i;

@@ -100,7 +100,7 @@ final class TargetTable {
   }
 
   Outputs bindReturning(Compilation compilation, List<Command.Item> items) {
-    Scope scope = Scope.of(relation);
+    Scope scope = Scope.forReturning(relation);
     Binder binder = new Binder(compilation, scope, "RETURNING");
     Outputs outputs = Outputs.bind(items, binder, scope, compilation.coercion, List.of());
     outputs.values().forEach(value -> withoutSubquery(value, "RETURNING"));

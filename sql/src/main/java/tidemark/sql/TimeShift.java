@@ -19,11 +19,17 @@ import tidemark.core.SqlType;
  */
 record TimeShift(Expr time, long months, long days, long micros) implements Expr {
   private static final Pattern FIELD = Pattern.compile("\\s*([+-]?\\d{1,8})\\s*([a-z]+)\\s*");
+  private static final Pattern BARE_NUMBER = Pattern.compile("\\s*[+-]?\\d+\\s*");
   private static final LocalDate EPOCH = LocalDate.of(2000, 1, 1);
   private static final long SECOND = 1_000_000;
 
   /** Reads whole numbers of units, such as {@code 1 day 12 hours}. */
-  static Expr of(Expr time, String interval, boolean subtract) {
+  static Expr of(Expr time, Node.Interval literal, boolean subtract) {
+    String last = literal.field();
+    String interval =
+        last != null && BARE_NUMBER.matcher(literal.text()).matches()
+            ? literal.text() + last
+            : literal.text();
     Matcher field = FIELD.matcher(Comparisons.lower(interval));
     Set<String> seen = new HashSet<>();
     long months = 0;
@@ -47,7 +53,14 @@ record TimeShift(Expr time, long months, long days, long micros) implements Expr
       }
       field.region(field.end(), interval.length());
     } while (field.regionStart() < interval.length());
-    return new TimeShift(time, months, days, micros);
+    return switch (last) {
+      case "year" -> new TimeShift(time, months - months % 12, 0, 0);
+      case "month" -> new TimeShift(time, months, 0, 0);
+      case "day" -> new TimeShift(time, months, days, 0);
+      case "hour" -> new TimeShift(time, months, days, micros - micros % (3600 * SECOND));
+      case "minute" -> new TimeShift(time, months, days, micros - micros % (60 * SECOND));
+      case null, default -> new TimeShift(time, months, days, micros);
+    };
   }
 
   @Override

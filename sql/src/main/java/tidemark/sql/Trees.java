@@ -1,5 +1,11 @@
 package tidemark.sql;
 
+import tidemark.sql.grammar.SqlGrammar.SubselectContext;
+import tidemark.sql.grammar.SqlGrammar.SelectContext;
+import org.antlr.v4.runtime.tree.ParseTree;
+import tidemark.sql.grammar.SqlGrammar.ValueContext;
+import tidemark.sql.grammar.SqlGrammar.ExpressionContext;
+import tidemark.sql.grammar.SqlGrammar.ModifiersContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -67,7 +73,7 @@ final class Trees {
     return type.DOUBLE() != null ? "float8" : "varchar";
   }
 
-  static SqlType baseType(TypeNameContext typeName, @Nullable ZoneContext zone) {
+  private static SqlType baseType(TypeNameContext typeName, @Nullable ZoneContext zone) {
     String name = typeName(typeName);
     SqlType type =
         switch (name) {
@@ -95,19 +101,37 @@ final class Trees {
   }
 
   static DeclaredType type(TypeContext tree) {
-    SqlType type = baseType(tree.typeName(), tree.zone());
+    return type(tree.typeName(), tree.modifiers(), tree.zone(), tree.OPEN_BRACKET() != null);
+  }
+
+  static DeclaredType type(
+      TypeNameContext name, @Nullable ModifiersContext modifiers, @Nullable ZoneContext zone, boolean array) {
+    SqlType type = baseType(name, zone);
     List<Integer> numbers = new ArrayList<>();
-    for (TerminalNode number : tree.INTEGER()) {
+    for (TerminalNode number : modifiers == null ? List.<TerminalNode>of() : modifiers.INTEGER()) {
       numbers.add(
           Literals.number(number.getText()) instanceof Long value
               ? Math.clamp(value, 0, Integer.MAX_VALUE)
               : Integer.MAX_VALUE);
     }
     if (!numbers.isEmpty()
-        && (tree.OPEN_BRACKET() != null || typeName(tree.typeName()).equals("float"))) {
+        && (array || typeName(name).equals("float"))) {
       throw Errors.unsupported("a type modifier on float or on an array");
     }
     TypeModifier modifier = TypeModifier.of(type, numbers);
-    return new DeclaredType(tree.OPEN_BRACKET() != null ? type.array() : type, modifier);
+    return new DeclaredType(array ? type.array() : type, modifier);
+  }
+
+  /** The value that is all of an expression, or null if it has a condition's operator. */
+  static @Nullable ValueContext loneValue(ExpressionContext expression) {
+    ParseTree tree = expression;
+    while (!(tree instanceof ValueContext) && tree.getChildCount() == 1) {
+      tree = tree.getChild(0);
+    }
+    return tree instanceof ValueContext value ? value : null;
+  }
+
+  static SelectContext select(SubselectContext tree) {
+    return tree.select() != null ? tree.select() : select(tree.subselect());
   }
 }

@@ -22,7 +22,7 @@ tokens {
   NOTHING, NULLS, OF, OVERRIDING, PRECISION, PREPARE, QUOTE, READ, REPEATABLE, RESET, RESTART,
   RESTRICT, ROLLBACK, ROW, ROWS, SERIALIZABLE, SESSION, SET, SHARE, SHOW, START, STDIN,
   STDOUT, SYSTEM, TIME, TRANSACTION, TRUNCATE, UNCOMMITTED, UNKNOWN, UPDATE, VALUE, VALUES,
-  VARYING, WITHOUT, WORK, WRITE, ZONE
+  VARYING, WITHOUT, WORK, WRITE, ZONE, YEAR, MONTH, DAY, HOUR, MINUTE, SECOND
 }
 
 root: statement EOF;
@@ -118,7 +118,7 @@ ifNotExists: IF NOT EXISTS;
 
 insert
   : INSERT INTO qualifiedName (AS name)? names? (OVERRIDING SYSTEM VALUE)?
-    (DEFAULT VALUES | VALUES valuesRow (COMMA valuesRow)* | select | OPEN select CLOSE)
+    (DEFAULT VALUES | VALUES valuesRow (COMMA valuesRow)* | select | subselect)
     onConflict? returning?
   ;
 
@@ -150,6 +150,8 @@ select
     (limit | offset | lock)*
   ;
 
+subselect: OPEN (select | subselect) CLOSE;
+
 selectItems: selectItem (COMMA selectItem)*;
 
 selectItem: (qualifiedName DOT)? STAR | expression (AS label | name)?;
@@ -162,8 +164,7 @@ join
   ;
 
 relation
-  : (qualifiedName (OPEN expressions CLOSE)? | OPEN select CLOSE) (AS? name names?)?
-  | OPEN fromItem CLOSE
+  : (qualifiedName (OPEN expressions CLOSE)? | OPEN (select | fromItem) CLOSE) (AS? name names?)?
   ;
 
 where: WHERE expression;
@@ -219,9 +220,9 @@ primary
   | PARAMETER                                                                 # parameter
   | DEFAULT                                                                   # defaultValue
   | NILADIC (OPEN CLOSE)?                                                     # niladic
-  | INTERVAL STRING                                                           # interval
-  | typeName zone? (STRING | PARAMETER)                                       # typedLiteral
-  | EXISTS OPEN select CLOSE                                                  # exists
+  | INTERVAL STRING intervalField?                                            # interval
+  | typeName modifiers? zone? (STRING | PARAMETER)                            # typedLiteral
+  | EXISTS subselect                                                          # exists
   | qualifiedName OPEN (STAR | (DISTINCT | ALL)? expressions)? CLOSE          # call
   | qualifiedName                                                             # column
   | CAST OPEN expression AS type CLOSE                                        # cast
@@ -233,7 +234,11 @@ primary
 
 when: WHEN expression THEN expression;
 
-type: typeName (OPEN INTEGER (COMMA INTEGER)? CLOSE)? zone? (OPEN_BRACKET CLOSE_BRACKET)?;
+intervalField: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
+
+type: typeName modifiers? zone? (OPEN_BRACKET CLOSE_BRACKET)?;
+
+modifiers: OPEN INTEGER (COMMA INTEGER)? CLOSE;
 
 typeName: DOUBLE PRECISION | CHARACTER VARYING | qualifiedName;
 
@@ -266,4 +271,5 @@ name
   | RESTRICT | ROLLBACK | ROW | ROWS | SERIALIZABLE | SESSION | SET | SHARE | SHOW | START
   | STDIN | STDOUT | SYSTEM | TIME | TRANSACTION | TRUNCATE | UNCOMMITTED | UNKNOWN | UPDATE
   | VALUE | VALUES | VARYING | WITHOUT | WORK | WRITE | ZONE
+  | YEAR | MONTH | DAY | HOUR | MINUTE | SECOND
   ;
