@@ -35,7 +35,7 @@ import tidemark.sql.grammar.SqlGrammar.WhereContext;
 /** Turns the grammar's tree for a statement that is planned into a {@link Command}. */
 final class CommandBuilder {
   private final String sql;
-  private final NodeBuilder nodes = new NodeBuilder();
+  private final NodeBuilder nodes = new NodeBuilder(false);
   private final SelectBuilder selects = nodes.selects();
 
   CommandBuilder(String sql) {

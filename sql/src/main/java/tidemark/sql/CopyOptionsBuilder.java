@@ -36,9 +36,7 @@ final class CopyOptionsBuilder {
   private void add(String name, String value) {
     switch (name) {
       case "format", "header", "delimiter", "null", "quote", "escape", "encoding" -> {}
-      case "freeze", "force_quote", "force_not_null", "force_null" ->
-          throw Errors.unsupported("COPY option " + name);
-      default -> throw Errors.syntax("option \"" + name + "\" not recognized");
+      default -> throw Errors.unsupported("COPY option " + name);
     }
     if (given.put(name, value) != null) {
       throw Errors.syntax("conflicting or redundant options");

@@ -35,7 +35,13 @@ import tidemark.sql.grammar.SqlGrammar.ValueContext;
 /** Turns the grammar's tree for an expression into a {@link Node}. */
 final class NodeBuilder {
   private final SelectBuilder selects = new SelectBuilder(this);
+  private final boolean stored;
   private int depth;
+
+  /** An expression that is stored in the catalog keeps the reading that release 0.1.0 gave it. */
+  NodeBuilder(boolean stored) {
+    this.stored = stored;
+  }
 
   SelectBuilder selects() {
     return selects;
@@ -194,7 +200,7 @@ final class NodeBuilder {
     boolean negative = tree.operator.getType() == SqlGrammar.MINUS;
     // As in PostgreSQL, the sign is part of a number, so the most negative integer is an integer.
     String number = signedNumber(tree);
-    if (number != null) {
+    if (number != null && (!stored || tree.getSourceInterval().length() == 2)) {
       return new Node.Literal(Literals.number(number));
     }
     return new Node.Signed(negative, value(tree.value(0)));

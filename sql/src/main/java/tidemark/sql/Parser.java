@@ -41,7 +41,7 @@ final class Parser {
 
   /** Parses the text of a default or of a check. */
   static Node parseExpression(String sql) {
-    return new NodeBuilder().expression(run(sql, SqlGrammar::expression));
+    return new NodeBuilder(true).expression(run(sql, SqlGrammar::expression));
   }
 
   private static Syntax parseAfresh(Shape shape) {

@@ -14,7 +14,7 @@ final class Scope {
   /** A column under the name by which it can be used alone. */
   record Field(String name, Expr value) {}
 
-  private static final Set<String> SYSTEM_COLUMNS =
+  static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
 
   /** PostgreSQL's own functions that take a whole row. */

@@ -1,5 +1,6 @@
 package tidemark.sql;
 
+import tidemark.sql.grammar.SqlGrammar;
 import java.util.function.Predicate;
 import java.util.HashSet;
 import java.util.Set;
@@ -149,6 +150,9 @@ final class SelectBuilder {
       return tree;
     }
     RelationContext inner = tree.fromItem().relation();
+    if (inner.getStart().getType() == SqlGrammar.VALUES) {
+      throw Errors.unsupported("VALUES as a table");
+    }
     if (inner.name() != null || inner.qualifiedName() != null) {
       throw Errors.syntaxNear("syntax error", ")");
     }

@@ -18,6 +18,8 @@ public final class Statements {
     List<Parsed> statements = new ArrayList<>(1);
     while (scanner.next()) {
       if (scanner.highestParameter() > 0) {
+        // PREPARE and CREATE FUNCTION have parameters of their own, and are unsupported.
+        parse(scanner.source());
         throw Errors.noParameter("$" + scanner.highestParameter());
       }
       if (statements.size() == Limits.STATEMENTS_PER_MESSAGE) {

@@ -91,6 +91,9 @@ final class TableEditor {
           column.name(),
           original.name());
     }
+    if (Scope.SYSTEM_COLUMNS.contains(column.name())) {
+      throw Errors.of("42701", "column name \"%s\" conflicts with a system column name", column.name());
+    }
     if (columns.size() == Limits.COLUMNS) {
       throw Errors.of("54011", "tables can have at most %d columns", Limits.COLUMNS);
     }
@@ -142,6 +145,7 @@ final class TableEditor {
   private void addKey(String name, List<Integer> positions) {
     catalog.put(current());
     catalog.admits(name, false);
+    requireFreeConstraintName(name);
     addIndex(new Index(catalog.newId(), name, positions, true, true));
   }
 
@@ -168,9 +172,8 @@ final class TableEditor {
       name =
           freeName(
               ofOneColumn ? List.of(columns.get(used.nextSetBit(0)).name()) : List.of(), "check");
-    } else if (hasCheck(name)) {
-      throw Errors.of("42710", "constraint \"%s\" already exists", name);
     }
+    requireFreeConstraintName(name);
     if (!isNew()) {
       rows.requireCheck(relation, name, condition, run);
     }
@@ -210,6 +213,12 @@ final class TableEditor {
       if (!catalog.isTaken(name) && !hasCheck(name)) {
         return name;
       }
+    }
+  }
+
+  private void requireFreeConstraintName(String name) {
+    if (hasCheck(name) || indexes.stream().anyMatch(index -> index.constraint() && index.name().equals(name))) {
+      throw Errors.of("42710", "constraint \"%s\" already exists", name);
     }
   }
 

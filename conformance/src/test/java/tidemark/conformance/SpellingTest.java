@@ -1,0 +1,134 @@
+package tidemark.conformance;
+
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.conformance.Referee.Ruling;
+import tidemark.conformance.Referee.Verdict;
+import tidemark.testkit.Postgres;
+
+/** However a statement is written, it means what it means in PostgreSQL, or gives 0A000. */
+class SpellingTest {
+  private static final int STATEMENTS_PER_SEED = 1000;
+
+  /** All of PostgreSQL's, but for the functions whose value depends on the session. */
+  private static final String KEYWORDS =
+      "select word from pg_get_keywords() where word !~ '^(current_|localtime)|user$' order by 1";
+
+  @AutoClose private static Postgres server;
+  @AutoClose private static JdbcEngine forwards;
+  @AutoClose private static JdbcEngine backwards;
+  private static Referee referee;
+  private static List<String> keywords;
+  private static List<String> corpus;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = Postgres.start();
+    forwards = JdbcEngine.to(server, false);
+    forwards.run(Step.of("create database backwards"));
+    backwards = new JdbcEngine(server.port(), "backwards", false);
+    referee = new Referee(forwards, backwards);
+    keywords =
+        ((Outcome.Success) forwards.run(Step.of(KEYWORDS)))
+            .rows().stream().map(List::getFirst).toList();
+    try (InputStream file = SpellingTest.class.getResourceAsStream("/spellings.sql")) {
+      String text = new String(file.readAllBytes(), StandardCharsets.UTF_8);
+      corpus = text.lines().filter(line -> !line.startsWith("--")).toList();
+    }
+  }
+
+  @Test
+  void theCorpusHasTheSameOutcomes() {
+    assertAll(corpus.stream().map(sql -> () -> assertVerdict(sql, Verdict.SAME_ANSWER, Verdict.SAME_ERROR)));
+  }
+
+  /** Some of these are valid only in later versions of PostgreSQL. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select (select count(*) from u, generate_series(1, a)) from t where id = 1",
+        "select count(*) from (select 1)",
+        "select count(t.*) from t",
+        "select count(*) from (t join u using (id)) j",
+        "select 1_000",
+        "select 0x10",
+        "select 1234::numeric(3, -2)",
+        "select 'a'\n'b'",
+        "select (select xmin from t limit 1) from (select 1 as xmin) s",
+        "select (select public.t.a from u t limit 1) from t",
+        "select (select t) from t",
+        "select t.count from t",
+        "select * from pg_stat_activity",
+        "update t set a = 5 returning old.a, new.a",
+        "select (select 1 where t.a = 1) from t group by (select 1 where t.a = 1)",
+        "prepare p as select $1",
+        "copy t from stdin (on_error ignore)"
+      })
+  void validSqlThatTidemarkLacksIsUnsupported(String sql) {
+    Outcome.Failure failure = assertInstanceOf(Outcome.Failure.class, Referee.tidemark().run(Step.of(sql)));
+    assertEquals("0A000", failure.state(), failure.message());
+  }
+
+  @Test
+  void respelledAndMutatedStatementsNeverMeanSomethingElse() {
+    Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
+    List<String> wrong = new ArrayList<>();
+    long[] seeds = Scenario.seeds(6);
+    for (long seed : seeds) {
+      Dice dice = new Dice(seed);
+      for (int i = 0; i < STATEMENTS_PER_SEED; i++) {
+        String sql = statement(dice);
+        Ruling ruling = referee.judge(sql);
+        counts.merge(ruling.verdict(), 1, Integer::sum);
+        if (ruling.verdict() == Verdict.WRONG) {
+          wrong.add("seed " + seed + ": " + describe(sql, ruling));
+        }
+      }
+    }
+    System.out.println(counts);
+    wrong.sort(Comparator.comparingInt(String::length));
+    assertTrue(wrong.isEmpty(), String.join("\n", wrong.stream().limit(200).toList()));
+    int answered = counts.get(Verdict.SAME_ANSWER);
+    assertTrue(answered * 5 > seeds.length * STATEMENTS_PER_SEED, "too few were answered");
+    assertTrue(counts.get(Verdict.UNSUPPORTED) * 4 < answered, "too many were unsupported");
+  }
+
+  private static String statement(Dice dice) {
+    boolean fromCorpus = dice.percent(65);
+    Respelling text =
+        new Respelling(fromCorpus ? dice.pick(corpus) : new Shadows(dice).query(), keywords, dice);
+    for (int left = dice.between(0, fromCorpus ? 2 : 1); left > 0; left--) {
+      text.respell();
+    }
+    for (int left = dice.percent(fromCorpus ? 60 : 15) ? dice.pick(List.of(1, 1, 2)) : 0; left > 0; left--) {
+      text.mutate();
+    }
+    return text.text();
+  }
+
+  private static void assertVerdict(String sql, Verdict... allowed) {
+    Ruling ruling = referee.judge(sql);
+    assertTrue(Set.of(allowed).contains(ruling.verdict()), () -> describe(sql, ruling));
+  }
+
+  private static String describe(String sql, Ruling ruling) {
+    return "%s\n    PostgreSQL: %.400s\n    Tidemark:   %.400s"
+        .formatted(sql.replace("\n", "\\n"), ruling.expected().toString().replace('\n', ' '), ruling.actual());
+  }
+}
