@@ -183,7 +183,7 @@ final class CompiledBlock {
       case Literal literal -> Operators.constant(literal.value());
       case Parameter parameter -> compiler.parameter(parameter.number());
       case ColumnName column -> scope.resolve(column);
-      case Cast cast -> Functions.cast(term(cast.operand()), cast.type());
+      case Cast cast -> cast(cast);
       case Quantified test ->
           Operators.quantified(test.operator(), test.all(), term(test.left()), term(test.array()));
       case Subquery subquery -> firstColumn(compiler.select(subquery.select(), scope));
@@ -198,6 +198,15 @@ final class CompiledBlock {
       case Call call -> Functions.call(call.name(), terms(call.arguments()));
       case Operation operation -> Operators.apply(operation.name(), terms(operation.operands()));
     };
+  }
+
+  private Term cast(Cast cast) {
+    Term term = Functions.cast(term(cast.operand()), cast.type());
+    // Tools also name system tables that are lacking here, in conditions that no row reaches.
+    if (cast.operand() instanceof Literal(String name) && cast.type().equals("regclass") && !name.startsWith("pg_")) {
+      compiler.checkFirst(term);
+    }
+    return term;
   }
 
   /** A set-returning call among the outputs is one more source, shared by equal calls. */

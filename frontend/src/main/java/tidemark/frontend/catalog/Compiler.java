@@ -20,6 +20,7 @@ final class Compiler {
   private static final int MAX_DEPTH = 200;
 
   private final List<SqlType> parameterTypes;
+  private final List<Term> checks = new ArrayList<>();
   private int sources;
   private int terms;
   private int depth;
@@ -31,6 +32,15 @@ final class Compiler {
 
   List<SqlType> parameterTypes() {
     return parameterTypes;
+  }
+
+  /** Notes a constant that fails the statement even if no row needs it. */
+  void checkFirst(Term constant) {
+    checks.add(constant);
+  }
+
+  List<Term> checks() {
+    return checks;
   }
 
   int sourceCount() {

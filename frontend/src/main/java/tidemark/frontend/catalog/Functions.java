@@ -62,17 +62,16 @@ final class Functions {
     define("pg_is_other_temp_schema pg_relation_is_publishable", BOOLEAN, 1, (_, _) -> false);
     // No table is a partition.
     define("pg_partition_ancestors", TEXT, 1, (_, _) -> null);
-    // There are no comments, and a cache does not know the sizes.
+    // There are no comments.
     define("obj_description col_description shobj_description", TEXT, 1, (_, _) -> null);
+    // PostgreSQL gives 0 for a relation that has no file of its own, and here none has.
     define(
-        "pg_table_size pg_relation_size pg_total_relation_size", SqlType.BIGINT, 1, (_, _) -> null);
-    define(
-        "pg_size_pretty",
-        TEXT,
-        1,
-        (_, _) -> {
-          throw unknown("pg_size_pretty of a number");
+        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size", SqlType.BIGINT, 1,
+        (run, v) -> {
+          SchemaObjects objects = run.tables.objects();
+          return objects.nameOf(integer(objects.regclass(v[0]))) == null ? null : (Object) 0L;
         });
+    define("pg_size_pretty", TEXT, 1, (_, v) -> prettySize(integer(v[0])));
     define("pg_get_expr", TEXT, 2, (_, v) -> v[0]);
     define(
         "pg_get_indexdef",
@@ -271,6 +270,13 @@ final class Functions {
     String to = text(values[2]);
     run.charge(text.length() * (1L + from.length() + to.length()));
     return from.isEmpty() ? text : text.replace(from, to);
+  }
+
+  private static String prettySize(long bytes) {
+    if (bytes < 0 || bytes >= 10 * 1024) {
+      throw unknown("pg_size_pretty of " + bytes);
+    }
+    return bytes + " bytes";
   }
 
   private static String trim(String text, String characters) {

@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 import static tidemark.frontend.catalog.SchemaObjects.oid;
 import static tidemark.frontend.catalog.SystemTable.empty;
 
+import tidemark.sql.ResultColumn;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import tidemark.sql.Table;
  * PostgreSQL's.
  */
 final class PgCatalog {
+  private static final int PUBLIC = 2200;
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
@@ -47,7 +49,7 @@ final class PgCatalog {
               new SystemTable(
                   """
               oid:int relname relkind relam:int relnatts:int2 relchecks:int2 relhasindex:bool
-              relreplident relnamespace:int=2200 relowner:int=10 reloftype:int=0 reltablespace:int=0
+              relreplident relnamespace:int relowner:int=10 reloftype:int=0 reltablespace:int=0
               relpages:int=0 reltuples:int=-1 reltoastrelid:int=0 relpersistence=p
               relhasrules:bool=f relhastriggers:bool=f relhassubclass:bool=f relrowsecurity:bool=f
               relforcerowsecurity:bool=f relispartition:bool=f relacl:text[]=null
@@ -147,8 +149,8 @@ final class PgCatalog {
   }
 
   private static void namespaces(SystemTables tables, Sink out) {
-    out.row(11, "pg_catalog");
-    out.row(2200, "public");
+    out.row(OwnRelations.NAMESPACE, "pg_catalog");
+    out.row(PUBLIC, "public");
     out.row(13_000, "information_schema");
   }
 
@@ -164,11 +166,19 @@ final class PgCatalog {
             width,
             stored.table().checks().size(),
             true,
-            "d");
+            "d", PUBLIC);
       } else {
-        out.row(stored.oid(), stored.name(), "i", BTREE, width, 0, false, "n");
+        out.row(stored.oid(), stored.name(), "i", BTREE, width, 0, false, "n", PUBLIC);
       }
     }
+    for (OwnRelations.Own own : OwnRelations.ALL) {
+      out.row(own.oid(), own.name(), own.isView() ? "v" : "r", own.isView() ? 0 : HEAP,
+          columnsOf(own).size(), 0, false, "n", OwnRelations.NAMESPACE);
+    }
+  }
+
+  private static List<ResultColumn> columnsOf(OwnRelations.Own own) {
+    return SystemTables.relation(null, own.name()).columns();
   }
 
   private static void attributes(SystemTables tables, Sink out) {
@@ -195,6 +205,14 @@ final class PgCatalog {
             identity,
             collation(type),
             storage(type));
+      }
+    }
+    for (OwnRelations.Own own : OwnRelations.ALL) {
+      int number = 0;
+      for (ResultColumn column : columnsOf(own)) {
+        SqlType type = column.type();
+        out.row(own.oid(), column.name(), type.oid(), type.length(), ++number, -1, false, false, "",
+            collation(type), storage(type));
       }
     }
   }

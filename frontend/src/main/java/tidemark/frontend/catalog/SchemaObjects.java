@@ -21,7 +21,6 @@ final class SchemaObjects {
   private static final long FIRST_OID = 16_384;
 
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
-  private static final Named PG_CLASS = new Named(1259, "pg_class");
 
   /** A row of {@code pg_class}: a table, or one of its indexes. */
   record Stored(long oid, Table table, @Nullable Index index) {
@@ -143,8 +142,15 @@ final class SchemaObjects {
       return found;
     }
     long oid = Datums.integer(oidOrName);
+    String name = nameOf(oid);
+    return new Named(oid, name == null ? Long.toString(oid) : quote(name));
+  }
+
+  /** Null if there is no such relation. */
+  @Nullable String nameOf(long oid) {
     Stored stored = relations.get(oid);
-    return new Named(oid, stored == null ? Long.toString(oid) : quote(stored.name()));
+    OwnRelations.Own own = OwnRelations.withOid(oid);
+    return stored != null ? stored.name() : own != null ? own.name() : null;
   }
 
   /** The relation whose name is written so, or null. */
@@ -160,10 +166,11 @@ final class SchemaObjects {
         return new Named(stored.oid(), quote(name));
       }
     }
-    if (name.startsWith("pg_") && !name.equals(PG_CLASS.name())) {
+    OwnRelations.Own own = OwnRelations.named(name);
+    if (own == null && name.startsWith("pg_")) {
       throw Datums.unsupported("the oid of " + name);
     }
-    return name.equals(PG_CLASS.name()) ? PG_CLASS : null;
+    return own == null ? null : new Named(own.oid(), name);
   }
 
   private void add(Constraint constraint) {

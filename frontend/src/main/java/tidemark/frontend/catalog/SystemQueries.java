@@ -20,7 +20,7 @@ import tidemark.sql.SessionFunctions;
 public final class SystemQueries {
   private static final int MAX_CHARS = 64 * 1024;
 
-  private record Compiled(List<SqlType> parameterTypes, Relation relation, int sources)
+  private record Compiled(List<SqlType> parameterTypes, Relation relation, int sources, List<Term> checks)
       implements SystemQuery {
     @Override
     public List<ResultColumn> columns() {
@@ -34,6 +34,7 @@ public final class SystemQueries {
         SessionFunctions session,
         List<String> settingNames) {
       Run run = new Run(new SystemTables(catalog, session, settingNames), arguments, sources);
+      checks.forEach(check -> check.evaluate(run));
       List<@Nullable Object[]> rows = new ArrayList<>();
       for (@Nullable Object[] row : relation.rows().apply(run)) {
         @Nullable Object[] typed = new Object[columns().size()];
@@ -60,7 +61,7 @@ public final class SystemQueries {
     }
     Compiler compiler = new Compiler(declaredTypes);
     Relation relation = compiler.select(Parser.parse(lexemes), null);
-    return new Compiled(compiler.parameterTypes(), relation, compiler.sourceCount());
+    return new Compiled(compiler.parameterTypes(), relation, compiler.sourceCount(), compiler.checks());
   }
 
   /** Every statement passes this test, so it looks only beside underscores. */

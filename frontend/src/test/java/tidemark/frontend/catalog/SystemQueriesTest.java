@@ -38,7 +38,7 @@ class SystemQueriesTest {
           """
           select string_agg ( attname || '!' , ',' ) , format_type ( max ( atttypid ) , null )
           from ( select * from pg_attribute ) a , unnest ( array ( select 1 ) ) u
-          where exists ( select 1 ) and attname like $1 group by attrelid""");
+          where exists ( select 1 ) and attname like $1 and attrelid > 16383 group by attrelid""");
 
   private final MemoryTables tables = new MemoryTables();
 
@@ -64,6 +64,25 @@ class SystemQueriesTest {
     assertEquals("[t_pkey, 2, null][t, 2, t]", run(QUERIES.get(0)));
     assertEquals("[2, 1, 1][1, 1, 2][1, 2, 3]", run(QUERIES.get(1)));
     assertEquals("[a!,b!, character varying][b!,a!, character varying]", run(QUERIES.get(2)));
+  }
+
+  @Test
+  void everyTableOfPgCatalogListsItselfAndItsColumns() {
+    PgCatalog.TABLES.forEach(
+        (name, table) ->
+            assertEquals(
+                "[%s, pg_catalog, %d]".formatted(name, table.columns().size()),
+                run("""
+                    select c.oid::regclass::text, nspname, count(*) from pg_class c
+                    join pg_namespace n on n.oid = relnamespace join pg_attribute on attrelid = c.oid
+                    where c.oid = '%s'::regclass group by 1, 2""".formatted(name))));
+  }
+
+  @Test
+  void onlyARelationThatDoesNotExistHasNoSize() {
+    assertEquals(
+        "[0 bytes, null]",
+        run("select pg_size_pretty(pg_relation_size(oid)), pg_relation_size(7) from pg_class where relname = 't'"));
   }
 
   @Test
@@ -95,6 +114,7 @@ class SystemQueriesTest {
           0A000; select relname from pg_class offset 1
           0A000; select 1 from pg_class where relname ~ '(?i)T'
           42P01; select 1 from pg_class where oid = 'nosuch'::regclass
+          42P01; select 1 from pg_description where objoid = 'nosuch'::regclass
           54000; select 1 from pg_type a, pg_type b, pg_type c, pg_type d, pg_type e, pg_type f
           54000; select 1 from pg_class, generate_series(1, 9223372036854775807) s
           """)
