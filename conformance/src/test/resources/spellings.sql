@@ -25,7 +25,8 @@ select a as id , id as a from t order by id desc , a
 select a as id from t order by t . id desc limit 2 offset 1
 select - id as id from t order by id + 0 offset 1 rows fetch first 2 rows only
 select id from t order by - - 1 desc fetch next row only
-select 1 as a , 1 as a from t order by a
+select id as a , id as a from t order by a
+select id from ( select id , 1 / a as n from t ) s where exists ( select distinct ( select id from u ) )
 select a % 2 as b , count ( * ) from t group by b having count ( * ) > 0
 select a % 2 as a , count ( distinct s ) from t group by a order by 1 nulls first , 2
 select a + 1 , sum ( id ) from t group by a + 1 having a + 1 > 1
@@ -68,7 +69,9 @@ select * from generate_series ( null , null )
 select * from ( t )
 select 1 day
 select 1 is distinct from 2 is null
-select 'a' = any ( ( select array [ 'a' ] ) )
+select s like 'a' escape from t
+select + a from t group by - a
+select a from t group by + a
 alter table t add column xmin int
 alter table t add constraint t_pkey check ( id > 0 )
 alter table t add constraint k check ( id > 0 ) , add constraint k unique ( id )

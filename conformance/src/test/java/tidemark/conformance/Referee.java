@@ -84,7 +84,9 @@ final class Referee {
     if (actual.getFirst() instanceof Failure ours) {
       return expected.getFirst() instanceof Failure theirs
           ? ofErrors(theirs, ours)
-          : ours.state().equals(SqlState.FEATURE_NOT_SUPPORTED) ? Verdict.UNSUPPORTED : Verdict.WRONG;
+          : ours.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
+              ? Verdict.UNSUPPORTED
+              : Verdict.WRONG;
     }
     if (expected.getFirst() instanceof Failure theirs) {
       return theirs.dependsOnData() && step.isQuery() ? Verdict.UNDECIDED : Verdict.WRONG;

@@ -45,15 +45,19 @@ final class Respelling {
       tokens.remove(at);
     } else if (token.matches("[a-z_]\\w*")) {
       String upper = token.toUpperCase(Locale.ROOT);
-      tokens.set(at, dice.pick(upper, '"' + token + '"', "pg_catalog." + token, "U&\"" + token + '"'));
+      tokens.set(
+          at, dice.pick(upper, '"' + token + '"', "pg_catalog." + token, "U&\"" + token + '"'));
     } else if (token.matches("\\d+")) {
       tokens.set(
-          at, dice.pick("0#", "#.", "#.0", "#e0", "'#'", "+ #", "- - #", "0x#", "0_#", "int '#'").replace("#", token));
+          at,
+          dice.pick("0#", "#.", "#.0", "#e0", "'#'", "+ #", "- - #", "0x#", "0_#", "int '#'")
+              .replace("#", token));
     } else if (token.startsWith("'")) {
       String inside = token.substring(1, token.length() - 1);
       tokens.set(
           at,
-          dice.pick("e'#'", "$$#$$", "$q$#$q$", "'#'\n''", "n'#'", "u&'#'", "text '#'").replace("#", inside));
+          dice.pick("e'#'", "$$#$$", "$q$#$q$", "'#'\n''", "n'#'", "u&'#'", "text '#'")
+              .replace("#", inside));
     }
   }
 
@@ -92,7 +96,9 @@ final class Respelling {
   private void parenthesize(int from) {
     int end = from;
     int depth = 0;
-    for (int left = dice.pick(List.of(1, 1, 1, 3, 5)); end < tokens.size() && (left > 0 || depth > 0); left--) {
+    for (int left = dice.pick(List.of(1, 1, 1, 3, 5));
+        end < tokens.size() && (left > 0 || depth > 0);
+        left--) {
       depth += tokens.get(end).equals("(") ? 1 : tokens.get(end).equals(")") ? -1 : 0;
       end++;
     }

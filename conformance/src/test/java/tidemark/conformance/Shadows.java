@@ -39,7 +39,8 @@ final class Shadows {
     String first = relation(depth);
     return switch (dice.between(0, 9)) {
       case 0 -> first + " , " + relation(depth);
-      case 1 -> from(0) + dice.maybe(50, " left") + " join " + relation(depth) + " on " + condition(0);
+      case 1 ->
+          from(0) + dice.maybe(50, " left") + " join " + relation(depth) + " on " + condition(0);
       case 2 -> from(0) + dice.maybe(50, " left") + " join " + first + " using ( " + name() + " )";
       default -> first;
     };
@@ -57,7 +58,8 @@ final class Shadows {
   private String condition(int depth) {
     return switch (depth > 0 ? dice.between(0, 3) : 0) {
       case 1 -> dice.maybe(30, "not ") + "exists ( " + select(depth - 1, 1) + " )";
-      case 2 -> value(0) + dice.pick(" in", " not in", " > all") + " ( " + select(depth - 1, 1) + " )";
+      case 2 ->
+          value(0) + dice.pick(" in", " not in", " > all") + " ( " + select(depth - 1, 1) + " )";
       default -> value(depth) + dice.pick(" = ", " < ", " <> ") + value(0);
     };
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 import tidemark.sql.Node.Subquery.Use;
 import tidemark.sql.Operation.Binary;
 import tidemark.sql.Operation.Unary;
@@ -67,8 +68,7 @@ final class Binder {
 
   Expr compare(Comparison comparison, Expr left, Expr right) {
     SqlType type = Coercion.operandType(left.type(), comparison.symbol(), right.type());
-    return new Condition.Compare(
-        comparison, comparable(left, type), comparable(right, type));
+    return new Condition.Compare(comparison, comparable(left, type), comparable(right, type));
   }
 
   private Expr comparable(Expr value, SqlType type) {
@@ -83,7 +83,8 @@ final class Binder {
   private static Expr strict(Expr operation) {
     List<Expr> operands = operation.operands();
     boolean mayFail =
-        operands.stream().anyMatch(each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW));
+        operands.stream()
+            .anyMatch(each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW));
     return mayFail && operands.stream().anyMatch(Binder::isNull)
         ? new Scalar.KnownNull(operation)
         : operation;
@@ -112,11 +113,12 @@ final class Binder {
           new Expr.Constant(value, value == null ? SqlType.UNKNOWN : Literals.typeOf(value));
       case Node.Parameter(int index) -> compilation.parameter(index);
       case Node.ColumnName name -> scope.resolve(name);
-      case Node.Star _ -> throw Errors.syntaxNear("syntax error", "*");
+      case Node.Star _ -> throw Errors.unsupported("* as the argument of anything but count");
       case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
-      case Node.Signed node -> operators().signed(node.negative(), bind(node.operand()));
+      case Node.Signed node -> signed(node);
       case Node.Infix node -> strict(infix(node));
-      case Node.Compare node -> strict(compare(node.comparison(), bind(node.left()), bind(node.right())));
+      case Node.Compare node ->
+          strict(compare(node.comparison(), bind(node.left()), bind(node.right())));
       case Node.Quantified node -> quantified(node);
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
@@ -141,6 +143,12 @@ final class Binder {
 
   private Operators operators() {
     return new Operators(compilation);
+  }
+
+  private Expr signed(Node.Signed node) {
+    Expr value = operators().signed(node.negative(), bind(node.operand()));
+    // A plus sign changes no value, but +a is not a where expressions must match.
+    return node.negative() ? value : new Scalar.Cast(value, value.type(), TypeModifier.NONE, false);
   }
 
   private Expr infix(Node.Infix node) {
@@ -311,7 +319,9 @@ final class Binder {
     Selection selection = new SelectPlanner(compilation, inner, node.select()).plan(List.of());
     compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
-    if (node.use() != Use.EXISTS) {
+    if (node.use() == Use.EXISTS) {
+      selection = selection.forExistence();
+    } else {
       if (selection.columns().size() > 1) {
         throw Errors.syntax("subquery must return only one column");
       }

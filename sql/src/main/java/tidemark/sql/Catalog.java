@@ -55,9 +55,6 @@ public final class Catalog {
   /** Like {@link #table}, but throws 42P01 if there is none. */
   public Table requireTable(String name) {
     Table table = table(name);
-    if (table == null && name.startsWith("pg_")) {
-      throw Errors.unsupported("the system table " + name + " in this statement");
-    }
     if (table == null) {
       throw new SqlException("42P01", "relation \"" + name + "\" does not exist");
     }

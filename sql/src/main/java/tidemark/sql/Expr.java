@@ -1,11 +1,11 @@
 package tidemark.sql;
 
-import tidemark.core.SqlException;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 
 /**

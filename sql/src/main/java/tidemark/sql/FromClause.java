@@ -1,10 +1,10 @@
 package tidemark.sql;
 
-import tidemark.core.SqlException;
-import tidemark.core.SqlType;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
 import tidemark.sql.Command.From;
 import tidemark.sql.Command.Join;
 
@@ -56,7 +56,11 @@ final class FromClause {
       List<Expr> sides = List.of(shared(joined, name), shared(Scope.of(relation), name));
       DeclaredType type = DeclaredType.of(Coercion.resultType(sides, "JOIN/USING"));
       equalities.add(binder.compare(Comparison.EQUAL, sides.getFirst(), sides.getLast()));
-      merged.add(new Scope.Field(name, compilation.coercion.explicit(sides.getFirst(), type)));
+      // Equal values can be written differently. An inner join shows a side that needs no cast.
+      boolean showsRight = item.join() == Join.INNER && sides.getFirst().type() != type.type();
+      Expr shown =
+          showsRight && sides.getLast().type() == type.type() ? sides.getLast() : sides.getFirst();
+      merged.add(new Scope.Field(name, compilation.coercion.explicit(shown, type)));
     }
     joined.add(relation);
     joined.merge(merged);
@@ -73,10 +77,10 @@ final class FromClause {
   private Relation relation(From item, Scope joined) {
     Relation relation =
         switch (item.origin()) {
-          case Command.NamedTable(String name) ->
-              compilation.relation(compilation.catalog.requireTable(name), item.alias());
+          case Command.NamedTable(String name) -> compilation.relation(table(name), item.alias());
           case Command.DerivedTable(Command.Select select) -> derived(select, item.alias());
-          case Command.GenerateSeries(List<Node> arguments) -> series(arguments, item.alias(), joined);
+          case Command.GenerateSeries(List<Node> arguments) ->
+              series(arguments, item.alias(), joined);
         };
     List<ResultColumn> columns = new ArrayList<>(relation.columns());
     List<String> aliases = item.columnAliases();
@@ -88,6 +92,13 @@ final class FromClause {
     }
     return new Relation(
         item.alias(), relation.firstSlot(), columns, relation.table(), relation.source());
+  }
+
+  private Table table(String name) {
+    if (name.startsWith("pg_") && compilation.catalog.table(name) == null) {
+      throw Errors.unsupported("the system table " + name + " in this statement");
+    }
+    return compilation.catalog.requireTable(name);
   }
 
   private Relation derived(Command.Select select, String alias) {
@@ -106,7 +117,9 @@ final class FromClause {
       throw Errors.unsupported("a function in FROM that uses an earlier table's columns");
     }
     if (given.size() > 1
-        && given.stream().map(Expr::type).allMatch(Set.of(SqlType.UNKNOWN, SqlType.SMALLINT)::contains)) {
+        && given.stream()
+            .map(Expr::type)
+            .allMatch(Set.of(SqlType.UNKNOWN, SqlType.SMALLINT)::contains)) {
       throw new SqlException("42725", "function generate_series is not unique for these types");
     }
     List<Expr> bounds = new Functions(compilation, "generate_series", given).series();

@@ -139,7 +139,7 @@ final class JoinPlan {
     Relation relation = step.input().relation();
     Access access = step.access();
     if (access == null) {
-      return Objects.requireNonNull(relation.source()).filtered(conditions);
+      return Objects.requireNonNull(relation.source()).needing(used).filtered(conditions);
     }
     List<Expr> unsettled = new ArrayList<>(rangesFirst(conditions, access));
     access.restrictions().stream()

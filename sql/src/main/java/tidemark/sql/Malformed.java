@@ -37,8 +37,8 @@ import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /**
- * Recognizes common slips that no version of PostgreSQL takes. It may miss any, but must never claim
- * valid SQL.
+ * Recognizes common slips that no version of PostgreSQL takes. It may miss any, but must never
+ * claim valid SQL.
  */
 final class Malformed {
   private static final Set<Integer> NUMBERS = Set.of(INTEGER, DECIMAL);
@@ -74,7 +74,9 @@ final class Malformed {
     return depth != 0;
   }
 
-  /** Only a select list can end where the grammar wants more: it can be empty, or end in a label. */
+  /**
+   * Only a select list can end where the grammar wants more: it can be empty, or end in a label.
+   */
   private boolean isCutShort() {
     int last = tokens.size() - 1;
     boolean endsInWord = type(last) == NILADIC || type(last) == RESERVED || type(last) >= ALL;

@@ -109,11 +109,15 @@ final class NodeBuilder {
           : compareRows(comparison, left, row(tree.right));
     }
     Node right =
-        tree.select() != null ? subquery(tree.select(), Use.ROWS) : asSet(expression(tree.expression()));
+        tree.select() != null
+            ? subquery(tree.select(), Use.ROWS)
+            : asSet(expression(tree.expression()));
     return new Node.Quantified(comparison, tree.ALL() != null, membership(tree.left), right);
   }
 
-  /** After {@code IN}, {@code ANY} or {@code ALL}, a subquery is a set in any number of parentheses. */
+  /**
+   * After {@code IN}, {@code ANY} or {@code ALL}, a subquery is a set in any number of parentheses.
+   */
   private static Node asSet(Node node) {
     return node instanceof Node.Subquery(Command.Select select, Use use) && use == Use.SCALAR
         ? new Node.Subquery(select, Use.ROWS)
@@ -177,7 +181,9 @@ final class NodeBuilder {
     } else if (tree.IN() != null) {
       List<Node> items = expressions(tree.expressions().expression());
       node =
-          items.size() == 1 && items.getFirst() instanceof Node.Subquery(_, Use use) && use == Use.SCALAR
+          items.size() == 1
+                  && items.getFirst() instanceof Node.Subquery(_, Use use)
+                  && use == Use.SCALAR
               ? new Node.Quantified(Comparison.EQUAL, false, operand, asSet(items.getFirst()))
               : new Node.InList(operand, items);
     } else {
@@ -232,7 +238,10 @@ final class NodeBuilder {
       case DefaultValueContext _ -> new Node.Default();
       case NiladicContext _ ->
           new Node.FunctionCall(Literals.name(tree.getStart().getText()), List.of(), false);
-      case IntervalContext interval -> new Node.Interval(Literals.string(interval.STRING().getText()), Trees.optionalName(interval.intervalField()));
+      case IntervalContext interval ->
+          new Node.Interval(
+              Literals.string(interval.STRING().getText()),
+              Trees.optionalName(interval.intervalField()));
       case TypedLiteralContext typed ->
           new Node.Cast(
               atom(tree.getStop()),

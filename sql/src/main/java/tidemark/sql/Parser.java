@@ -31,12 +31,23 @@ final class Parser {
           .build(Parser::parseAfresh);
 
   /** A statement, with its tree if it is one that is planned. */
-  record Syntax(Statement statement, @Nullable Command command) {}
+  record Syntax(Statement statement, @Nullable Command command, Spelling spelling) {}
 
   private Parser() {}
 
   static Syntax parse(Shape shape) {
     return CACHE.get(shape);
+  }
+
+  /**
+   * Parses what a client sent.
+   *
+   * @param lifted whether its parameters stand for literals
+   */
+  static Statement admit(Shape shape, boolean lifted) {
+    Syntax syntax = parse(shape);
+    syntax.spelling.require(lifted);
+    return syntax.statement;
   }
 
   /** Parses the text of a default or of a check. */
@@ -46,8 +57,7 @@ final class Parser {
 
   private static Syntax parseAfresh(Shape shape) {
     SqlGrammar.StatementContext statement = run(shape.sql(), SqlGrammar::root).statement();
-    Spelling.check(statement);
-    return new StatementBuilder(shape).build(statement);
+    return new StatementBuilder(shape, new Spelling(statement, shape)).build(statement);
   }
 
   private static <T> T run(String sql, Function<SqlGrammar, T> rule) {

@@ -14,8 +14,8 @@ import tidemark.sql.grammar.SqlGrammar;
 
 /**
  * Explains why the grammar stopped at a token. The statement is unsupported, unless it is certain
- * that PostgreSQL would refuse it too. The tables of constructs only give the message a name, so one
- * that is missing from them still gives 0A000.
+ * that PostgreSQL would refuse it too. The tables of constructs only give the message a name, so
+ * one that is missing from them still gives 0A000.
  */
 final class Rejections {
   private static final Set<String> COMMANDS =
@@ -23,7 +23,7 @@ final class Rejections {
           "ANALYSE ANALYZE CALL CHECKPOINT CLOSE CLUSTER COMMENT DECLARE DO EXECUTE FETCH GRANT"
               + " IMPORT LISTEN LOAD LOCK MERGE MOVE NOTIFY PREPARE REASSIGN REFRESH REINDEX"
               + " RELEASE REVOKE SAVEPOINT SECURITY TABLE UNLISTEN VACUUM VALUES WITH"
- + " REPACK WAIT");
+              + " REPACK WAIT");
 
   private static final Set<String> DEFINING = words("CREATE ALTER DROP");
   private static final Set<String> OBJECTS =
@@ -31,7 +31,7 @@ final class Rejections {
           "AGGREGATE CAST COLLATION DATABASE DOMAIN EXTENSION FUNCTION GROUP INDEX LANGUAGE"
               + " OPERATOR OWNED POLICY PROCEDURE PUBLICATION ROLE ROUTINE RULE SCHEMA SEQUENCE"
               + " SERVER STATISTICS SUBSCRIPTION SYSTEM TABLESPACE TRIGGER TYPE USER VIEW"
- + " ACCESS ASSERTION CONVERSION LARGE PROCEDURAL PROPERTY TRANSFORM TRUSTED");
+              + " ACCESS ASSERTION CONVERSION LARGE PROCEDURAL PROPERTY TRANSFORM TRUSTED");
 
   /** Words that only begin the name of a kind of object, as in {@code MATERIALIZED VIEW}. */
   private static final Set<String> QUALIFIERS =

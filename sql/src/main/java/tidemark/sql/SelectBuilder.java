@@ -1,16 +1,16 @@
 package tidemark.sql;
 
-import tidemark.sql.grammar.SqlGrammar;
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Command.From;
 import tidemark.sql.Command.Item;
 import tidemark.sql.Command.Join;
+import tidemark.sql.grammar.SqlGrammar;
 import tidemark.sql.grammar.SqlGrammar.FromItemContext;
 import tidemark.sql.grammar.SqlGrammar.JoinContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
@@ -57,7 +57,8 @@ final class SelectBuilder {
     List<From> from = new ArrayList<>();
     Set<String> named = new HashSet<>();
     tree.lock().forEach(lock -> lock.name().forEach(name -> named.add(Trees.name(name))));
-    boolean locksAll = lockedFromOutside || tree.lock().stream().anyMatch(lock -> lock.OF() == null);
+    boolean locksAll =
+        lockedFromOutside || tree.lock().stream().anyMatch(lock -> lock.OF() == null);
     Predicate<String> locked = alias -> locksAll || named.contains(alias);
     tree.fromItem().forEach(item -> addFromItem(item, locked, from));
     checkLocked(named, locked, from);
@@ -98,7 +99,9 @@ final class SelectBuilder {
     return tree == null ? null : nodes.expression(tree.expression());
   }
 
-  /** All that a transaction reads is checked at its commit, so this only refuses as PostgreSQL does. */
+  /**
+   * All that a transaction reads is checked at its commit, so this only refuses as PostgreSQL does.
+   */
   private static void checkLocked(Set<String> named, Predicate<String> locked, List<From> from) {
     for (String name : named) {
       if (from.stream().noneMatch(relation -> relation.alias().equals(name))) {
@@ -160,7 +163,11 @@ final class SelectBuilder {
   }
 
   private From relation(
-      RelationContext written, Predicate<String> locked, Join join, @Nullable Node on, List<String> using) {
+      RelationContext written,
+      Predicate<String> locked,
+      Join join,
+      @Nullable Node on,
+      List<String> using) {
     Command.Origin origin;
     String alias = Trees.optionalName(written.name());
     RelationContext tree = withinParentheses(written);

@@ -235,6 +235,10 @@ final class SelectPlanner {
         if (columns.get(i).name().equals(name.column())) {
           if (found >= 0 && !values.get(found).equals(values.get(i))) {
             refuseToMatchSubqueries(values.get(found), values.get(i));
+            if (hasArgument(values.get(found)) && hasArgument(values.get(i))) {
+              // They may be equal literals, which have become different parameters.
+              throw Errors.unsupported(clause + " a name that two columns with constants have");
+            }
             throw Errors.of("42702", "%s \"%s\" is ambiguous", clause, name.column());
           }
           found = i;
@@ -242,6 +246,11 @@ final class SelectPlanner {
       }
     }
     return found;
+  }
+
+  private static boolean hasArgument(Expr value) {
+    return value instanceof Expr.Argument
+        || value.operands().stream().anyMatch(SelectPlanner::hasArgument);
   }
 
   private Expr count(@Nullable Node node, String clause) {

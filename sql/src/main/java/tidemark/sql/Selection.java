@@ -1,6 +1,7 @@
 package tidemark.sql;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -128,15 +129,31 @@ final class Selection {
   /** Its rows as those of a relation with slots of its own. */
   Relation asRelation(Compilation compilation, String alias) {
     int firstSlot = compilation.newSlots(columns.size());
-    Source rows =
-        (run, sink) ->
-            forEach(
-                run,
-                row -> {
-                  System.arraycopy(row, 0, run.slots, firstSlot, columns.size());
-                  return sink.accept();
-                });
-    return new Relation(alias, firstSlot, columns, null, rows);
+    return new Relation(alias, firstSlot, columns, null, new Derived(this, firstSlot));
+  }
+
+  /** One that has a row just when this has, and computes as little as it can. */
+  Selection forExistence() {
+    boolean skipsNone = offset instanceof Expr.Constant constant && constant.value() == null;
+    return distinct && !skipsNone
+        ? this
+        : new Selection(List.of(), source, List.of(), false, List.of(), limit, offset);
+  }
+
+  /** The same with nulls in the other columns, so that a value which nothing reads cannot fail. */
+  Selection needing(BitSet positions) {
+    if (distinct) {
+      return this;
+    }
+    List<Expr> kept = new ArrayList<>(List.of(values));
+    for (int i = 0; i < kept.size(); i++) {
+      int position = i;
+      boolean sorted = Arrays.stream(sortKeys).anyMatch(key -> key.position() == position);
+      if (!positions.get(i) && !sorted && !values[i].depends(Expr.ON_CHANCE)) {
+        kept.set(i, new Expr.Constant(null, values[i].type()));
+      }
+    }
+    return new Selection(columns, source, kept, false, List.of(sortKeys), limit, offset);
   }
 
   /** False if the sink stopped it. */
@@ -200,6 +217,24 @@ final class Selection {
       throw new SqlException(state, name + " must not be negative");
     }
     return count;
+  }
+
+  private record Derived(Selection selection, int firstSlot) implements Source {
+    @Override
+    public boolean forEach(Run run, Sink sink) {
+      return selection.forEach(
+          run,
+          row -> {
+            System.arraycopy(row, 0, run.slots, firstSlot, selection.columns.size());
+            return sink.accept();
+          });
+    }
+
+    @Override
+    public Source needing(BitSet slots) {
+      BitSet positions = slots.get(firstSlot, firstSlot + selection.columns.size());
+      return new Derived(selection.needing(positions), firstSlot);
+    }
   }
 
   private record DrivingKey() implements Expr {

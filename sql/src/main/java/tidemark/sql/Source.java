@@ -1,6 +1,7 @@
 package tidemark.sql;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -21,6 +22,11 @@ interface Source {
 
   /** A source of the same rows to be run many times, which may remember them in this memory. */
   default Source forRepeatedUse(Run.Memory memory) {
+    return this;
+  }
+
+  /** The same rows, in which any slot but these may be left null. */
+  default Source needing(BitSet slots) {
     return this;
   }
 

@@ -1,21 +1,25 @@
 package tidemark.sql;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
+import tidemark.core.SqlType;
 import tidemark.sql.grammar.SqlGrammar;
 import tidemark.sql.grammar.SqlGrammar.CallContext;
 import tidemark.sql.grammar.SqlGrammar.ColumnContext;
 import tidemark.sql.grammar.SqlGrammar.DeleteContext;
 import tidemark.sql.grammar.SqlGrammar.InsertContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
+import tidemark.sql.grammar.SqlGrammar.MembershipContext;
 import tidemark.sql.grammar.SqlGrammar.NegationContext;
 import tidemark.sql.grammar.SqlGrammar.NiladicContext;
 import tidemark.sql.grammar.SqlGrammar.OffsetContext;
@@ -31,16 +35,27 @@ import tidemark.sql.grammar.SqlGrammar.ValueContext;
 import tidemark.sql.grammar.SqlGrammar.ZoneContext;
 
 /**
- * Refuses what the grammar takes, but PostgreSQL refuses or reads in another way. It checks a
- * client's statement, and never an expression from the catalog, which must go on meaning what it did
- * when it was stored.
+ * Finds what the grammar takes, but PostgreSQL refuses or reads in another way. Only clients are
+ * refused: a statement in the log, or an expression in the catalog, may be from release 0.1.0.
  */
 final class Spelling {
   /** The unreserved words that label a column only after {@code AS}. */
   private static final Set<String> NEED_AS =
       Set.of(
-          "char", "character", "day", "filter", "hour", "minute", "month", "over", "precision",
-          "second", "varying", "within", "without", "year");
+          "char",
+          "character",
+          "day",
+          "filter",
+          "hour",
+          "minute",
+          "month",
+          "over",
+          "precision",
+          "second",
+          "varying",
+          "within",
+          "without",
+          "year");
 
   /** In quotes or after a schema these are not keywords, and could name a user's own objects. */
   private static final Set<String> KEYWORD_TYPES =
@@ -48,23 +63,53 @@ final class Spelling {
 
   private static final Set<String> KEYWORD_FUNCTIONS =
       Set.of(
-          "coalesce", "greatest", "least", "nullif", "current_timestamp", "localtimestamp",
-          "current_date", "current_catalog", "current_role", "user");
+          "coalesce",
+          "greatest",
+          "least",
+          "nullif",
+          "current_timestamp",
+          "localtimestamp",
+          "current_date",
+          "current_catalog",
+          "current_role",
+          "user");
 
   private final Set<String> aliases = new HashSet<>();
   private final Set<String> tablesAfterSchema = new HashSet<>();
 
-  private Spelling() {}
+  private final Shape shape;
+  private @Nullable SqlException refusal;
 
-  static void check(ParserRuleContext statement) {
-    Spelling spelling = new Spelling();
+  /** Whether it has {@code date $1}, which can only be what is left of {@code date '...'}. */
+  private boolean typesParameter;
+
+  Spelling(ParserRuleContext statement, Shape shape) {
+    this.shape = shape;
     Deque<ParserRuleContext> waiting = new ArrayDeque<>(List.of(statement));
-    while (!waiting.isEmpty()) {
-      ParserRuleContext rule = waiting.pop();
-      spelling.checkRule(rule);
-      rule.getRuleContexts(ParserRuleContext.class).forEach(waiting::push);
+    try {
+      while (!waiting.isEmpty()) {
+        ParserRuleContext rule = waiting.pop();
+        checkRule(rule);
+        rule.getRuleContexts(ParserRuleContext.class).forEach(waiting::push);
+      }
+      checkSchemas();
+    } catch (SqlException e) {
+      refusal = e;
     }
-    spelling.checkSchemas();
+  }
+
+  /**
+   * Fails unless a client may send the statement.
+   *
+   * @param lifted whether its parameters stand for literals
+   */
+  void require(boolean lifted) {
+    if (refusal != null) {
+      throw new SqlException(refusal.state(), Objects.requireNonNull(refusal.getMessage()));
+    }
+    if (typesParameter && !lifted) {
+      throw Errors.syntax("a type name cannot come before a parameter; use a cast");
+    }
   }
 
   private void checkRule(ParserRuleContext rule) {
@@ -85,12 +130,14 @@ final class Spelling {
       case ColumnContext tree -> checkColumn(tree.qualifiedName());
       case CallContext tree -> checkCall(tree);
       case TypeContext tree -> checkType(tree.typeName(), tree.zone());
-      case TypedLiteralContext tree -> checkType(tree.typeName(), tree.zone());
+      case TypedLiteralContext tree -> checkTypedLiteral(tree);
       default -> {}
     }
   }
 
-  /** {@code public.t.a} passes over an alias {@code t} to find the table, which scopes cannot do. */
+  /**
+   * {@code public.t.a} passes over an alias {@code t} to find the table, which scopes cannot do.
+   */
   private void checkSchemas() {
     if (tablesAfterSchema.stream().anyMatch(aliases::contains)) {
       throw Errors.unsupported("a schema before a name that is also an alias");
@@ -117,6 +164,19 @@ final class Spelling {
     if (item.name() != null && NEED_AS.contains(word(item.getStop()))) {
       throw near(item.getStop());
     }
+    if (item.name() != null
+        && item.getStop().getType() == SqlGrammar.ESCAPE
+        && endsInPattern(item.expression())) {
+      throw Errors.syntax("ESCAPE must be followed by a character");
+    }
+  }
+
+  private static boolean endsInPattern(ParseTree expression) {
+    ParseTree last = expression;
+    while (last.getChildCount() > 0 && !(last instanceof MembershipContext)) {
+      last = last.getChild(last.getChildCount() - 1);
+    }
+    return last instanceof MembershipContext test && (test.LIKE() != null || test.ILIKE() != null);
   }
 
   private void checkColumn(QualifiedNameContext column) {
@@ -174,6 +234,20 @@ final class Spelling {
       }
       if (call.ALL() != null || call.DISTINCT() != null) {
         throw near((call.ALL() != null ? call.ALL() : call.DISTINCT()).getSymbol());
+      }
+    }
+  }
+
+  private void checkTypedLiteral(TypedLiteralContext literal) {
+    checkType(literal.typeName(), literal.zone());
+    if (literal.PARAMETER() != null) {
+      typesParameter = true;
+      List<SqlType> types = shape.parameterTypes();
+      if (Literals.number(literal.getStop().getText().substring(1)) instanceof Long number
+          && number >= 1
+          && number <= types.size()
+          && types.get(number.intValue() - 1) != SqlType.UNKNOWN) {
+        throw near(literal.getStop());
       }
     }
   }

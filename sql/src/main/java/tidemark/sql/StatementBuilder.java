@@ -29,8 +29,10 @@ final class StatementBuilder {
   private static final String TIME_ZONE = "timezone";
 
   private final Shape shape;
+  private final Spelling spelling;
 
-  StatementBuilder(Shape shape) {
+  StatementBuilder(Shape shape, Spelling spelling) {
+    this.spelling = spelling;
     this.shape = shape;
   }
 
@@ -38,9 +40,9 @@ final class StatementBuilder {
     if (statement instanceof CommandStatementContext tree) {
       CommandBuilder builder = new CommandBuilder(shape.sql());
       Command command = builder.build(tree.command().getChild(ParserRuleContext.class, 0));
-      return new Parser.Syntax(builder.describe(command, shape), command);
+      return new Parser.Syntax(builder.describe(command, shape), command, spelling);
     }
-    return new Parser.Syntax(utility(statement), null);
+    return new Parser.Syntax(utility(statement), null, spelling);
   }
 
   private Statement utility(StatementContext statement) {

@@ -49,7 +49,7 @@ public final class Statements {
     if (scanner.next()) {
       throw Errors.syntax("cannot insert multiple commands into a prepared statement");
     }
-    return new Parsed(Parser.parse(shape).statement(), List.of(), scanner.takeToken());
+    return new Parsed(Parser.admit(shape, false), List.of(), scanner.takeToken());
   }
 
   /** The highest token in a text's comments, or 0. */
@@ -75,7 +75,7 @@ public final class Statements {
     try {
       if (scanner.canLift()) {
         List<Object> values = new ArrayList<>();
-        return new Parsed(Parser.parse(scanner.lift(values)).statement(), values, token);
+        return new Parsed(Parser.admit(scanner.lift(values), true), values, token);
       }
       String value = scanner.settingValue();
       if (value != null
@@ -91,6 +91,6 @@ public final class Statements {
   }
 
   private static Statement parse(String sql) {
-    return Parser.parse(new Shape(sql, List.of())).statement();
+    return Parser.admit(new Shape(sql, List.of()), false);
   }
 }

@@ -92,7 +92,8 @@ final class TableEditor {
           original.name());
     }
     if (Scope.SYSTEM_COLUMNS.contains(column.name())) {
-      throw Errors.of("42701", "column name \"%s\" conflicts with a system column name", column.name());
+      throw Errors.of(
+          "42701", "column name \"%s\" conflicts with a system column name", column.name());
     }
     if (columns.size() == Limits.COLUMNS) {
       throw Errors.of("54011", "tables can have at most %d columns", Limits.COLUMNS);
@@ -217,7 +218,8 @@ final class TableEditor {
   }
 
   private void requireFreeConstraintName(String name) {
-    if (hasCheck(name) || indexes.stream().anyMatch(index -> index.constraint() && index.name().equals(name))) {
+    if (hasCheck(name)
+        || indexes.stream().anyMatch(index -> index.constraint() && index.name().equals(name))) {
       throw Errors.of("42710", "constraint \"%s\" already exists", name);
     }
   }

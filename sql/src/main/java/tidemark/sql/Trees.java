@@ -1,22 +1,22 @@
 package tidemark.sql;
 
-import tidemark.sql.grammar.SqlGrammar.SubselectContext;
-import tidemark.sql.grammar.SqlGrammar.SelectContext;
-import org.antlr.v4.runtime.tree.ParseTree;
-import tidemark.sql.grammar.SqlGrammar.ValueContext;
-import tidemark.sql.grammar.SqlGrammar.ExpressionContext;
-import tidemark.sql.grammar.SqlGrammar.ModifiersContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
+import tidemark.sql.grammar.SqlGrammar.ExpressionContext;
+import tidemark.sql.grammar.SqlGrammar.ModifiersContext;
 import tidemark.sql.grammar.SqlGrammar.NamesContext;
 import tidemark.sql.grammar.SqlGrammar.QualifiedNameContext;
+import tidemark.sql.grammar.SqlGrammar.SelectContext;
+import tidemark.sql.grammar.SqlGrammar.SubselectContext;
 import tidemark.sql.grammar.SqlGrammar.TypeContext;
 import tidemark.sql.grammar.SqlGrammar.TypeNameContext;
+import tidemark.sql.grammar.SqlGrammar.ValueContext;
 import tidemark.sql.grammar.SqlGrammar.ZoneContext;
 
 /** Reads names and types out of the grammar's trees. */
@@ -105,7 +105,10 @@ final class Trees {
   }
 
   static DeclaredType type(
-      TypeNameContext name, @Nullable ModifiersContext modifiers, @Nullable ZoneContext zone, boolean array) {
+      TypeNameContext name,
+      @Nullable ModifiersContext modifiers,
+      @Nullable ZoneContext zone,
+      boolean array) {
     SqlType type = baseType(name, zone);
     List<Integer> numbers = new ArrayList<>();
     for (TerminalNode number : modifiers == null ? List.<TerminalNode>of() : modifiers.INTEGER()) {
@@ -114,8 +117,7 @@ final class Trees {
               ? Math.clamp(value, 0, Integer.MAX_VALUE)
               : Integer.MAX_VALUE);
     }
-    if (!numbers.isEmpty()
-        && (array || typeName(name).equals("float"))) {
+    if (!numbers.isEmpty() && (array || typeName(name).equals("float"))) {
       throw Errors.unsupported("a type modifier on float or on an array");
     }
     TypeModifier modifier = TypeModifier.of(type, numbers);

@@ -171,6 +171,10 @@ class StatementsTest {
           SELECT 1 2 | 42601 | syntax error at or near "2"
           SELECT 1 WHERE a = ? | 42601 | syntax error at or near "?"
           CREATE TABEL t (a int) | 42601 | syntax error at or near "TABEL"
+          SELECT * FORM t | 42601 | syntax error at or near "FORM"
+          SELECT a, FROM t | 42601 | syntax error at or near "FROM"
+          SELECT (1 FROM t | 42601 | syntax error at or near "FROM"
+          SELECT a FROM t * | 0A000 | the syntax at or near "*" is not supported, or is wrong
           SELECT 1 FROM | 42601 | syntax error at end of input
           SELECT 1 < 2 < 3 | 42601 | syntax error at or near "<"
           SELECT 'a | 42601 | unterminated quoted string at or near "'a"
@@ -190,6 +194,29 @@ class StatementsTest {
     assertEquals("SELECT 1, $1", ((Statement.Plannable) parsed.statement()).shape().sql());
     assertEquals(3, parsed.token());
     assertThrows(SqlException.class, () -> Statements.prepared("SELECT 1; SELECT 2", List.of()));
+  }
+
+  @Test
+  void onlyAStringCanFollowATypeName() {
+    assertThrows(SqlException.class, () -> Statements.simple("SELECT boolean 3"));
+    assertThrows(SqlException.class, () -> Statements.prepared("SELECT date $1", List.of()));
+  }
+
+  @Test
+  void spellingsThatOnlyTheFirstReleaseTookStillWorkInTheLogAndTheCatalog() {
+    String create =
+        "CREATE TABLE t (id \"int\" PRIMARY KEY, system_user int CHECK (system_user > 0),"
+            + " n bigint DEFAULT -(2147483648) - 1, d date DEFAULT current_date())";
+    assertThrows(SqlException.class, () -> Statements.simple(create));
+    MemoryTables tables = new MemoryTables();
+    Call call = new Call(new Shape(create, List.of()), new byte[0], "UTC", 0);
+    tables.execute(call);
+    assertEquals(
+        List.of(List.of(-2147483649L, true)),
+        tables.execute("INSERT INTO t VALUES (1, 1) RETURNING n, d IS NOT NULL"));
+    SqlException broken =
+        assertThrows(SqlException.class, () -> tables.execute("INSERT INTO t VALUES (2, 0)"));
+    assertEquals("23514", broken.state());
   }
 
   @Test

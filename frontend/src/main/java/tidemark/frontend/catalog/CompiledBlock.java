@@ -203,7 +203,9 @@ final class CompiledBlock {
   private Term cast(Cast cast) {
     Term term = Functions.cast(term(cast.operand()), cast.type());
     // Tools also name system tables that are lacking here, in conditions that no row reaches.
-    if (cast.operand() instanceof Literal(String name) && cast.type().equals("regclass") && !name.startsWith("pg_")) {
+    if (cast.operand() instanceof Literal(String name)
+        && cast.type().equals("regclass")
+        && !name.startsWith("pg_")) {
       compiler.checkFirst(term);
     }
     return term;

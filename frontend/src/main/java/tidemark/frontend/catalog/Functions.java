@@ -66,7 +66,9 @@ final class Functions {
     define("obj_description col_description shobj_description", TEXT, 1, (_, _) -> null);
     // PostgreSQL gives 0 for a relation that has no file of its own, and here none has.
     define(
-        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size", SqlType.BIGINT, 1,
+        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size",
+        SqlType.BIGINT,
+        1,
         (run, v) -> {
           SchemaObjects objects = run.tables.objects();
           return objects.nameOf(integer(objects.regclass(v[0]))) == null ? null : (Object) 0L;

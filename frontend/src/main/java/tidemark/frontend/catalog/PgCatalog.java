@@ -4,7 +4,6 @@ import static java.util.Map.entry;
 import static tidemark.frontend.catalog.SchemaObjects.oid;
 import static tidemark.frontend.catalog.SystemTable.empty;
 
-import tidemark.sql.ResultColumn;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import tidemark.frontend.catalog.SchemaObjects.Stored;
 import tidemark.frontend.catalog.SystemTable.Sink;
 import tidemark.sql.Column;
 import tidemark.sql.Index;
+import tidemark.sql.ResultColumn;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.Table;
 
@@ -166,14 +166,23 @@ final class PgCatalog {
             width,
             stored.table().checks().size(),
             true,
-            "d", PUBLIC);
+            "d",
+            PUBLIC);
       } else {
         out.row(stored.oid(), stored.name(), "i", BTREE, width, 0, false, "n", PUBLIC);
       }
     }
     for (OwnRelations.Own own : OwnRelations.ALL) {
-      out.row(own.oid(), own.name(), own.isView() ? "v" : "r", own.isView() ? 0 : HEAP,
-          columnsOf(own).size(), 0, false, "n", OwnRelations.NAMESPACE);
+      out.row(
+          own.oid(),
+          own.name(),
+          own.isView() ? "v" : "r",
+          own.isView() ? 0 : HEAP,
+          columnsOf(own).size(),
+          0,
+          false,
+          "n",
+          OwnRelations.NAMESPACE);
     }
   }
 
@@ -211,8 +220,18 @@ final class PgCatalog {
       int number = 0;
       for (ResultColumn column : columnsOf(own)) {
         SqlType type = column.type();
-        out.row(own.oid(), column.name(), type.oid(), type.length(), ++number, -1, false, false, "",
-            collation(type), storage(type));
+        out.row(
+            own.oid(),
+            column.name(),
+            type.oid(),
+            type.length(),
+            ++number,
+            -1,
+            false,
+            false,
+            "",
+            collation(type),
+            storage(type));
       }
     }
   }

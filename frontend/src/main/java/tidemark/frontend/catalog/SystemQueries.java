@@ -20,7 +20,8 @@ import tidemark.sql.SessionFunctions;
 public final class SystemQueries {
   private static final int MAX_CHARS = 64 * 1024;
 
-  private record Compiled(List<SqlType> parameterTypes, Relation relation, int sources, List<Term> checks)
+  private record Compiled(
+      List<SqlType> parameterTypes, Relation relation, int sources, List<Term> checks)
       implements SystemQuery {
     @Override
     public List<ResultColumn> columns() {
@@ -61,7 +62,8 @@ public final class SystemQueries {
     }
     Compiler compiler = new Compiler(declaredTypes);
     Relation relation = compiler.select(Parser.parse(lexemes), null);
-    return new Compiled(compiler.parameterTypes(), relation, compiler.sourceCount(), compiler.checks());
+    return new Compiled(
+        compiler.parameterTypes(), relation, compiler.sourceCount(), compiler.checks());
   }
 
   /** Every statement passes this test, so it looks only beside underscores. */

@@ -72,17 +72,20 @@ class SystemQueriesTest {
         (name, table) ->
             assertEquals(
                 "[%s, pg_catalog, %d]".formatted(name, table.columns().size()),
-                run("""
+                run(
+                    """
                     select c.oid::regclass::text, nspname, count(*) from pg_class c
                     join pg_namespace n on n.oid = relnamespace join pg_attribute on attrelid = c.oid
-                    where c.oid = '%s'::regclass group by 1, 2""".formatted(name))));
+                    where c.oid = '%s'::regclass group by 1, 2"""
+                        .formatted(name))));
   }
 
   @Test
   void onlyARelationThatDoesNotExistHasNoSize() {
     assertEquals(
         "[0 bytes, null]",
-        run("select pg_size_pretty(pg_relation_size(oid)), pg_relation_size(7) from pg_class where relname = 't'"));
+        run(
+            "select pg_size_pretty(pg_relation_size(oid)), pg_relation_size(7) from pg_class where relname = 't'"));
   }
 
   @Test
@@ -133,7 +136,10 @@ class SystemQueriesTest {
   void aPatternThatWouldBacktrackForHoursIsAnswered() {
     assertEquals(
         "[0]",
-        run("select count(*) from pg_class where relname ~ '" + "(a?|b?)".repeat(36) + "x'"));
+        run(
+            "select count(*) from pg_class where relnamespace = 2200 and relname ~ '"
+                + "(a?|b?)".repeat(36)
+                + "x'"));
   }
 
   @Test
