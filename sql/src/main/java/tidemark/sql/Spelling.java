@@ -208,7 +208,7 @@ final class Spelling {
     boolean plain =
         count != null
             && (count.primary() != null
-                || (count.getStart() == count.operator
+                || (count.getStart().equals(count.operator)
                     && count.getSourceInterval().length() == 2
                     && Set.of(SqlGrammar.INTEGER, SqlGrammar.DECIMAL, SqlGrammar.PARAMETER)
                         .contains(count.getStop().getType())));
