@@ -21,6 +21,35 @@ function innRow({ id, name, free_rooms: free }) {
  */
 export function page({ inns, stays, label, stayId }) {
   const items = stays.map(({ guest, name }) => `<li>${escaped(guest)} at ${escaped(name)}</li>`);
+  return framed(`<form method="post">
+  <input type="hidden" name="stay" value="${stayId}">
+  <!-- Enter presses a form's first button, which must not be an inn's. -->
+  <button disabled hidden></button>
+  <label>Guest's name <input name="guest" required maxlength="80"></label>
+  <table><tr><th>Tonight</th><th>Rooms free</th><th></th></tr>${inns.map(innRow).join('')}</table>
+</form>
+<h2>Your bookings</h2>
+${items.length ? `<ul id="stays">${items.join('')}</ul>` : '<p>None yet.</p>'}
+<footer>Snapshot <span id="snapshot">${label.snapshot}</span>, answered by: ${label.source}</footer>`);
+}
+
+/**
+ * @param {string} message
+ * @param {URLSearchParams} [form] a booking to offer to send again, as it was
+ * @returns {string}
+ */
+export function notice(message, form) {
+  const fields = ['stay', 'inn', 'guest'].map(
+    (name) => `<input type="hidden" name="${name}" value="${escaped(form?.get(name) ?? '')}">`,
+  );
+  const again = `<form method="post" action="/">${fields.join('')}<button>Try again</button></form>`;
+  return framed(`<p role="alert">${escaped(message)}</p>
+${form ? again : ''}
+<p><a href="/">Back to the inns</a></p>`);
+}
+
+/** @param {string} body */
+function framed(body) {
   return `<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -35,13 +64,6 @@ export function page({ inns, stays, label, stayId }) {
   footer { margin-top: 2rem; font-size: .85rem; opacity: .75 }
 </style>
 <h1>Fernway</h1>
-<form method="post">
-  <input type="hidden" name="stay" value="${stayId}">
-  <label>Guest's name <input name="guest" required maxlength="80"></label>
-  <table><tr><th>Tonight</th><th>Rooms free</th><th></th></tr>${inns.map(innRow).join('')}</table>
-</form>
-<h2>Your bookings</h2>
-${items.length ? `<ul id="stays">${items.join('')}</ul>` : '<p>None yet.</p>'}
-<footer>Snapshot <span id="snapshot">${label.snapshot}</span>, answered by: ${label.source}</footer>
+${body}
 </html>`;
 }

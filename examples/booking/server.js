@@ -5,7 +5,7 @@ import { createServer } from 'node:http';
 import { text } from 'node:stream/consumers';
 import pg from 'pg';
 import { withToken } from '../node/pg-token.js';
-import { page } from './page.js';
+import { notice, page } from './page.js';
 
 /** @typedef {{id: string, token: string}} Visitor */
 /** @typedef {{status: number, headers?: Record<string, string>, body?: string}} Reply */
@@ -13,12 +13,30 @@ import { page } from './page.js';
 const MAX_FORM_BYTES = 4096;
 const MAX_ATTEMPTS = 5;
 const BACK_TO_PAGE = { status: 303, headers: { Location: '/' } };
+const UNKNOWN_OUTCOME =
+  'Your booking may have gone through, but we could not confirm it. ' +
+  'Try again to make sure: you will not be booked twice.';
+
+/** A commit was sent, and nothing says whether it happened. */
+class UnknownOutcome extends Error {}
 
 const pool = new pg.Pool({
   host: process.env.PGHOST ?? '127.0.0.1',
   user: process.env.PGUSER ?? 'tidemark',
+  connectionTimeoutMillis: 3000,
+  query_timeout: 6000, // A live node answers within 5 s, if only with an error.
 });
 pool.on('error', (error) => console.error('an idle connection was lost:', error.message));
+
+/**
+ * @param {number} status
+ * @param {string} message
+ * @param {URLSearchParams} [form] to offer to send again
+ * @returns {Reply}
+ */
+function problem(status, message, form) {
+  return { status, body: notice(message, form) };
+}
 
 /**
  * @param {pg.PoolClient} db
@@ -38,7 +56,6 @@ async function show(db, visitor) {
   );
   return {
     status: 200,
-    headers: { 'Content-Type': 'text/html; charset=utf-8' },
     body: page({ inns: inns.rows, stays: stays.rows, label: label.rows[0], stayId: randomUUID() }),
   };
 }
@@ -59,17 +76,28 @@ async function book(db, visitor, form) {
        ON CONFLICT DO NOTHING`,
       [visitor.id, form.get('stay'), form.get('inn'), form.get('guest')],
     );
-    if (added.rowCount === 0) return BACK_TO_PAGE;
+    if (added.rowCount === 0) {
+      await db.query('ROLLBACK');
+      return BACK_TO_PAGE;
+    }
     const taken = await db.query(
       'UPDATE inns SET free_rooms = free_rooms - 1 WHERE id = $1 AND free_rooms > 0',
       [form.get('inn')],
     );
-    if (taken.rowCount === 0) return { status: 409, body: 'That inn has no room free.' };
-    await db.query('COMMIT');
-    return BACK_TO_PAGE;
-  } finally {
-    await db.query('ROLLBACK'); // Does nothing after a COMMIT.
+    if (taken.rowCount === 0) {
+      await db.query('ROLLBACK');
+      return problem(409, 'That inn has no room free.');
+    }
+  } catch (error) {
+    // After any other error withToken closes the connection, which rolls back too.
+    if (error instanceof pg.DatabaseError) await db.query('ROLLBACK');
+    throw error;
   }
+  await db.query('COMMIT').catch((cause) => {
+    const refused = cause instanceof pg.DatabaseError && cause.code !== '08007';
+    throw refused ? cause : new UnknownOutcome('the commit was not confirmed', { cause });
+  });
+  return BACK_TO_PAGE;
 }
 
 /**
@@ -78,10 +106,10 @@ async function book(db, visitor, form) {
  * @returns {Promise<Reply>}
  */
 async function answer(request, visitor) {
-  if (request.url !== '/') return { status: 404, body: 'There is no such page.' };
+  if (request.url?.split('?')[0] !== '/') return problem(404, 'There is no such page.');
   const posted = request.method === 'POST';
   if (posted && !(Number(request.headers['content-length']) <= MAX_FORM_BYTES)) {
-    return { status: 413, body: 'The form is too large.' };
+    return problem(413, 'The form is too large.');
   }
   const form = new URLSearchParams(posted ? await text(request) : '');
   for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -94,16 +122,20 @@ async function answer(request, visitor) {
       if (code === '22023') {
         visitor.token = ''; // The cookie holds a token that this database never issued.
       } else if (/^2[23]/.test(code)) {
-        return { status: 400, body: 'The form is incomplete or malformed.' };
+        return problem(400, 'The form is incomplete or malformed.');
       } else if (code !== '40001') {
-        throw error;
+        if (!posted) throw error;
+        console.error(error);
+        return error instanceof UnknownOutcome
+          ? problem(504, UNKNOWN_OUTCOME, form)
+          : problem(503, 'Bookings cannot be reached just now. This try booked nothing.', form);
       }
     }
   }
-  return { status: 409, body: 'Others are booking that inn too. Please try again.' };
+  return problem(409, 'Others are booking that inn too. Nothing was booked.', form);
 }
 
-const server = createServer(async (request, response) => {
+const server = createServer({ requestTimeout: 30_000, headersTimeout: 10_000 }, async (request, response) => {
   const cookies = request.headers.cookie ?? '';
   const visitor = {
     id: /\bvisitor=([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})/.exec(cookies)?.[1] ?? randomUUID(),
@@ -112,11 +144,11 @@ const server = createServer(async (request, response) => {
   /** @type {Reply} */
   const reply = await answer(request, visitor).catch((error) => {
     console.error(error);
-    return { status: 503, body: 'Bookings cannot be reached just now. Please reload.' };
+    return problem(503, 'Bookings cannot be reached just now. Please reload.');
   });
   response.writeHead(reply.status, {
     'Cache-Control': 'no-store',
-    'Content-Type': 'text/plain; charset=utf-8',
+    'Content-Type': 'text/html; charset=utf-8',
     // A late reply about an icon must not bring back an older token.
     ...(reply.status === 404 ? {} : { 'Set-Cookie': cookiesOf(visitor) }),
     ...reply.headers,

@@ -1,7 +1,9 @@
 // Carries a user's token through a node-postgres pool.
+import pg from 'pg';
 
 /**
  * Runs `work` on a connection that has the user's token, and raises that token to what it saw.
+ * The connection goes back to the pool when `work` ends, even if `work` releases it sooner.
  *
  * @template T
  * @param {import('pg').Pool} pool
@@ -11,6 +13,17 @@
  */
 export async function withToken(pool, user, work) {
   const client = await pool.connect();
+  // Released early, it would report the next borrower's token to this user.
+  const { release } = client;
+  let discard = false;
+  client.release = (error) => {
+    discard ||= Boolean(error);
+  };
+  // The pool does not listen while a client is lent, and an unheard error ends the process.
+  const onError = () => {
+    discard = true;
+  };
+  client.on('error', onError);
   /** @param {{parameterName: string, parameterValue: string}} status */
   const onStatus = ({ parameterName, parameterValue }) => {
     if (parameterName === 'tidemark.token' && BigInt(parameterValue) > BigInt(user.token)) {
@@ -21,8 +34,14 @@ export async function withToken(pool, user, work) {
     await client.query('SELECT tidemark.use_token($1)', [user.token]);
     client.connection.on('parameterStatus', onStatus);
     return await work(client);
+  } catch (error) {
+    // After a timeout, say, the connection may still be running this user's statement.
+    discard ||= !(error instanceof pg.DatabaseError) || error.severity === 'FATAL';
+    throw error;
   } finally {
     client.connection.off('parameterStatus', onStatus);
-    client.release();
+    client.off('error', onError);
+    client.release = release;
+    release(discard);
   }
 }

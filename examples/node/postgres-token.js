@@ -2,6 +2,7 @@
 
 /**
  * Runs `work` on a connection that has the user's token, and raises that token to what it saw.
+ * The connection goes back to the pool when `work` ends, even if `work` releases it sooner.
  *
  * @template T
  * @param {import('postgres').Sql} pool
@@ -11,6 +12,10 @@
  */
 export async function withToken(pool, user, work) {
   const sql = await pool.reserve();
+  // Released early, it would report the next borrower's token to this user.
+  const { release } = sql;
+  const keep = () => {};
+  Object.assign(sql, { release: keep, [Symbol.dispose]: keep, [Symbol.asyncDispose]: keep });
   try {
     await sql`SELECT tidemark.use_token(${user.token})`;
     try {
@@ -21,6 +26,6 @@ export async function withToken(pool, user, work) {
       if (BigInt(token) > BigInt(user.token)) user.token = token;
     }
   } finally {
-    sql.release();
+    release();
   }
 }

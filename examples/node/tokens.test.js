@@ -1,6 +1,7 @@
 // Needs a cluster: one site in libpq's variables (PGHOST, PGPORT...), and another's port in FAR_PORT.
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import pg from 'pg';
 import postgres from 'postgres';
 import postgres3 from 'postgres3';
@@ -46,6 +47,37 @@ test('node-postgres carries a token to another site', async () => {
   }
 });
 
+test('node-postgres keeps users apart when one releases early', async (t) => {
+  const pool = new pg.Pool({ max: 1 });
+  t.after(() => pool.end());
+  const [first, next] = [{ token: '11' }, { token: '22' }];
+  /** @type {Promise<unknown> | undefined} */
+  let waiting;
+  await pgToken.withToken(pool, first, async (client) => {
+    client.release();
+    waiting = pgToken.withToken(pool, next, async () => {});
+    await setTimeout(200);
+  });
+  await waiting;
+  assert.deepEqual([first.token, next.token], ['11', '22']);
+});
+
+test('node-postgres keeps the token, and the process, when the connection breaks', async () => {
+  const user = { token: '' };
+  await assert.rejects(
+    pgToken.withToken(near, user, async (client) => {
+      await client.query("INSERT INTO counters VALUES ('broken', 1)");
+      client.connection.stream.destroy();
+      await setTimeout(50);
+      await client.query('SELECT 1');
+    }),
+  );
+  const { rows } = await pgToken.withToken(far, user, (client) =>
+    client.query("SELECT value FROM counters WHERE name = 'broken'"),
+  );
+  assert.deepEqual(rows, [{ value: 1 }]);
+});
+
 const versions = {
   'postgres.js 4': postgres,
   'postgres.js 3': /** @type {typeof postgres} */ (/** @type {unknown} */ (postgres3)),
@@ -61,6 +93,21 @@ for (const [name, connect] of Object.entries(versions)) {
       return transaction`SELECT * FROM counters WHERE name = ANY(${[row.name, 'absent']})`;
     });
     assert.deepEqual([...rows], [row]);
+  });
+
+  test(`${name} keeps users apart when one releases early`, async (t) => {
+    const pool = connect({ max: 1 });
+    t.after(() => pool.end());
+    const [first, next] = [{ token: '11' }, { token: '22' }];
+    /** @type {Promise<unknown> | undefined} */
+    let waiting;
+    await postgresToken.withToken(pool, first, async (sql) => {
+      sql.release();
+      waiting = postgresToken.withToken(pool, next, async () => {});
+      await setTimeout(200);
+    });
+    await waiting;
+    assert.deepEqual([first.token, next.token], ['11', '22']);
   });
 
   test(`${name} carries a token to another site`, async (t) => {

@@ -1,6 +1,7 @@
 """Needs a cluster: one site in libpq's variables, and another's port in FAR_PORT."""
 
 import os
+import socket
 import unittest
 from datetime import date, datetime, timezone
 from decimal import Decimal
@@ -59,3 +60,23 @@ class PsycopgTest(unittest.TestCase):
                 with connection_for(far, user) as connection:
                     found = connection.execute("SELECT value FROM readings WHERE id = 2")
                     self.assertEqual([(value,)], found.fetchall())
+
+    def test_a_connection_that_is_closed_or_breaks_leaves_its_token(self) -> None:
+        closer, loser = User(), User()
+        with ConnectionPool() as pool:
+            with connection_for(pool, closer) as connection:
+                connection.execute("INSERT INTO readings (id) VALUES (3)")
+                connection.commit()
+                written = connection.info.parameter_status("tidemark.token")
+                connection.close()
+                connection.close()
+            self.assertEqual(written, str(closer.token))
+
+            with self.assertRaises(psycopg.OperationalError):
+                with connection_for(pool, loser) as connection:
+                    connection.execute("INSERT INTO readings (id) VALUES (4)")
+                    connection.commit()
+                    with socket.socket(fileno=os.dup(connection.fileno())) as wire:
+                        wire.shutdown(socket.SHUT_RDWR)
+                    connection.execute("SELECT 1")
+            self.assertGreater(loser.token, closer.token)

@@ -25,10 +25,26 @@ def connection_for(pool: ConnectionPool, user: User) -> Iterator[Connection[Tupl
     with pool.connection() as connection:
         connection.execute("SELECT tidemark.use_token(%s)", [str(user.token)])
         connection.commit()
+        closed = False
+
+        def note_token() -> None:
+            # A broken connection still knows its token.
+            if not closed:
+                seen = connection.pgconn.parameter_status(b"tidemark.token")
+                user.token = max(user.token, int(seen or 0))
+
+        def close() -> None:
+            nonlocal closed
+            note_token()
+            closed = True
+            connection.pgconn.finish()
+
+        # psycopg's own forgets the token, or hands the connection to the pool's next borrower.
+        connection.close = close  # type: ignore[method-assign]
         try:
             yield connection
-            connection.commit()
+            if not closed:
+                connection.commit()
         finally:
-            if not connection.closed:
-                seen = connection.info.parameter_status("tidemark.token")
-                user.token = max(user.token, int(seen or 0))
+            del connection.close
+            note_token()

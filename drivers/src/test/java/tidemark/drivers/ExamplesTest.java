@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Cookie;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import tidemark.harness.Browser;
@@ -34,7 +35,7 @@ class ExamplesTest {
     String output =
         Programs.run(Sites.program("node", "--test", "--test-reporter=tap", "node/tokens.test.js"))
             .requireSuccess();
-    assertTrue(output.contains("# pass 6\n"), output);
+    assertTrue(output.contains("# pass 10\n"), output);
   }
 
   @Test
@@ -53,7 +54,7 @@ class ExamplesTest {
     String output =
         Programs.run(Sites.program(python, "-B", "-m", "unittest", "discover", "python"))
             .requireSuccess();
-    assertTrue(output.contains("Ran 3 tests"), output);
+    assertTrue(output.contains("Ran 4 tests"), output);
   }
 
   @Test
@@ -63,8 +64,8 @@ class ExamplesTest {
     List<Process> servers = new ArrayList<>();
     try {
       Sites.prepare(Files.readString(Sites.EXAMPLES.resolve("booking/schema.sql")));
-      String near = serve(Sites.NEAR, servers);
-      String far = serve(Sites.FAR, servers);
+      String near = serve(Sites.cluster().node(Sites.NEAR).sqlPort(), servers);
+      String far = serve(Sites.cluster().node(Sites.FAR).sqlPort(), servers);
       Eventually.expect(
           "the far site to cache the page",
           () -> {
@@ -98,11 +99,42 @@ class ExamplesTest {
     }
   }
 
+  @Test
+  void thePageSurvivesItsNodeAndSaysWhatIsKnown() throws Exception {
+    requireNode();
+    ChromeDriver browser = Browser.open();
+    List<Process> servers = new ArrayList<>();
+    try (CommitCutter cutter = new CommitCutter(Sites.cluster().node(Sites.NEAR).sqlPort())) {
+      Sites.prepare(Files.readString(Sites.EXAMPLES.resolve("booking/schema.sql")));
+      String page = serve(cutter.port(), servers);
+      browser.get(page + "?from=an-advert");
+      String guest = "\"Zoë\" <i>";
+      browser.findElement(By.name("guest")).sendKeys(guest + Keys.ENTER);
+      browser.findElement(By.cssSelector("button[value='3']")).click();
+
+      // The commit arrives, and the connection ends before its answer does.
+      Eventually.expect("the notice", () -> texts(browser, "[role=alert]").size() == 1);
+      assertTrue(texts(browser, "[role=alert]").getFirst().contains("may have gone through"));
+      assertEquals(1, texts(browser, "meta[name=viewport]").size());
+      browser.findElement(By.tagName("button")).click();
+      Eventually.expect("the booking", () -> !texts(browser, "#stays li").isEmpty());
+      assertEquals(List.of(guest + " at Cedar House, Nara"), texts(browser, "#stays li"));
+
+      cutter.fallSilent();
+      browser.get(page);
+      assertTrue(texts(browser, "[role=alert]").getFirst().contains("cannot be reached"));
+    } finally {
+      browser.quit();
+      servers.forEach(Process::destroy);
+      Sites.prepare("DROP TABLE IF EXISTS inns; DROP TABLE IF EXISTS stays");
+    }
+  }
+
   /** Starts the page's server beside a node, and gives its address. */
-  private String serve(String node, List<Process> servers) throws Exception {
-    ProcessBuilder server =
-        Sites.cluster().aimedAt(node, Sites.program("node", "booking/server.js", "0"));
-    Path output = folder.resolve(node);
+  private String serve(int sqlPort, List<Process> servers) throws Exception {
+    ProcessBuilder server = Sites.program("node", "booking/server.js", "0");
+    server.environment().put("PGPORT", Integer.toString(sqlPort));
+    Path output = folder.resolve("beside-" + sqlPort);
     servers.add(Programs.start(server, output));
     Eventually.expect("the page's server", () -> Files.readString(output).contains("\n"));
     return Files.readString(output).strip();
