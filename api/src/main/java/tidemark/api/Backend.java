@@ -35,4 +35,9 @@ public interface Backend {
 
   /** Whether the node can answer reads now. */
   boolean isReady();
+
+  /** What keeps the node from being ready, if that is known and an operator may have to act. */
+  default @Nullable String obstacle() {
+    return null;
+  }
 }

@@ -29,6 +29,11 @@ public interface Database {
   /** Null until the replica has recovered far enough to answer. */
   @Nullable History history();
 
+  /** Why this replica waits and takes no part, in words for an operator; null if it does not. */
+  default @Nullable String obstacle() {
+    return null;
+  }
+
   /** The name of the replica that is believed to lead, if any. */
   @Nullable String leader();
 

@@ -18,6 +18,7 @@ import tidemark.node.Replica;
     description = {
       "Run one replica of the database, in the home site.",
       "Alone it needs no --db. For three, give each the same --db list, itself included.",
+      "To grow from one to three, stop it, and start it and two empty ones with that list.",
       "",
       "  tidemark db --name db-1 --host 10.0.0.1 --data-dir /var/lib/tidemark \\",
       "      --secrets /etc/tidemark/db-1",

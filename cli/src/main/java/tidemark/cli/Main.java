@@ -65,6 +65,7 @@ public final class Main {
     COMMANDS.put("user", UserCommand::new);
     COMMANDS.put("backup", BackupCommand::new);
     COMMANDS.put("restore", RestoreCommand::new);
+    COMMANDS.put("rebuild", RebuildCommand::new);
     COMMANDS.put("bench", BenchCommand::new);
     COMMANDS.put("check", () -> new CheckCommand(CheckedCluster::new));
   }

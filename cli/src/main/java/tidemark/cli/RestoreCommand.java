@@ -2,17 +2,16 @@ package tidemark.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.store.DiskDatabase;
 
 /** Makes a replica's data folder from a backup. */
 @Command(
     description = {
-      "Make a database's data folder from a backup. Stop every replica first, and restore each from the same backup.",
+      "Make a database's data folder from a backup. Stop every replica first. Restore one, and start the others with empty folders.",
       "The database starts a new history: caches drop what they hold by themselves, and a token from"
           + " between the backup and the restore gets error 22023."
     })
@@ -31,17 +30,13 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Must be empty, or not exist yet.")
   private Path dataDir = Path.of("");
 
-  @Option(
-      names = "--above",
-      paramLabel = "TIMESTAMP",
-      description =
-          "New commits start above this. It must cover every token ever issued. Default: now.")
-  private long aboveTs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  @Mixin private final NewHistory history = new NewHistory();
 
   @Override
   public Integer call() throws IOException {
-    DiskDatabase.restore(backup, dataDir, aboveTs);
-    System.out.printf("restored into %s; new commits start above timestamp %d%n", dataDir, aboveTs);
+    DiskDatabase.restore(backup, dataDir, history.aboveTs);
+    System.out.printf(
+        "restored into %s; new commits start above timestamp %d%n", dataDir, history.aboveTs);
     return 0;
   }
 }

@@ -141,7 +141,7 @@ public final class Frontend {
     return listen(
         address,
         loop,
-        new HttpPort(sessions, clients, security, names, backend::isReady, routes),
+        new HttpPort(sessions, clients, security, names, backend, routes),
         httpListeners);
   }
 

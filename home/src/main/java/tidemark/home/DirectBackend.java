@@ -132,6 +132,12 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
+  public @Nullable String obstacle() {
+    String own = database.obstacle();
+    return own != null ? own : home.obstacle();
+  }
+
+  @Override
   public List<Peer> replicas() {
     return replicas;
   }

@@ -57,6 +57,7 @@ public final class HomeClient {
   /** A large message is allowed time to cross at 2 MB/s. */
   private static final long NANOS_PER_BYTE = 500;
 
+  private static final long OBSTACLE_KEPT_NANOS = 10 * Scheduler.SECONDS;
   private static final int MAX_PENDING = 50_000;
   private static final long MAX_PENDING_BYTES = 256L << 20;
 
@@ -101,6 +102,8 @@ public final class HomeClient {
   private long nextId;
 
   private String lastLeader = "";
+  private @Nullable String obstacle;
+  private long obstacleNanos;
 
   public HomeClient(
       Scheduler scheduler,
@@ -134,14 +137,14 @@ public final class HomeClient {
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
     long nowNanos = scheduler.nowNanos();
     if (nowNanos >= deadlineNanos) {
-      reply.fail(refusal());
+      reply.fail(explained(refusal()));
       return;
     }
     boolean proved = read.floor().proved();
     if ((isLinkDown() || (!proved && !route.hasFreshProof()))
         && route.roundTripNanos() > 0
         && !trickle.tryTake(READS_PER_SECOND_WITHOUT_PROOFS / siteSize.getAsInt(), nowNanos)) {
-      reply.fail(refusal());
+      reply.fail(explained(refusal()));
     } else if (!ration.tryTake(nowNanos)) {
       reply.fail(overBudget());
     } else {
@@ -222,6 +225,25 @@ public final class HomeClient {
     return new SqlException(
         SqlState.READ_REFUSED,
         "read refused: this node cannot prove a fresh enough answer, and home is out of reach");
+  }
+
+  /** Why a replica has lately said that it waits, unless home has answered since. */
+  @Nullable String obstacle() {
+    return scheduler.nowNanos() - obstacleNanos < OBSTACLE_KEPT_NANOS ? obstacle : null;
+  }
+
+  private void noteObstacle(String reason) {
+    if (!reason.isEmpty()) {
+      obstacle = reason;
+      obstacleNanos = scheduler.nowNanos();
+    }
+  }
+
+  private SqlException explained(SqlException error) {
+    String reason = obstacle();
+    return reason == null
+        ? error
+        : new SqlException(error.state(), error.getMessage() + ". " + reason);
   }
 
   private long defaultDeadline() {
@@ -315,11 +337,16 @@ public final class HomeClient {
     switch (in.int8()) {
       case HomeProtocol.DONE -> {
         Runnable completion = request.completion(in);
+        obstacle = null;
         forget(id, request);
         completion.run();
       }
       case HomeProtocol.FAILED -> onFailure(id, request, SqlException.readFrom(in));
-      case HomeProtocol.ELSEWHERE -> onRedirect(request, from, in.string());
+      case HomeProtocol.ELSEWHERE -> {
+        String leader = in.string();
+        noteObstacle(in.string());
+        onRedirect(request, from, leader);
+      }
       case HomeProtocol.RUNNING -> {
         request.resendNanos = scheduler.nowNanos() + resendDelay(request);
         long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
@@ -385,7 +412,7 @@ public final class HomeClient {
       if (nowNanos >= request.deadlineNanos) {
         all.remove();
         pendingBytes -= request.encoded.length;
-        failures.add(() -> request.reply.fail(timeout(request)));
+        failures.add(() -> request.reply.fail(explained(timeout(request))));
       } else if (target == null || (newLeader && !target.name().equals(leader.name()))) {
         maybeSend(request, leader);
       } else if (nowNanos >= request.resendNanos) {

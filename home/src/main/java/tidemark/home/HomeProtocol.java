@@ -21,7 +21,9 @@ final class HomeProtocol {
   /** The body is the error. */
   static final int FAILED = 1;
 
-  /** Ask another replica. The body names the leader, or is empty. */
+  /**
+   * Ask another replica. The body names the leader, and why this one waits; either may be empty.
+   */
   static final int ELSEWHERE = 2;
 
   /** Sent now and then while a slow request runs. */

@@ -309,7 +309,9 @@ public final class HomeServer {
 
     void redirect() {
       send(
-          header(HomeProtocol.ELSEWHERE).string(Objects.requireNonNullElse(database.leader(), "")));
+          header(HomeProtocol.ELSEWHERE)
+              .string(Objects.requireNonNullElse(database.leader(), ""))
+              .string(Objects.requireNonNullElse(database.obstacle(), "")));
     }
 
     ByteWriter header(int status) {

@@ -48,6 +48,7 @@ public final class Replica {
         dataDir,
         node.self().name(),
         node.replicas().stream().map(Replica::member).toList(),
+        node.bind(),
         credentials.isSecure()
             ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
             : null,

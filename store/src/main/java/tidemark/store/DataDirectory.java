@@ -19,8 +19,10 @@ import org.apache.ratis.util.FileUtils;
  *
  * <pre>
  * FORMAT                          the version of everything here
+ * CLUSTER                         which cluster it belongs to
  * JOINING                         there until a replica that began empty has caught up
- * restored/                       a restored checkpoint, until the replica first starts
+ * PASS                            left by the last orderly stop
+ * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
  * raft/GROUP/sm/TERM_INDEX/       a checkpoint of the state, which lets the log before it go
@@ -39,6 +41,7 @@ record DataDirectory(Path root) {
         || Files.exists(directory.raft())
         || Files.exists(directory.restored())) {
       checkFormat(root);
+      directory.checkLog();
     } else {
       Files.createDirectories(root);
       sync(Files.writeString(directory.joining(), ""));
@@ -47,10 +50,27 @@ record DataDirectory(Path root) {
     return directory;
   }
 
+  /** Without its log a replica has forgotten what it acknowledged, whatever else is left. */
+  private void checkLog() throws IOException {
+    if (Files.exists(raft()) || Files.exists(restored())) {
+      return;
+    }
+    if (Files.exists(state())) {
+      throw new IOException(
+          root + " has tables but no Raft log. If it is a backup, use `tidemark restore`");
+    }
+    replace(joining(), "");
+  }
+
   static void writeFormat(Path directory) throws IOException {
-    Path draft = directory.resolve("FORMAT.new");
-    sync(Files.writeString(draft, FORMAT + "\n"));
-    move(draft, directory.resolve("FORMAT"));
+    replace(directory.resolve("FORMAT"), FORMAT + "\n");
+  }
+
+  /** Writes a file durably, and wholly or not at all. */
+  static void replace(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    sync(Files.writeString(draft, text));
+    move(draft, file);
   }
 
   static void checkFormat(Path directory) throws IOException {
@@ -77,6 +97,22 @@ record DataDirectory(Path root) {
 
   private Path joining() {
     return root.resolve("JOINING");
+  }
+
+  Path identity() {
+    return root.resolve("CLUSTER");
+  }
+
+  Path pass() {
+    return root.resolve("PASS");
+  }
+
+  /** Deletes what the seed in {@link #restored} takes the place of. */
+  void clearForSeed() throws IOException {
+    for (Path path : List.of(state(), raft(), identity(), joining(), pass())) {
+      FileUtils.deleteFully(path);
+    }
+    sync(root);
   }
 
   Path restored() {
@@ -121,23 +157,29 @@ record DataDirectory(Path root) {
 
   /** Puts a snapshot's contents in place of the state, which must be closed. */
   void replaceState(TermIndex snapshot) throws IOException {
-    Path draft = Files.createDirectories(scratch("state"));
-    for (Path file : list(snapshot(snapshot))) {
+    Path draft = scratch("state");
+    copyCheckpoint(snapshot(snapshot), draft);
+    Path old = scratch("old-state");
+    move(state(), old);
+    move(draft, state());
+    FileUtils.deleteFully(old);
+  }
+
+  /** Makes a copy that RocksDB may change. The two share the files that it never rewrites. */
+  static void copyCheckpoint(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (Path file : list(from)) {
       // Ratis does not sync the snapshots that it receives.
       sync(file);
-      Path copy = draft.resolve(file.getFileName());
+      Path copy = to.resolve(file.getFileName());
       if (file.toString().endsWith(".sst")) {
         Files.createLink(copy, file);
       } else {
         sync(Files.copy(file, copy));
       }
     }
-    sync(snapshot(snapshot));
-    sync(draft);
-    Path old = scratch("old-state");
-    move(state(), old);
-    move(draft, state());
-    FileUtils.deleteFully(old);
+    sync(from);
+    sync(to);
   }
 
   /** The files in a directory, less the digests that Ratis leaves beside those that it receives. */

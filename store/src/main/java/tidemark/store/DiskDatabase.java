@@ -146,12 +146,27 @@ public final class DiskDatabase implements AutoCloseable {
   }
 
   /**
-   * Makes a replica's directory from a backup. Every replica must be restored from the same one.
-   * When they start they begin a new history, above both {@code aboveTs} and the time then.
+   * Makes a replica's directory from a backup. The other replicas are restored from the same one,
+   * or empty. When they start they begin a new history, above both {@code aboveTs} and the time
+   * then.
    */
   public static void restore(Path backup, Path directory, long aboveTs) throws IOException {
     try {
       Backups.restore(backup, directory, aboveTs);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * Makes a stopped replica's directory the start of a new cluster, with a new history as after a
+   * restore.
+   *
+   * @return the timestamp up to which it holds every commit
+   */
+  public static long rebuild(Path directory, long aboveTs) throws IOException {
+    try {
+      return Seeds.rebuild(new DataDirectory(directory.toAbsolutePath()), aboveTs);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -211,6 +226,7 @@ public final class DiskDatabase implements AutoCloseable {
     try {
       if (current != null) {
         current.maintain();
+        replica.setObstacle(current.obstacle());
         warnOf(current.trouble());
       } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
         node = startNode();

@@ -28,6 +28,11 @@ record Progress(
   static final long NO_HISTORY = 0;
   static final Progress EMPTY = new Progress(-1, NO_HISTORY, 0, 0, 0, 0, 0, List.of());
 
+  Progress withIndex(long newIndex) {
+    return new Progress(
+        newIndex, tenure, closedTs, lastCommitTs, logStartTs, logBytes, lastRunId, unfoldedRuns);
+  }
+
   byte[] encode() {
     ByteWriter out = new ByteWriter().int64(index).int64(tenure).int64(closedTs);
     out.int64(lastCommitTs).int64(logStartTs).int64(logBytes).int64(lastRunId);

@@ -15,6 +15,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallExecutorSupplier;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.NetUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** How Ratis is set up, where that differs from its defaults. */
 final class RaftConfiguration {
   /** Above any batch: a chunk that holds the largest row, a full batch, and the largest outcome. */
-  private static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
+  static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
 
   private RaftConfiguration() {}
 
@@ -31,7 +32,7 @@ final class RaftConfiguration {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.raft().toFile()));
     InetSocketAddress address = NetUtils.createSocketAddr(settings.address());
-    GrpcConfigKeys.Server.setHost(properties, address.getHostString());
+    GrpcConfigKeys.Server.setHost(properties, settings.bind().getHostAddress());
     GrpcConfigKeys.Server.setPort(properties, address.getPort());
 
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
@@ -54,7 +55,7 @@ final class RaftConfiguration {
     // A commit waits while the next stretch of the file is filled and synced, on every replica at
     // the same entry. The default of 4 MB takes over 10 ms.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
-    // These entries would double the syncs and the messages. Newcomer does what they guard.
+    // These entries would double the syncs and the messages. Recovery does what they guard.
     Log.setLogMetadataEnabled(properties, false);
     // Or else a follower starts on an entry only when the one before it is on disk.
     Log.setAppendEntriesComposeEnabled(properties, false);
@@ -75,10 +76,13 @@ final class RaftConfiguration {
     return properties;
   }
 
-  static Parameters parameters(StoreSettings settings, ReplicaFilter filter) {
+  static Parameters parameters(
+      StoreSettings settings, ReplicaFilter filter, ServerServiceDefinition rollCall) {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (server, _) -> server.intercept(filter).callExecutor(new AppendsInPlace()));
+        parameters,
+        (server, _) ->
+            server.addService(rollCall).intercept(filter).callExecutor(new AppendsInPlace()));
     StoreSettings.Tls tls = settings.tls();
     if (tls != null) {
       RaftTls guard = new RaftTls(tls, settings.members());

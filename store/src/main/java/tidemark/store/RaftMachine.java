@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -47,7 +48,7 @@ final class RaftMachine extends BaseStateMachine {
   private final long cacheBytes;
   private final Replica replica;
   private final ReplicatedLog log;
-  private final Newcomer newcomer;
+  private final Predicate<TermIndex> catchesUpAt;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile @Nullable RocksStorage storage;
   private volatile @Nullable SnapshotInfo snapshot;
@@ -61,8 +62,8 @@ final class RaftMachine extends BaseStateMachine {
       long cacheBytes,
       Replica replica,
       ReplicatedLog log,
-      Newcomer newcomer) {
-    this.newcomer = newcomer;
+      Predicate<TermIndex> catchesUpAt) {
+    this.catchesUpAt = catchesUpAt;
     this.directory = directory;
     this.cacheBytes = cacheBytes;
     this.replica = replica;
@@ -129,11 +130,9 @@ final class RaftMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     try {
-      isCaughtUp = isCaughtUp || isNearLeader(entry);
+      isCaughtUp =
+          isCaughtUp || (isNearLeader(entry) && catchesUpAt.test(TermIndex.valueOf(entry)));
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
-      if (isCaughtUp) {
-        newcomer.onApplied(entry.getIndex());
-      }
     } catch (RuntimeException | Error e) {
       failure = e;
       throw e;
@@ -162,10 +161,8 @@ final class RaftMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
-    if (leader.equals(member.getPeerId())) {
-      // It is announced only once it can take entries.
-      newcomer.join();
-    } else {
+    // This one is announced only once it can take entries.
+    if (!leader.equals(member.getPeerId())) {
       replica.onLeader(leader.toString());
     }
   }

@@ -1,8 +1,8 @@
 package tidemark.store;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -11,10 +11,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -27,9 +28,13 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,11 +56,18 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   private static final long HAND_OVER_MILLIS = 500;
   private static final long SILENT_MILLIS = 2_000;
+  private static final Duration ROLL_CALL_PERIOD = Duration.ofMillis(25);
+  private static final Duration SLOW_ROLL_CALL_PERIOD = Duration.ofMillis(200);
+  private static final int QUICK_ROLL_CALLS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private final Newcomer newcomer;
+  private final RollCall rollCall;
+  private final Recovery recovery;
+  private final Thread caller =
+      Thread.ofPlatform().name("db-roll-call").daemon().unstarted(this::callRoll);
+  private volatile @Nullable Exception rollCallFailure;
   private final RaftMachine machine;
   private final RaftServer server;
   private final LogSegments segments;
@@ -63,15 +75,23 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
+    Identity identity = Seeds.prepare(directory, settings.names());
     segments = new LogSegments(directory.log());
-    newcomer = new Newcomer(directory, this::allowCandidacy);
-    machine = new RaftMachine(directory, settings.blockCacheBytes(), replica, this, newcomer);
+    recovery = new Recovery(directory, identity, settings.self(), settings.names(), this::ask);
+    machine =
+        new RaftMachine(
+            directory, settings.blockCacheBytes(), replica, this, recovery::catchesUpAt);
     List<RaftPeer> peers =
         settings.members().stream()
             .map(
                 member ->
                     RaftPeer.newBuilder().setId(member.name()).setAddress(member.address()).build())
             .toList();
+    Parameters parameters =
+        RaftConfiguration.parameters(
+            settings,
+            new ReplicaFilter(isCutOff, recovery::admits, machine::appliedIndex),
+            RollCall.service(settings.self(), this::answer));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(settings.self()))
@@ -79,10 +99,9 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RaftConfiguration.properties(settings, directory))
-            .setParameters(
-                RaftConfiguration.parameters(
-                    settings, new ReplicaFilter(isCutOff, newcomer, machine::appliedIndex)))
+            .setParameters(parameters)
             .build();
+    rollCall = new RollCall(settings, GrpcConfigKeys.TLS.conf(parameters));
   }
 
   static RaftNode start(
@@ -93,10 +112,8 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     RaftNode node = new RaftNode(settings, directory, replica, isCutOff);
     try {
       node.server.start();
-      RaftServer.Division division = node.server.getDivision(GROUP);
-      if (settings.members().size() > 1 && division.getRaftLog().getNextIndex() > 0) {
-        node.newcomer.bar();
-      }
+      // Only now, with the folder and the port its own, is it sure that its last run has ended.
+      node.caller.start();
     } catch (IOException | RuntimeException e) {
       node.close();
       Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
@@ -150,21 +167,52 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
   }
 
-  private void allowCandidacy(boolean isAllowed) {
-    long call = calls.incrementAndGet();
+  private Question.Answer ask(Question question) throws IOException {
+    return rollCall.ask(question);
+  }
+
+  private Question.Answer answer(Question question) throws IOException {
+    return recovery.answer(question, reach().orElseThrow(() -> new IOException("it is busy")));
+  }
+
+  private void callRoll() {
     try {
-      server.leaderElectionManagement(
-          isAllowed
-              ? LeaderElectionManagementRequest.newResume(client, server.getId(), GROUP, call)
-              : LeaderElectionManagementRequest.newPause(client, server.getId(), GROUP, call));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      for (long round = 0; !recovery.isCaughtUp(); round++) {
+        Optional<Reach> own = reach();
+        if (own.isPresent()) {
+          recovery.callRoll(own.get());
+        }
+        Thread.sleep(round < QUICK_ROLL_CALLS ? ROLL_CALL_PERIOD : SLOW_ROLL_CALL_PERIOD);
+      }
+    } catch (InterruptedException e) {
+      // The node is closing.
+    } catch (IOException | RuntimeException e) {
+      rollCallFailure = e;
     }
+  }
+
+  /** Empty while a snapshot takes the place of the log, when neither tells. */
+  private Optional<Reach> reach() throws IOException {
+    RaftServer.Division division = server.getDivision(GROUP);
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (machine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      return Optional.empty();
+    }
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    long term = division.getInfo().getCurrentTerm();
+    return Optional.of(
+        new Reach(term, last == null ? Reach.NO_ENTRY : last)
+            .max(snapshot == null ? Reach.NOTHING : new Reach(term, snapshot.getTermIndex())));
+  }
+
+  /** Why this replica takes no part in the group yet; null if it does. */
+  @Nullable String obstacle() {
+    return recovery.trouble();
   }
 
   /** Throws if the node has failed. Takes a snapshot, and so shortens the log, when one is due. */
   void maintain() throws IOException {
-    Throwable failure = machine.failure();
+    Throwable failure = rollCallFailure != null ? rollCallFailure : machine.failure();
     if (failure != null) {
       throw new IOException(failure.getMessage(), failure);
     }
@@ -201,9 +249,13 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** What an operator should know about this replica's place in the group; null if all is well. */
   @Nullable String trouble() throws IOException {
+    String obstacle = obstacle();
+    if (obstacle != null) {
+      return obstacle;
+    }
     if (server.getDivision(GROUP).getInfo().getLeaderId() == null) {
-      return "The database has no leader. A majority of its replicas must be up, have caught up since"
-          + " any loss of their disks, reach each other's Raft ports and accept each other's certificates";
+      return "The database has no leader. A majority of its replicas must be up and have caught"
+          + " up, reach each other's Raft ports and accept each other's certificates";
     }
     List<String> silent =
         followers().stream()
@@ -255,10 +307,21 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
     machine.checkpoint(target);
   }
 
+  /** Waits, so that nothing writes to the folder once it is closed. */
+  private void endRollCall() {
+    caller.interrupt();
+    Uninterruptibles.joinUninterruptibly(caller);
+  }
+
   @Override
   public void close() throws IOException {
-    try (segments) {
+    try (segments;
+        rollCall) {
+      endRollCall();
       server.close();
+      if (machine.failure() == null) {
+        recovery.leave();
+      }
     } finally {
       machine.close();
     }

@@ -116,6 +116,9 @@ final class RaftTls extends X509ExtendedTrustManager implements ServerIntercepto
   }
 
   private static boolean namesAnotherSender(Object message, String caller) {
+    if (message instanceof Question question) {
+      return !question.from().equals(caller);
+    }
     if (!(message instanceof Message request)) {
       return false;
     }

@@ -63,6 +63,7 @@ public final class Replica implements Database {
   private final AtomicBoolean isTickQueued = new AtomicBoolean();
   private @Nullable Applier applier;
   private volatile @Nullable String leader;
+  private volatile @Nullable String obstacle;
 
   /** Null until the replica has caught up. */
   private @Nullable View view;
@@ -161,6 +162,16 @@ public final class Replica implements Database {
   public void refuseWrites(@Nullable String reason) {
     SqlException error = reason == null ? null : new SqlException(SqlState.OVERLOADED, reason);
     sequencer.execute(() -> sequencer.refuseWrites(error));
+  }
+
+  /** Sets what {@link #obstacle} gives. Any thread may call it. */
+  void setObstacle(@Nullable String reason) {
+    obstacle = reason;
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    return obstacle;
   }
 
   private void tick() {

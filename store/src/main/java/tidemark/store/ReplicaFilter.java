@@ -1,11 +1,13 @@
 package tidemark.store;
 
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -19,27 +21,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets in only what replicas send each other, which shuts Ratis's client and admin services, and
- * turns away replicas that have been cut off on purpose.
+ * turns away replicas that have been cut off on purpose, and whatever {@link Recovery} forbids.
  *
  * <p>A reply to an append says how far the follower knows the log to be committed. That is lowered
  * to how far it has applied it, which Ratis has no other way to tell the leader.
+ *
+ * <p>Ratis discounts a vote that reports an empty log, so a seed could never be elected by empty
+ * replicas. The report is removed, since {@link Recovery} knows when such a vote is safe.
  */
 final class ReplicaFilter implements ServerInterceptor {
   private final Predicate<String> isCutOff;
-  private final Newcomer newcomer;
+  private final BiPredicate<String, Object> admits;
   private final LongSupplier appliedIndex;
 
-  ReplicaFilter(Predicate<String> isCutOff, Newcomer newcomer, LongSupplier appliedIndex) {
+  ReplicaFilter(
+      Predicate<String> isCutOff, BiPredicate<String, Object> admits, LongSupplier appliedIndex) {
     this.appliedIndex = appliedIndex;
     this.isCutOff = isCutOff;
-    this.newcomer = newcomer;
+    this.admits = admits;
   }
 
   @Override
   public <Q, A> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
     return new SimpleForwardingServerCallListener<>(
-        next.startCall(reportingApplied(call), headers)) {
+        next.startCall(amendingReplies(call), headers)) {
       private boolean isRefused;
 
       @Override
@@ -47,13 +53,10 @@ final class ReplicaFilter implements ServerInterceptor {
         if (isRefused) {
           return;
         }
-        RaftRpcRequestProto header = header(message);
-        isRefused =
-            header == null
-                || isCutOff.test(header.getRequestorId().toStringUtf8())
-                || !newcomer.admits(message);
+        Status verdict = judge(message);
+        isRefused = !verdict.isOk();
         if (isRefused) {
-          call.close(header == null ? Status.UNIMPLEMENTED : Status.UNAVAILABLE, new Metadata());
+          call.close(verdict, new Metadata());
         } else {
           super.onMessage(message);
         }
@@ -68,7 +71,7 @@ final class ReplicaFilter implements ServerInterceptor {
     };
   }
 
-  private <Q, A> ServerCall<Q, A> reportingApplied(ServerCall<Q, A> call) {
+  private <Q, A> ServerCall<Q, A> amendingReplies(ServerCall<Q, A> call) {
     return new SimpleForwardingServerCall<>(call) {
       @Override
       @SuppressWarnings("unchecked") // The copy has the original's class.
@@ -76,11 +79,25 @@ final class ReplicaFilter implements ServerInterceptor {
         if (message instanceof AppendEntriesReplyProto reply) {
           long applied = Math.min(reply.getFollowerCommit(), appliedIndex.getAsLong());
           super.sendMessage((A) reply.toBuilder().setFollowerCommit(applied).build());
+        } else if (message instanceof RequestVoteReplyProto reply) {
+          super.sendMessage((A) reply.toBuilder().clearLastEntry().build());
         } else {
           super.sendMessage(message);
         }
       }
     };
+  }
+
+  private Status judge(Object message) {
+    if (message instanceof Question question) {
+      return isCutOff.test(question.from()) ? Status.UNAVAILABLE : Status.OK;
+    }
+    RaftRpcRequestProto header = header(message);
+    if (header == null) {
+      return Status.UNIMPLEMENTED;
+    }
+    String sender = header.getRequestorId().toStringUtf8();
+    return isCutOff.test(sender) || !admits.test(sender, message) ? Status.UNAVAILABLE : Status.OK;
   }
 
   private static @Nullable RaftRpcRequestProto header(Object message) {

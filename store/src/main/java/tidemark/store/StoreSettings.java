@@ -1,5 +1,6 @@
 package tidemark.store;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -12,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param self this replica's name, which is that of one of the members
  * @param members every replica, the same on all of them
+ * @param bind the local address on which it takes the others' connections
  * @param tls null to replicate in the clear
  */
 public record StoreSettings(
-    Path directory, String self, List<Member> members, @Nullable Tls tls, long blockCacheBytes) {
+    Path directory,
+    String self,
+    List<Member> members,
+    InetAddress bind,
+    @Nullable Tls tls,
+    long blockCacheBytes) {
 
   /** A replica, and the {@code host:port} at which it takes the others' connections. */
   public record Member(String name, String address) {}
@@ -35,9 +42,18 @@ public record StoreSettings(
     }
   }
 
+  /** The members' names, sorted. */
+  List<String> names() {
+    return members.stream().map(Member::name).sorted().toList();
+  }
+
   String address() {
+    return addressOf(self);
+  }
+
+  String addressOf(String name) {
     return members.stream()
-        .filter(member -> member.name.equals(self))
+        .filter(member -> member.name.equals(name))
         .findAny()
         .orElseThrow()
         .address;

@@ -47,6 +47,7 @@ final class DiskCluster implements AutoCloseable, Scheduler {
   final List<StoreSettings.Member> members = new ArrayList<>();
   StoreLimits limits = StoreLimits.DEFAULT;
   StoreSettings.Tls tls;
+  InetAddress bind = InetAddress.getLoopbackAddress();
   long cacheBytes = 16 << 20;
 
   /** Is called with a replica's name on the thread that applies its log, once for each batch. */
@@ -70,7 +71,8 @@ final class DiskCluster implements AutoCloseable, Scheduler {
   }
 
   void start(String name) throws IOException {
-    StoreSettings settings = new StoreSettings(directory(name), name, members, tls, cacheBytes);
+    StoreSettings settings =
+        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes);
     running.put(
         name,
         DiskDatabase.open(

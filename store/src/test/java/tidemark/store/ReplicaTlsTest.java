@@ -53,9 +53,12 @@ class ReplicaTlsTest {
       for (String name : List.of("db-1", "db-2", "db-3")) {
         assertEquals("0", cluster.select(name, created, "SELECT count(*) FROM t"));
       }
-      cluster.stopAll();
+      // Both leave their passes with db-1, which would therefore go on with either.
+      cluster.stop("db-3");
+      cluster.stop("db-2");
+      DiskCluster.eventually(
+          () -> cluster.running.get("db-1").database().leader() == null ? true : null);
 
-      start(cluster, "db-1", replica(ours, "db-1"));
       for (Credentials shown : wrong) {
         if (cluster.running.containsKey("db-3")) {
           cluster.stop("db-3");

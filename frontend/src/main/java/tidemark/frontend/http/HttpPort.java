@@ -5,8 +5,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.api.Backend;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
@@ -29,33 +30,30 @@ public final class HttpPort extends ChannelInitializer<Channel> {
       Clients clients,
       @Nullable Security security,
       List<String> names,
-      BooleanSupplier isReady,
+      Backend backend,
       List<HttpRoute> moreRoutes) {
     this.sessions = sessions;
     this.clients = clients;
     this.security = security;
     this.names = new HostNames(names);
-    routes.add(probe("/healthz", () -> true));
-    routes.add(
-        probe(
-            "/readyz",
-            () ->
-                !clients.isDraining()
-                    && (security == null || security.users().isReadable())
-                    && isReady.getAsBoolean()));
+    routes.add(probe("/healthz", () -> Response.text(200, "ok")));
+    routes.add(probe("/readyz", () -> readiness(backend)));
     routes.addAll(moreRoutes);
   }
 
-  private static HttpRoute probe(String path, BooleanSupplier passes) {
-    return new HttpRoute(
-        "GET",
-        path,
-        true,
-        (request, respond) ->
-            respond.accept(
-                passes.getAsBoolean()
-                    ? Response.text(200, "ok")
-                    : Json.error(new SqlException("57P03", "the node cannot answer reads"), 0)));
+  private static HttpRoute probe(String path, Supplier<Response> answer) {
+    return new HttpRoute("GET", path, true, (request, respond) -> respond.accept(answer.get()));
+  }
+
+  private Response readiness(Backend backend) {
+    if (!clients.isDraining()
+        && (security == null || security.users().isReadable())
+        && backend.isReady()) {
+      return Response.text(200, "ok");
+    }
+    String obstacle = backend.obstacle();
+    String message = "the node cannot answer reads" + (obstacle == null ? "" : ". " + obstacle);
+    return Json.error(new SqlException("57P03", message), 0);
   }
 
   @Override

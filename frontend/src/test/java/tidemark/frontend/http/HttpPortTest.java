@@ -33,7 +33,7 @@ class HttpPortTest {
           new Clients(10, 1L << 30, Metrics.NONE),
           null,
           List.of("node"),
-          backend::isReady,
+          backend,
           List.of(echo));
   private final EmbeddedChannel channel = new EmbeddedChannel(port);
 
