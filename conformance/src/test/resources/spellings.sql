@@ -15,6 +15,7 @@ select timestamp with time zone '2027-01-01 00:00+02' , double precision '1.5' ,
 select - - 2147483648 as n , - ( 2147483648 ) , - 1.50 , + 1 , - 2 :: bigint
 select date '2300000-01-01' > timestamp '2027-01-01' , date '2300000-01-01' < timestamp 'infinity'
 select id from t where a * 1000000 * 1000000 < null
+select id from t where ( select 1 ) * 1000000 * 1000000 < null
 select id from t where 10 / a >= 0 and a <> 0
 select 1 as one from t where 1 / a = 1 having true
 select ( select * from ( select max ( a ) as top from u ) s ) , ( select 1 ) :: text
@@ -68,6 +69,7 @@ select session_user ( ) is null
 select * from generate_series ( null , null )
 select * from ( t )
 select 1 day
+select 1 offset + '1' rows
 select 1 is distinct from 2 is null
 select s like 'a' escape from t
 select + a from t group by - a

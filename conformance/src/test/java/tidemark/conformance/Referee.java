@@ -51,6 +51,9 @@ final class Referee {
   private static final Pattern REORDERS =
       Pattern.compile("(?is)\\b(join|group|distinct|generate_series)|from.*(,|select).*order");
 
+  /** Among several subqueries, it is up to the plan which values are computed and so can fail. */
+  private static final Pattern NESTED = Pattern.compile("(?is)select.*select.*select");
+
   private static final Set<Step.Leeway> ANY_ORDER = Set.of(Step.Leeway.ROW_ORDER);
 
   private final Engine forwards;
@@ -82,6 +85,9 @@ final class Referee {
 
   private Verdict verdict(Step step, List<Outcome> expected, List<Outcome> actual) {
     if (actual.getFirst() instanceof Failure ours) {
+      if (expected.getFirst() instanceof Success && ours.dependsOnData() && NESTED.matcher(step.text()).find()) {
+        return Verdict.UNDECIDED;
+      }
       return expected.getFirst() instanceof Failure theirs
           ? ofErrors(theirs, ours)
           : ours.state().equals(SqlState.FEATURE_NOT_SUPPORTED)

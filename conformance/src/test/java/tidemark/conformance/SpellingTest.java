@@ -60,7 +60,7 @@ class SpellingTest {
             .map(sql -> () -> assertVerdict(sql, Verdict.SAME_ANSWER, Verdict.SAME_ERROR)));
   }
 
-  /** Some of these are valid only in later versions of PostgreSQL. */
+  /** PostgreSQL runs most of these, though some only in its later versions. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -80,10 +80,12 @@ class SpellingTest {
         "update t set a = 5 returning old.a, new.a",
         "select (select 1 where t.a = 1) from t group by (select 1 where t.a = 1)",
         "select 1 as a, 1 as a from t order by a",
+        "insert into t values (1) on conflict (id) do update set a = public.excluded.a",
+        "select 1 + 2 at",
         "prepare p as select $1",
         "copy t from stdin (on_error ignore)"
       })
-  void validSqlThatTidemarkLacksIsUnsupported(String sql) {
+  void whatTidemarkCannotReadAsPostgresDoesIsUnsupported(String sql) {
     Outcome.Failure failure =
         assertInstanceOf(Outcome.Failure.class, Referee.tidemark().run(Step.of(sql)));
     assertEquals("0A000", failure.state(), failure.message());

@@ -80,8 +80,8 @@ final class Spelling {
   private final Shape shape;
   private @Nullable SqlException refusal;
 
-  /** Whether it has {@code date $1}, which can only be what is left of {@code date '...'}. */
-  private boolean typesParameter;
+  /** Whether it has a parameter where only a literal can stand, as in {@code date $1}. */
+  private boolean needsLiteral;
 
   Spelling(ParserRuleContext statement, Shape shape) {
     this.shape = shape;
@@ -107,8 +107,8 @@ final class Spelling {
     if (refusal != null) {
       throw new SqlException(refusal.state(), Objects.requireNonNull(refusal.getMessage()));
     }
-    if (typesParameter && !lifted) {
-      throw Errors.syntax("a type name cannot come before a parameter; use a cast");
+    if (needsLiteral && !lifted) {
+      throw Errors.syntax("a parameter cannot stand after a type name, or with a sign before ROWS");
     }
   }
 
@@ -118,6 +118,7 @@ final class Spelling {
       case SelectItemContext tree -> checkItem(tree);
       case RelationContext tree -> noteAlias(tree.name());
       case InsertContext tree -> noteAlias(tree.name());
+      case SqlGrammar.OnConflictContext _ -> aliases.add("excluded");
       case UpdateContext tree -> checkTargetAlias(tree.name(), tree.AS() != null);
       case DeleteContext tree -> checkTargetAlias(tree.name(), tree.AS() != null);
       case LimitContext tree when tree.value() != null -> checkRowCount(tree.value());
@@ -158,6 +159,7 @@ final class Spelling {
   }
 
   private void checkItem(SelectItemContext item) {
+    checkOperatorAsLabel(item);
     if (item.qualifiedName() != null && !item.qualifiedName().label().isEmpty()) {
       tablesAfterSchema.add(Trees.parts(item.qualifiedName()).getLast());
     }
@@ -168,6 +170,16 @@ final class Spelling {
         && item.getStop().getType() == SqlGrammar.ESCAPE
         && endsInPattern(item.expression())) {
       throw Errors.syntax("ESCAPE must be followed by a character");
+    }
+  }
+
+  /** After an operator's operand, PostgreSQL may take these words for the next operator. */
+  private static void checkOperatorAsLabel(SelectItemContext item) {
+    if (item.name() != null && Set.of("at", "operator").contains(word(item.getStop()))) {
+      ValueContext value = Trees.loneValue(item.expression());
+      if (value == null || value.primary() == null) {
+        throw Errors.unsupportedNear(item.getStop().getText());
+      }
     }
   }
 
@@ -204,17 +216,19 @@ final class Spelling {
   }
 
   /** Before {@code ROWS} an operator needs parentheses, unless it is a number's sign. */
-  private static void checkRowCount(@Nullable ValueContext count) {
-    boolean plain =
-        count != null
-            && (count.primary() != null
-                || (count.getStart().equals(count.operator)
-                    && count.getSourceInterval().length() == 2
-                    && Set.of(SqlGrammar.INTEGER, SqlGrammar.DECIMAL, SqlGrammar.PARAMETER)
-                        .contains(count.getStop().getType())));
-    if (!plain) {
+  private void checkRowCount(@Nullable ValueContext count) {
+    if (count == null || (count.primary() == null && !isSignedNumber(count))) {
       throw Errors.syntax("an expression before ROWS must be in parentheses");
     }
+  }
+
+  private boolean isSignedNumber(ValueContext value) {
+    return value.getSourceInterval().length() == 2
+        && switch (value.getStop().getType()) {
+          case SqlGrammar.INTEGER, SqlGrammar.DECIMAL -> true;
+          case SqlGrammar.PARAMETER -> liftedType(value.getStop()).isNumber();
+          default -> false;
+        };
   }
 
   private static void checkTests(NegationContext negation) {
@@ -240,16 +254,20 @@ final class Spelling {
 
   private void checkTypedLiteral(TypedLiteralContext literal) {
     checkType(literal.typeName(), literal.zone());
-    if (literal.PARAMETER() != null) {
-      typesParameter = true;
-      List<SqlType> types = shape.parameterTypes();
-      if (Literals.number(literal.getStop().getText().substring(1)) instanceof Long number
-          && number >= 1
-          && number <= types.size()
-          && types.get(number.intValue() - 1) != SqlType.UNKNOWN) {
-        throw near(literal.getStop());
-      }
+    if (literal.PARAMETER() != null && liftedType(literal.getStop()) != SqlType.UNKNOWN) {
+      throw near(literal.getStop());
     }
+  }
+
+  /** The type of a parameter in a place where only a literal can stand. */
+  private SqlType liftedType(Token parameter) {
+    needsLiteral = true;
+    List<SqlType> types = shape.parameterTypes();
+    return Literals.number(parameter.getText().substring(1)) instanceof Long number
+            && number >= 1
+            && number <= types.size()
+        ? types.get(number.intValue() - 1)
+        : SqlType.UNKNOWN;
   }
 
   private static void checkType(TypeNameContext type, @Nullable ZoneContext zone) {
