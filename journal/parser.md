@@ -49,7 +49,8 @@ If the lifted text does not parse, the original is parsed, so an error quotes wh
 The grammar has only the subset. When it stops, `Rejections` looks the words around that token up in
 a table of PostgreSQL's constructs, and gives `0A000` with a name, or else `42601`. Grammar rules for
 everything that we refuse would be more exact, and several times the size (not built). The cost is
-that a construct missing from the table reads as a syntax error.
+that a construct missing from the table reads as a syntax error. That default was later reversed:
+see [unknown-sql.md](unknown-sql.md).
 
 ## What went wrong
 

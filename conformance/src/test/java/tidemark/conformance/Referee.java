@@ -85,7 +85,9 @@ final class Referee {
 
   private Verdict verdict(Step step, List<Outcome> expected, List<Outcome> actual) {
     if (actual.getFirst() instanceof Failure ours) {
-      if (expected.getFirst() instanceof Success && ours.dependsOnData() && NESTED.matcher(step.text()).find()) {
+      if (expected.getFirst() instanceof Success
+          && ours.dependsOnData()
+          && NESTED.matcher(step.text()).find()) {
         return Verdict.UNDECIDED;
       }
       return expected.getFirst() instanceof Failure theirs

@@ -84,7 +84,8 @@ final class Binder {
     List<Expr> operands = operation.operands();
     boolean mayFail =
         operands.stream()
-            .anyMatch(each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW | Expr.ON_TABLES));
+            .anyMatch(
+                each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW | Expr.ON_TABLES));
     return mayFail && operands.stream().anyMatch(Binder::isNull)
         ? new Scalar.KnownNull(operation)
         : operation;

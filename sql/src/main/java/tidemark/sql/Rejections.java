@@ -183,7 +183,7 @@ final class Rejections {
       return word(at - 1).equals("[") ? "an array of arrays" : "an array subscript";
     }
     if (type == SqlGrammar.OTHER_SYMBOL && isOperator(here)) {
-      return "operator " + here;
+      return here.equals("&") && word(at - 1).equals("U") ? "U& quoting" : "operator " + here;
     }
     for (int last = at; last >= at - 1; last--) {
       String phrase = phraseEndingAt(last);
