@@ -9,7 +9,7 @@ import java.math.RoundingMode;
  */
 public final class Arithmetic {
   /**
-   * PostgreSQL allows 131,072 digits before the point and 16,383 after, so that the eight bytes of
+   * PostgreSQL allows so many digits that the eight bytes of
    * {@code 1e131071} make a number of 54 KB. These bounds keep every numeric small and quick to
    * work on, however it was made, and still hold any double.
    */
@@ -17,6 +17,8 @@ public final class Arithmetic {
 
   static final int MAX_SCALE = 1000;
 
+  private static final int POSTGRES_WHOLE_DIGITS = 131_072;
+  private static final int POSTGRES_SCALE = 16_383;
   private static final int QUOTIENT_DIGITS = 16;
   private static final int MAX_ROUNDING_SCALE = 2000;
 
@@ -152,7 +154,9 @@ public final class Arithmetic {
   static BigDecimal checked(BigDecimal value) {
     long wholeDigits = value.signum() == 0 ? 0 : (long) value.precision() - value.scale();
     if (wholeDigits > MAX_WHOLE_DIGITS || value.scale() > MAX_SCALE) {
-      throw ValueErrors.numericOverflow();
+      throw wholeDigits > POSTGRES_WHOLE_DIGITS || value.scale() > POSTGRES_SCALE
+          ? ValueErrors.numericOverflow()
+          : ValueErrors.longNumeric();
     }
     return value.scale() < 0 ? value.setScale(0) : value;
   }

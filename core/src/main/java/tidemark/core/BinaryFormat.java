@@ -96,7 +96,7 @@ public final class BinaryFormat {
     }
     require(sign == 0 || sign == NUMERIC_NEGATIVE, SqlType.NUMERIC);
     if (scale > Arithmetic.MAX_SCALE || 4 * count > NumberText.MAX_NUMERIC_CHARS) {
-      throw ValueErrors.numericOverflow();
+      throw ValueErrors.longNumeric();
     }
     StringBuilder digits = new StringBuilder(sign == 0 ? "0" : "-0");
     for (int i = 0; i < count; i++) {

@@ -1,9 +1,11 @@
 package tidemark.core;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text of integers, numerics and doubles. */
@@ -13,17 +15,25 @@ final class NumberText {
   /** No number of this many digits overflows a long. */
   private static final int MAX_SAFE_DIGITS = 18;
 
+  /** Forms that PostgreSQL takes where its C library does. */
+  private static final Pattern C_LIBRARY_DOUBLE =
+      Pattern.compile(
+          "(?i)[+-]?(0x(\\p{XDigit}++\\.?|\\.\\p{XDigit})\\p{XDigit}*+(p[+-]?\\d+)?|nan\\(\\w*\\))");
+
   private NumberText() {}
 
   static long parseInteger(SqlType type, String text) {
     String number = TextFormat.trim(text);
-    int start = afterSign(number, 0);
-    if (start == number.length() || afterDigits(number, start) != number.length()) {
-      throw ValueErrors.syntax(type, text);
+    int radix = radix(number);
+    String digits = wholeDigits(number, radix);
+    if (digits == null) {
+      throw overflowsEarly(type, number)
+          ? ValueErrors.outOfRange(type, text)
+          : ValueErrors.syntax(type, text);
     }
     long value;
     try {
-      value = Long.parseLong(number);
+      value = Long.parseLong(digits, radix);
     } catch (NumberFormatException e) {
       throw ValueErrors.outOfRange(type, text);
     }
@@ -47,17 +57,22 @@ final class NumberText {
   }
 
   static BigDecimal parseNumeric(String text) {
-    String number = TextFormat.trim(text);
-    if (!isDecimal(number)) {
-      throw special(number) != null
+    String trimmed = TextFormat.trim(text);
+    int radix = radix(trimmed);
+    String number = radix == 10 ? ungrouped(trimmed, radix) : wholeDigits(trimmed, radix);
+    if (number == null || (radix == 10 && !isDecimal(number))) {
+      Double special = special(trimmed);
+      boolean signedNan = special != null && special.isNaN() && afterSign(trimmed, 0) > 0;
+      throw special != null && !signedNan
           ? ValueErrors.nonFiniteNumeric()
           : ValueErrors.syntax(SqlType.NUMERIC, text);
     }
     if (number.length() > MAX_NUMERIC_CHARS) {
-      throw ValueErrors.numericOverflow();
+      throw ValueErrors.longNumeric();
     }
     try {
-      return Arithmetic.checked(new BigDecimal(number));
+      return Arithmetic.checked(
+          radix == 10 ? new BigDecimal(number) : new BigDecimal(new BigInteger(number, radix)));
     } catch (NumberFormatException exponentTooLarge) {
       throw ValueErrors.numericOverflow();
     }
@@ -68,7 +83,9 @@ final class NumberText {
     if (!isDecimal(number)) {
       Double special = special(number);
       if (special == null) {
-        throw ValueErrors.syntax(SqlType.DOUBLE, text);
+        throw C_LIBRARY_DOUBLE.matcher(number).matches()
+            ? ValueErrors.unsupported("a double written as " + ValueErrors.quote(text))
+            : ValueErrors.syntax(SqlType.DOUBLE, text);
       }
       return special;
     }
@@ -156,6 +173,61 @@ final class NumberText {
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> null;
     };
+  }
+
+  /** PostgreSQL checks the range before each digit, so it may never reach what is malformed. */
+  private static boolean overflowsEarly(SqlType type, String number) {
+    int start = afterSign(number, 0);
+    int last = Math.min(afterDigits(number, start) - 1, start + MAX_NUMERIC_CHARS);
+    BigInteger limit = BigInteger.TWO.pow(Byte.SIZE * type.length() - 1).divide(BigInteger.TEN);
+    return last > start && new BigInteger(number.substring(start, last)).compareTo(limit) > 0;
+  }
+
+  /** The base that a prefix such as {@code 0x} names, or ten. */
+  private static int radix(String number) {
+    int start = afterSign(number, 0);
+    if (!number.startsWith("0", start) || start + 1 == number.length()) {
+      return 10;
+    }
+    return switch (number.charAt(start + 1)) {
+      case 'x', 'X' -> 16;
+      case 'o', 'O' -> 8;
+      case 'b', 'B' -> 2;
+      default -> 10;
+    };
+  }
+
+  /** The sign and digits of a whole number, without prefix or underscores; null if it is none. */
+  private static @Nullable String wholeDigits(String number, int radix) {
+    int afterSign = afterSign(number, 0);
+    int start = afterSign;
+    if (radix != 10) {
+      start += number.startsWith("_", start + 2) ? 3 : 2;
+    }
+    String digits = ungrouped(number.substring(start), radix);
+    for (int i = 0; i < digits.length(); i++) {
+      if (!isDigit(digits, i, radix)) {
+        return null;
+      }
+    }
+    return digits.isEmpty() ? null : number.substring(0, afterSign).concat(digits);
+  }
+
+  /** Drops the underscores, if each stands between two digits. */
+  private static String ungrouped(String number, int radix) {
+    for (int i = number.indexOf('_'); i >= 0; i = number.indexOf('_', i + 1)) {
+      if (!isDigit(number, i - 1, radix) || !isDigit(number, i + 1, radix)) {
+        return number;
+      }
+    }
+    return number.replace("_", "");
+  }
+
+  private static boolean isDigit(String text, int position, int radix) {
+    return position >= 0
+        && position < text.length()
+        && text.charAt(position) <= 'z'
+        && Character.digit(text.charAt(position), radix) >= 0;
   }
 
   private static boolean isDecimal(String number) {

@@ -39,7 +39,7 @@ public enum SqlType {
   UUID_ARRAY(2951, UUID),
   /** Text whose trailing blanks do not count. Only a client's parameter starts out with it. */
   BPCHAR(1042, "character", "bpchar", -1),
-  /** Text of at most 63 bytes. Only a client's parameter starts out with it. */
+  /** Text of at most 63 bytes: a client's parameter, {@code current_user} and the like. */
   NAME(19, "name", "name", 64);
 
   private static final SqlType[] ALL = values();

@@ -17,10 +17,23 @@ import java.util.regex.Pattern;
  * is hours west, as in POSIX. pgjdbc flips the sign that it sends for this reason.
  */
 public final class TimeZones {
-  private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,6})?");
+  private static final Pattern HOURS = Pattern.compile("\\s*[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final Pattern POSIX =
-      Pattern.compile("(?:[A-Z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::([0-5]\\d)(?::([0-5]\\d))?)?");
-  private static final int MAX_NAME_CHARS = 64;
+      Pattern.compile(
+          "(?:<[^>]*>|[^<:\\d,+-][^\\d,+-]*|)([+-]?)0*(\\d{1,3})"
+              + "(?::0*([0-5]?\\d)(?::0*([0-5]?\\d))?)?");
+
+  /** After a POSIX offset, the name of a summer time and perhaps its rules. */
+  private static final Pattern SUMMER_TIME = Pattern.compile("[^\\d,:+-].*");
+
+  /** What PostgreSQL takes too: an interval, or a file of its installation that is no place. */
+  private static final Pattern OTHER_FORMS =
+      Pattern.compile("INTERVAL\\s*'.*'|FACTORY|LOCALTIME|POSIXRULES|POSIX/.*");
+
+  /** PostgreSQL's offsets stay under a week. */
+  private static final int WEEK_SECONDS = 7 * 86_400;
+
+  private static final int MAX_NAME_CHARS = 255;
   private static final int MAX_REMEMBERED = 2048;
 
   /** The names that the library leaves out, with the zones that they stand for. */
@@ -54,6 +67,11 @@ public final class TimeZones {
     return find(name).name();
   }
 
+  /** Whether the time zone database has this name. */
+  static boolean isNamed(String name) {
+    return NAMES_BY_UPPER_CASE.containsKey(Comparisons.upper(name));
+  }
+
   private static Zone find(String name) {
     Zone zone = REMEMBERED.get(name);
     if (zone == null) {
@@ -71,6 +89,9 @@ public final class TimeZones {
     if (known != null) {
       return new Zone(known, ZoneDatabase.zone(ALIASES.getOrDefault(known, known)));
     }
+    if (name.length() > MAX_NAME_CHARS) {
+      throw unknown(name);
+    }
     if (HOURS.matcher(name).matches()) {
       int east = (int) (Double.parseDouble(name) * 3600);
       ZoneOffset offset = offset(east, name);
@@ -78,8 +99,11 @@ public final class TimeZones {
       return new Zone("<" + shown + ">" + (east < 0 ? '+' : '-') + shown.substring(1), offset);
     }
     Matcher posix = POSIX.matcher(upper);
-    if (name.length() > MAX_NAME_CHARS || !posix.matches()) {
-      throw unknown(name);
+    if (!posix.matches()) {
+      boolean valid =
+          OTHER_FORMS.matcher(upper).matches()
+              || (posix.lookingAt() && SUMMER_TIME.matcher(upper.substring(posix.end())).matches());
+      throw valid ? unsupported(name) : unknown(name);
     }
     int seconds = field(posix, 2) * 3600 + field(posix, 3) * 60 + field(posix, 4);
     return new Zone(upper, offset(posix.group(1).equals("-") ? seconds : -seconds, name));
@@ -90,8 +114,9 @@ public final class TimeZones {
   }
 
   private static ZoneOffset offset(int secondsEast, String name) {
-    if (Math.abs(secondsEast) > ZoneOffset.MAX.getTotalSeconds()) {
-      throw unknown(name);
+    long seconds = Math.abs((long) secondsEast);
+    if (seconds > ZoneOffset.MAX.getTotalSeconds()) {
+      throw seconds < WEEK_SECONDS ? unsupported(name) : unknown(name);
     }
     return ZoneOffset.ofTotalSeconds(secondsEast);
   }
@@ -100,6 +125,10 @@ public final class TimeZones {
     ByteWriter out = new ByteWriter();
     DateTimeWriter.writeOffset(out, secondsEast);
     return new String(out.toBytes(), StandardCharsets.US_ASCII);
+  }
+
+  private static SqlException unsupported(String name) {
+    return ValueErrors.unsupported("the form of time zone " + ValueErrors.quote(name));
   }
 
   private static SqlException unknown(String name) {

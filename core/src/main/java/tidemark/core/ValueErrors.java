@@ -33,9 +33,13 @@ final class ValueErrors {
   }
 
   static SqlException numericOverflow() {
-    return new SqlException(
-        "22003",
-        "value overflows numeric format, which holds %d digits before the point and %d after"
+    return new SqlException("22003", "value overflows numeric format");
+  }
+
+  /** For a number that PostgreSQL would hold. */
+  static SqlException longNumeric() {
+    return unsupported(
+        "a numeric of more than %d digits before the point or %d after"
             .formatted(Arithmetic.MAX_WHOLE_DIGITS, Arithmetic.MAX_SCALE));
   }
 

@@ -111,7 +111,7 @@ class FormatsTest {
     SqlException error =
         assertThrows(
             SqlException.class, () -> BinaryFormat.parse(SqlType.NUMERIC, bytes, 0, bytes.length));
-    assertEquals("22003", error.state());
+    assertEquals("0A000", error.state());
   }
 
   @Test

@@ -137,7 +137,7 @@ final class Coercion {
       }
       type = common;
     }
-    if (type.isParameterText()) {
+    if (type == SqlType.BPCHAR) {
       throw Errors.unsupported(construct + " of type " + type.sqlName());
     }
     return type == SqlType.UNKNOWN ? SqlType.TEXT : type;

@@ -121,7 +121,7 @@ final class Functions {
     if (first.isTemporal() && first != type) {
       throw Errors.unsupported("NULLIF of two different date and time types");
     }
-    if (first.isParameterText() || type.isParameterText()) {
+    if (type == SqlType.BPCHAR || (first != type && (first.isParameterText() || type == SqlType.NAME))) {
       throw Errors.unsupported("NULLIF of type character or name");
     }
     List<Expr> sides = coercion.implicit(arguments, type);
@@ -155,8 +155,13 @@ final class Functions {
   private Expr session(Name function, List<Expr> typed) {
     compilation.usesSession = true;
     compilation.isVolatile = true;
-    return new Scalar.SessionCall(
-        function, function == Name.PG_BACKEND_PID ? INTEGER : TEXT, typed);
+    SqlType type =
+        switch (function) {
+          case PG_BACKEND_PID -> INTEGER;
+          case CURRENT_SCHEMA, CURRENT_DATABASE, CURRENT_USER -> SqlType.NAME;
+          default -> TEXT;
+        };
+    return new Scalar.SessionCall(function, type, typed);
   }
 
   private SqlType commonType() {

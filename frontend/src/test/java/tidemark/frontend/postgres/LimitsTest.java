@@ -46,7 +46,7 @@ class LimitsTest extends WireTest {
         "round(1.5, 1001)"
       })
   void aNumericIsBoundedHoweverItIsMade(String expression) {
-    assertTrue(client.ask("SELECT " + expression).endsWith("E(22003) Z(I)"));
+    assertTrue(client.ask("SELECT " + expression).endsWith("E(0A000) Z(I)"));
     assertTrue(client.lastError.contains("400 digits before the point"), client.lastError);
   }
 
