@@ -73,9 +73,9 @@
         <version>3.3.1</version>
       </dependency>
       <dependency>
-        <groupId>org.threeten</groupId>
-        <artifactId>threetenbp</artifactId>
-        <version>1.7.5</version>
+        <groupId>joda-time</groupId>
+        <artifactId>joda-time</artifactId>
+        <version>2.15.1</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -12,8 +12,8 @@
   <dependencies>
     <dependency>
       <!-- For its time zone rules. Take the newest before each release. -->
-      <groupId>org.threeten</groupId>
-      <artifactId>threetenbp</artifactId>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
     </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>

@@ -20,6 +20,9 @@ public final class Casts {
     if (from.isArray() && to.isArray()) {
       return isImplicit(from.element(), to.element());
     }
+    if (from == SqlType.NAME) {
+      return to == SqlType.NAME || to == SqlType.TEXT;
+    }
     return from == SqlType.UNKNOWN
         || (sameFamily(from, to) && (isString(to) || rank(from) <= rank(to)));
   }

@@ -66,7 +66,7 @@ public final class DateTimes {
 
   /** How many seconds the zone's clocks are ahead of UTC at an instant. */
   static int offsetSeconds(long instant, ZoneId zone) {
-    return zone.getRules().getOffset(Instant.ofEpochSecond(unixSecond(instant))).getTotalSeconds();
+    return zone.getRules().getOffset(Instant.ofEpochSecond(ruleSecond(instant))).getTotalSeconds();
   }
 
   /** What the zone's clocks read at an instant. */
@@ -79,7 +79,7 @@ public final class DateTimes {
    * repeats that reading, PostgreSQL takes the later of the two candidates.
    */
   public static long toInstant(long local, ZoneId zone) {
-    LocalDateTime clock = LocalDateTime.ofEpochSecond(unixSecond(local), 0, ZoneOffset.UTC);
+    LocalDateTime clock = LocalDateTime.ofEpochSecond(ruleSecond(local), 0, ZoneOffset.UTC);
     ZoneRules rules = zone.getRules();
     ZoneOffsetTransition change = rules.getTransition(clock);
     ZoneOffset offset;
@@ -91,7 +91,8 @@ public final class DateTimes {
     return local - offset.getTotalSeconds() * MICROS_PER_SECOND;
   }
 
-  private static long unixSecond(long micros) {
-    return Math.floorDiv(micros, MICROS_PER_SECOND) + EPOCH_SECOND;
+  /** The second, since 1970, at which to look up a zone's rules. */
+  private static long ruleSecond(long micros) {
+    return ZoneDatabase.withinRules(Math.floorDiv(micros, MICROS_PER_SECOND) + EPOCH_SECOND);
   }
 }

@@ -7,6 +7,9 @@ public final class Like {
   private static final int ANY_ONE = -1;
   private static final int ANY_RUN = -2;
 
+  /** An escape with nothing after it. As in PostgreSQL, it fails only once text is held to it. */
+  private static final int DANGLING_ESCAPE = -3;
+
   /** Code points and wildcards. */
   private final int[] pattern;
 
@@ -36,10 +39,7 @@ public final class Like {
     while (position < points.length) {
       int next = points[position++];
       if (!escape.isEmpty() && next == escape.codePointAt(0)) {
-        if (position == points.length) {
-          throw new SqlException("22025", "LIKE pattern must not end with escape character");
-        }
-        points[size++] = points[position++];
+        points[size++] = position == points.length ? DANGLING_ESCAPE : points[position++];
       } else {
         points[size++] =
             switch (next) {
@@ -70,6 +70,9 @@ public final class Like {
     int runEnd = 0;
     while (position < text.length()) {
       int next = text.codePointAt(position);
+      if (step < pattern.length && pattern[step] == DANGLING_ESCAPE) {
+        throw new SqlException("22025", "LIKE pattern must not end with escape character");
+      }
       if (step < pattern.length && pattern[step] == ANY_RUN) {
         stepAfterRun = ++step;
         runEnd = position;

@@ -40,7 +40,8 @@ public enum SqlType {
   /** Text whose trailing blanks do not count. Only a client's parameter starts out with it. */
   BPCHAR(1042, "character", "bpchar", -1),
   /** Text of at most 63 bytes: a client's parameter, {@code current_user} and the like. */
-  NAME(19, "name", "name", 64);
+  NAME(19, "name", "name", 64),
+  NAME_ARRAY(1003, NAME);
 
   private static final SqlType[] ALL = values();
 

@@ -4,9 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,10 +34,6 @@ public final class TimeZones {
   private static final int MAX_NAME_CHARS = 255;
   private static final int MAX_REMEMBERED = 2048;
 
-  /** The names that the library leaves out, with the zones that they stand for. */
-  private static final Map<String, String> ALIASES =
-      Map.of("UTC", "Etc/UTC", "GMT", "Etc/GMT", "GMT0", "Etc/GMT");
-
   private static final Map<String, String> NAMES_BY_UPPER_CASE = names();
   private static final Map<String, Zone> REMEMBERED = new ConcurrentHashMap<>();
 
@@ -47,7 +41,7 @@ public final class TimeZones {
 
   private TimeZones() {}
 
-  /** The edition of the rules, such as {@code 2026e}. Nodes that work together have the same. */
+  /** The edition of the rules, such as {@code 2026fgtz}. Nodes that work together have the same. */
   public static String rulesVersion() {
     return ZoneDatabase.VERSION;
   }
@@ -87,7 +81,7 @@ public final class TimeZones {
     String upper = Comparisons.upper(name);
     String known = NAMES_BY_UPPER_CASE.get(upper);
     if (known != null) {
-      return new Zone(known, ZoneDatabase.zone(ALIASES.getOrDefault(known, known)));
+      return new Zone(known, ZoneDatabase.zone(known));
     }
     if (name.length() > MAX_NAME_CHARS) {
       throw unknown(name);
@@ -138,10 +132,8 @@ public final class TimeZones {
   }
 
   private static Map<String, String> names() {
-    Set<String> names = new HashSet<>(ZoneDatabase.NAMES);
-    names.addAll(ALIASES.keySet());
     Map<String, String> byUpperCase = new HashMap<>();
-    names.forEach(name -> byUpperCase.put(Comparisons.upper(name), name));
+    ZoneDatabase.NAMES.forEach(name -> byUpperCase.put(Comparisons.upper(name), name));
     return Map.copyOf(byUpperCase);
   }
 }

@@ -1,33 +1,45 @@
 package tidemark.core;
 
-import java.time.DayOfWeek;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesProvider;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.joda.time.DateTimeZone;
 
 /**
- * The IANA time zone database that ships with Tidemark, in the ThreeTen library. The JDK's own copy
- * is as old as the JDK, so two nodes could disagree about the same instant.
+ * The IANA time zone database that ships with Tidemark, in Joda-Time. The JDK's own copy is as old
+ * as the JDK, so two nodes could disagree about the same instant.
  */
 final class ZoneDatabase extends ZoneRulesProvider {
   /** Keeps these zones apart from the JDK's, which have the same names. */
   private static final String PREFIX = "tidemark/";
 
-  static final Set<String> NAMES = org.threeten.bp.zone.ZoneRulesProvider.getAvailableZoneIds();
-  static final String VERSION =
-      org.threeten.bp.zone.ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
+  /** By these years every zone follows a yearly rule, and they include all fourteen calendars. */
+  private static final int FIRST_REGULAR_YEAR = 2101;
+
+  private static final int LAST_REGULAR_YEAR = 2128;
+
+  private static final long DAY_SECONDS = 86_400;
+  private static final long END_SECOND = startSecond(LAST_REGULAR_YEAR + 1);
+
+  static final Set<String> NAMES = DateTimeZone.getAvailableIDs();
+  static final String VERSION = version();
 
   static {
     registerProvider(new ZoneDatabase());
@@ -35,9 +47,23 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
   private ZoneDatabase() {}
 
-  /** The zone with one of the {@link #NAMES}. */
+  /** The zone with one of the {@link #NAMES}. Ask its rules only {@link #withinRules}. */
   static ZoneId zone(String name) {
     return ZoneId.of(PREFIX + name).normalized();
+  }
+
+  /** The second itself, or one with the same offsets if it is past the listed changes. */
+  static long withinRules(long unixSecond) {
+    if (unixSecond < END_SECOND) {
+      return unixSecond;
+    }
+    LocalDate newYear = LocalDate.ofEpochDay(unixSecond / DAY_SECONDS).withDayOfYear(1);
+    LocalDate twin = LocalDate.of(FIRST_REGULAR_YEAR, 1, 1);
+    while (twin.getDayOfWeek() != newYear.getDayOfWeek()
+        || twin.isLeapYear() != newYear.isLeapYear()) {
+      twin = twin.plusYears(1);
+    }
+    return unixSecond - startSecond(newYear.getYear()) + startSecond(twin.getYear());
   }
 
   @Override
@@ -48,15 +74,19 @@ final class ZoneDatabase extends ZoneRulesProvider {
   /** Standard and summer time are not told apart, since only their sum matters here. */
   @Override
   protected ZoneRules provideRules(String id, boolean forCaching) {
-    var rules =
-        org.threeten.bp.zone.ZoneRulesProvider.getRules(id.substring(PREFIX.length()), false);
-    ZoneOffset first = offset(rules.getOffset(org.threeten.bp.LocalDateTime.MIN));
-    return ZoneRules.of(
-        first,
-        first,
-        List.of(),
-        rules.getTransitions().stream().map(ZoneDatabase::transition).toList(),
-        rules.getTransitionRules().stream().map(ZoneDatabase::yearlyRule).toList());
+    DateTimeZone zone = DateTimeZone.forID(id.substring(PREFIX.length()));
+    long millis = startSecond(0) * 1000;
+    ZoneOffset first = offset(zone, millis);
+    List<ZoneOffsetTransition> changes = new ArrayList<>();
+    while (millis < END_SECOND * 1000 && zone.nextTransition(millis) != millis) {
+      ZoneOffset before = offset(zone, millis);
+      millis = zone.nextTransition(millis);
+      if (!before.equals(offset(zone, millis))) {
+        LocalDateTime clock = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), before);
+        changes.add(ZoneOffsetTransition.of(clock, before, offset(zone, millis)));
+      }
+    }
+    return ZoneRules.of(first, first, List.of(), changes, List.of());
   }
 
   @Override
@@ -64,29 +94,23 @@ final class ZoneDatabase extends ZoneRulesProvider {
     return new TreeMap<>(Map.of(VERSION, provideRules(id, false)));
   }
 
-  private static ZoneOffsetTransition transition(org.threeten.bp.zone.ZoneOffsetTransition change) {
-    ZoneOffset before = offset(change.getOffsetBefore());
-    return ZoneOffsetTransition.of(
-        LocalDateTime.ofEpochSecond(change.toEpochSecond(), 0, before),
-        before,
-        offset(change.getOffsetAfter()));
+  private static ZoneOffset offset(DateTimeZone zone, long unixMillis) {
+    return ZoneOffset.ofTotalSeconds(zone.getOffset(unixMillis) / 1000);
   }
 
-  private static ZoneOffsetTransitionRule yearlyRule(
-      org.threeten.bp.zone.ZoneOffsetTransitionRule rule) {
-    return ZoneOffsetTransitionRule.of(
-        Month.of(rule.getMonth().getValue()),
-        rule.getDayOfMonthIndicator(),
-        rule.getDayOfWeek() == null ? null : DayOfWeek.of(rule.getDayOfWeek().getValue()),
-        LocalTime.ofSecondOfDay(rule.getLocalTime().toSecondOfDay()),
-        rule.isMidnightEndOfDay(),
-        ZoneOffsetTransitionRule.TimeDefinition.valueOf(rule.getTimeDefinition().name()),
-        offset(rule.getStandardOffset()),
-        offset(rule.getOffsetBefore()),
-        offset(rule.getOffsetAfter()));
+  private static long startSecond(int year) {
+    return LocalDate.of(year, 1, 1).toEpochDay() * DAY_SECONDS;
   }
 
-  private static ZoneOffset offset(org.threeten.bp.ZoneOffset offset) {
-    return ZoneOffset.ofTotalSeconds(offset.getTotalSeconds());
+  private static String version() {
+    URL inJar = Objects.requireNonNull(DateTimeZone.class.getResource("DateTimeZone.class"));
+    try {
+      return Objects.requireNonNull(
+          ((JarURLConnection) inJar.openConnection())
+              .getMainAttributes()
+              .getValue("Time-Zone-Database-Version"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

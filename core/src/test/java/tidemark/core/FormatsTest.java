@@ -104,14 +104,14 @@ class FormatsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 0", "32767, 0", "-32768, 0", "0, 1001"})
-  void aShortBinaryNumericCannotStandForAHugeOne(int weight, int scale) {
+  @CsvSource({"100, 0, 0A000", "32767, 0, 0A000", "-32768, 0, 22003", "0, 1001, 0A000"})
+  void aShortBinaryNumericCannotStandForAHugeOne(int weight, int scale, String state) {
     ByteWriter one = new ByteWriter().bigEndian(1, 2).bigEndian(weight, 2).bigEndian(0, 2);
     byte[] bytes = one.bigEndian(scale, 2).bigEndian(1, 2).toBytes();
     SqlException error =
         assertThrows(
             SqlException.class, () -> BinaryFormat.parse(SqlType.NUMERIC, bytes, 0, bytes.length));
-    assertEquals("0A000", error.state());
+    assertEquals(state, error.state());
   }
 
   @Test

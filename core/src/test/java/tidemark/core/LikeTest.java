@@ -2,6 +2,7 @@ package tidemark.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import net.jqwik.api.ForAll;
@@ -20,6 +21,14 @@ class LikeTest {
     Like like = Like.compile(wide, "\\");
     assertEquals(text.matches(wide.replace("_", ".").replace("%", ".*")), like.matches(text));
     assertTrue(!like.matches(text) || text.startsWith(like.prefix()));
+  }
+
+  @Test
+  void aDanglingEscapeFailsOnlyWhenItIsReached() {
+    Like like = Like.compile("a#", "#");
+    assertFalse(like.matches("a"));
+    assertFalse(like.matches("ba"));
+    assertEquals("22025", assertThrows(SqlException.class, () -> like.matches("ab")).state());
   }
 
   @Test

@@ -43,7 +43,7 @@ final class Functions {
       case "nullif" -> nullIf();
       case "lower" -> Unary.LOWER.of(TEXT, only(TEXT));
       case "upper" -> Unary.UPPER.of(TEXT, only(TEXT));
-      case "length", "char_length", "character_length" -> Unary.LENGTH.of(INTEGER, only(TEXT));
+      case "length", "char_length", "character_length" -> length();
       case "abs" -> {
         SqlType type = firstType().isNumber() ? firstType() : DOUBLE;
         yield Unary.ABS.of(type, only(type));
@@ -76,6 +76,9 @@ final class Functions {
 
   /** The argument of an aggregate, in the type that it is aggregated in. */
   Expr aggregated(Aggregate.Kind kind) {
+    if (kind == Aggregate.Kind.COUNT && arguments.isEmpty()) {
+      throw Errors.of("42809", "count(*) must be used to call a parameterless aggregate function");
+    }
     SqlType type = firstType();
     boolean adds = kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG;
     if (adds && type == UNKNOWN && arguments.size() == 1) {
@@ -88,7 +91,7 @@ final class Functions {
     if (!accepted) {
       throw noSuchFunction();
     }
-    Coercion.requireComparable(arguments.isEmpty() ? only(TEXT) : arguments.getFirst());
+    arguments.forEach(Coercion::requireComparable);
     return only(type == UNKNOWN || type == SqlType.NAME ? TEXT : type);
   }
 
@@ -127,6 +130,13 @@ final class Functions {
     List<Expr> sides = coercion.implicit(arguments, type);
     boolean keepsType = first.isInteger() && type.isInteger();
     return new Scalar.NullIf(keepsType ? first : type, sides.getFirst(), sides.getLast());
+  }
+
+  private Expr length() {
+    if (name.equals("length") && arguments.size() == 2 && firstType() == UNKNOWN) {
+      throw Errors.unsupported("the length of bytes in an encoding");
+    }
+    return Unary.LENGTH.of(INTEGER, only(TEXT));
   }
 
   private Expr roundToScale() {
