@@ -228,3 +228,24 @@ select at, at::date from k order by id
 select at from k order by id
 select at from k order by id
 drop table k
+-- Parameters of the kinds of text that no column has
+create table padded (id int primary key, t text, v varchar(9), d float8)
+insert into padded values (1, 'a', 'a', '-0'), (2, 'a ', 'a ', 1e200), (3, 'b', 'b', 'infinity')
+create index on padded (v)
+select «BPCHAR:a  », «BPCHAR:a  » || '.', length(«BPCHAR:a  »), «BPCHAR:a  » = 'a ', «BPCHAR:a » like 'a'
+select id from padded where t = «BPCHAR:a  » order by id
+select id from padded where v = «BPCHAR:a  » order by id
+select id from padded where v in («BPCHAR:a  », 'b') order by id
+select id from padded where t like «BPCHAR:a  » order by id
+select id from padded join (select «BPCHAR:a  » as x) s on x = v order by id
+update padded set t = «BPCHAR:c  », v = «BPCHAR:c  » where id = 3 returning t || '.', v || '.'
+select «NAME:éééééééééééééééééééééééééééééééééééééééé», «NAME:a » = 'a', «NAME:a» in ('a', 'b')
+select coalesce(v, «NAME:x»), coalesce(t, «NAME:x») from padded order by id
+-- The mean of doubles starts from +0, and fails where their variance would
+select avg(d), sum(d) from padded where id = 1
+select avg(d) from padded where id < 3
+select avg(d) from padded where id <> 2
+select count() from padded
+select 'a' like 'a\', 'b' like 'a\'
+select 'ab' like 'a\'
+drop table padded

@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,8 +81,48 @@ class ClusterTest {
         SitesEngine sites = new SitesEngine(cluster, false)) {
       Comparison comparison = new Comparison(postgres, sites);
       Edges.play(comparison);
+      comparison.run(
+          Step.of("select current_schema, current_schema in ('public', 'x'), current_schema || 1"),
+          "a session function gives a name");
       comparison.assertAgreed();
     }
+  }
+
+  @Test
+  void resultColumnsHaveTheSameModifiers() throws Exception {
+    try (JdbcEngine postgres = JdbcEngine.to(server, false);
+        JdbcEngine tidemark = new JdbcEngine(cluster.node("eu-1").sqlPort(), "tidemark", false)) {
+      assertEquals(modifiers(postgres), modifiers(tidemark));
+    }
+  }
+
+  /** Each column's precision and scale, as a Describe gives them and then as its rows come. */
+  private static List<String> modifiers(JdbcEngine engine) throws SQLException {
+    engine.run(
+        Step.of(
+            "create table sized (id serial primary key, v varchar(9), w varchar(5),"
+                + " n numeric(6,2), t timestamp(3))"));
+    List<String> found = new ArrayList<>();
+    for (String sql :
+        List.of(
+            "insert into sized (v) values ('a') returning *, n + 1, n::numeric(4,1)",
+            "select *, v::varchar, +n, -n, (select s.n), 'abc'::varchar(2) from sized s",
+            "select coalesce(v, v), coalesce(v, w), nullif(n, 1), greatest(t, t) from sized",
+            "select case when id = 1 then n else n end, case when id = 1 then n end from sized",
+            "select a, b, max(b) from (select v, n from sized) s (a, b) group by a, b",
+            "delete from sized returning w, t")) {
+      try (PreparedStatement statement = engine.connection().prepareStatement(sql)) {
+        for (ResultSetMetaData columns :
+            List.of(statement.getMetaData(), statement.executeQuery().getMetaData())) {
+          for (int i = 1; i <= columns.getColumnCount(); i++) {
+            found.add(
+                "%s #%d: %d,%d".formatted(sql, i, columns.getPrecision(i), columns.getScale(i)));
+          }
+        }
+      }
+    }
+    engine.run(Step.of("drop table sized"));
+    return found;
   }
 
   @Test

@@ -91,6 +91,30 @@ class ValuesTest {
   }
 
   @Test
+  void theFieldsOfATimeMayComeInAnyOrder() {
+    useZone("Europe/Berlin");
+    List<String> dates =
+        List.of(
+            "2027-01-05|1/5/27|5 Jan 2027|2027 1 5|March 30 99|13 12 2027|5-jan-27|2027-Sep-31"
+                .concat("|270105|2027.366|2027 032|Jan 2027|1.5.2027|99 Jan 08")
+                .split("\\|"));
+    List<String> extras =
+        List.of(
+            "10:30|12:00:01.5|30:15.5|24:00|1030|103015.25|103015-08|Tue|am|pm|BC|at|,|Z|GMT+2|+02"
+                .concat("|-0530|+16|Asia/Tokyo|Japan|No/Where|allballs|7|nonsense")
+                .split("\\|"));
+    for (int i = 0; i < 2 * ROUNDS; i++) {
+      List<String> fields = new ArrayList<>(List.of(dice.pick(dates).split(" ")));
+      for (int more = dice.between(0, 3); more > 0; more--) {
+        fields.add(dice.between(0, fields.size()), dice.pick(extras));
+      }
+      String text = String.join(" ", fields);
+      SqlType type = dice.pick(Expressions.family(SqlType.DATE));
+      compare(literal(type, text), () -> format(type, parse(type, text)));
+    }
+  }
+
+  @Test
   void zoneNamesMeanTheSame() {
     for (String name :
         List.of(

@@ -9,9 +9,9 @@ import java.math.RoundingMode;
  */
 public final class Arithmetic {
   /**
-   * PostgreSQL allows so many digits that the eight bytes of
-   * {@code 1e131071} make a number of 54 KB. These bounds keep every numeric small and quick to
-   * work on, however it was made, and still hold any double.
+   * PostgreSQL allows so many digits that the eight bytes of {@code 1e131071} make a number of 54
+   * KB. These bounds keep every numeric small and quick to work on, however it was made, and still
+   * hold any double.
    */
   static final int MAX_WHOLE_DIGITS = 400;
 

@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * is hours west, as in POSIX. pgjdbc flips the sign that it sends for this reason.
  */
 public final class TimeZones {
-  private static final Pattern HOURS = Pattern.compile("\\s*[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
+  private static final Pattern HOURS =
+      Pattern.compile("\\s*[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final Pattern POSIX =
       Pattern.compile(
           "(?:<[^>]*>|[^<:\\d,+-][^\\d,+-]*|)([+-]?)0*(\\d{1,3})"

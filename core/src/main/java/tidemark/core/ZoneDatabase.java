@@ -80,7 +80,8 @@ final class ZoneDatabase extends ZoneRulesProvider {
     List<ZoneOffsetTransition> changes = new ArrayList<>();
     while (millis < END_SECOND * 1000 && zone.nextTransition(millis) != millis) {
       ZoneOffset before = offset(zone, millis);
-      millis = zone.nextTransition(millis);
+      // The library puts a change at the very end of a year one millisecond early.
+      millis = Math.ceilDiv(zone.nextTransition(millis), 1000) * 1000;
       if (!before.equals(offset(zone, millis))) {
         LocalDateTime clock = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), before);
         changes.add(ZoneOffsetTransition.of(clock, before, offset(zone, millis)));

@@ -91,10 +91,59 @@ class FormatsTest {
           BOOLEAN       | Yes                        | t
           NUMERIC       | 1.50e3                     | 1500
           DOUBLE        | 1e23                       | 9.999999999999999e+22
+          DATE          | January 8, 99 BC           | 0099-01-08 BC
+          DATE          | 2027.032                   | 2027-02-01
+          DATE          | (2027-01-05)!              | 2027-01-05
+          DATE          | J2451545                   | 2000-01-01
+          TIMESTAMP     | Jan 5 10:00:00 2027        | 2027-01-05 10:00:00
+          TIMESTAMPTZ   | Tue, 05 Jan 2027 10:00 GMT | 2027-01-05 11:00:00+01
+          INTEGER       | -1_000                     | -1000
+          SMALLINT      | -0x8000                    | -32768
+          BIGINT        | 0b_1_01                    | 5
+          NUMERIC       | 0o17                       | 15
+          NUMERIC       | 1_0.0_5e0_1                | 100.5
           DOUBLE        | 0.00001                    | 1e-05
           """)
   void textIsReadAsClientsSendIt(SqlType type, String input, String output) {
     assertEquals(output, TextFormat.format(type, TextFormat.parse(type, input, BERLIN), BERLIN));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TIMESTAMPTZ | 2027-01-05 10:00 PST     | 0A000
+          TIMESTAMPTZ | 2027-01-05 10:00 MET DST | 0A000
+          TIMESTAMP   | tomorrow 10:00           | 0A000
+          NUMERIC     | 1e400                    | 0A000
+          DOUBLE      | 0x1p3                    | 0A000
+          TIMESTAMPTZ | 2027-02-30 10:00 PST     | 22008
+          DATE        | not a date               | 22007
+          NUMERIC     | 1e131072                 | 22003
+          NUMERIC     | 1_.5                     | 22P02
+          SMALLINT    | 0x8000                   | 22003
+          SMALLINT    | 99999.5                  | 22003
+          INTEGER     | 1__0                     | 22P02
+          INTEGER     | 0x                       | 22P02
+          """)
+  void onlyInvalidInputIsCalledInvalid(SqlType type, String input, String state) {
+    assertEquals(
+        state,
+        assertThrows(SqlException.class, () -> TextFormat.parse(type, input, BERLIN)).state());
+  }
+
+  @Test
+  void aBinaryArrayMustStartAtOne() {
+    ByteWriter out = new ByteWriter();
+    BinaryFormat.write(out, SqlType.INTEGER_ARRAY, List.of(7L));
+    byte[] bytes = out.toBytes();
+    bytes[19] = 0;
+    SqlException error =
+        assertThrows(
+            SqlException.class,
+            () -> BinaryFormat.parse(SqlType.INTEGER_ARRAY, bytes, 0, bytes.length));
+    assertEquals("0A000", error.state());
   }
 
   @ParameterizedTest

@@ -124,7 +124,8 @@ final class Functions {
     if (first.isTemporal() && first != type) {
       throw Errors.unsupported("NULLIF of two different date and time types");
     }
-    if (type == SqlType.BPCHAR || (first != type && (first.isParameterText() || type == SqlType.NAME))) {
+    if (type == SqlType.BPCHAR
+        || (first != type && (first.isParameterText() || type == SqlType.NAME))) {
       throw Errors.unsupported("NULLIF of type character or name");
     }
     List<Expr> sides = coercion.implicit(arguments, type);

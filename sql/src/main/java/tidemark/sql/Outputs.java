@@ -33,11 +33,13 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
                   value, position < expected.size() ? expected.get(position) : SqlType.TEXT);
         }
         values.add(value);
-        // A cast that only drops a modifier leaves no trace in the bound expression.
+        // A plus sign, or a cast that only drops a modifier, leaves no trace once it is bound.
         TypeModifier modifier =
-            item.node() instanceof Node.Cast cast
-                ? cast.type().modifier()
-                : new ResultModifiers(scope).of(value);
+            switch (item.node()) {
+              case Node.Cast cast -> cast.type().modifier();
+              case Node.Signed _ -> TypeModifier.NONE;
+              default -> new ResultModifiers(scope).of(value);
+            };
         columns.add(new ResultColumn(field.name(), value.type(), modifier));
       }
       Errors.checkListLength(values.size());
