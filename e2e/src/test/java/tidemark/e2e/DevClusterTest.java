@@ -127,6 +127,7 @@ class DevClusterTest {
           .requireSuccess();
       long lost = home.write("INSERT INTO note VALUES (2)");
       assertEquals("1;2", warm(home, "SELECT id FROM note ORDER BY id"));
+      long lostTable = home.write("CREATE TABLE later (id int PRIMARY KEY)");
 
       cluster.fault("stop", "db-1");
       ProcessBuilder restore =
@@ -147,6 +148,10 @@ class DevClusterTest {
             "22023",
             assertThrows(SQLException.class, () -> after.read("SELECT id FROM note ORDER BY id"))
                 .getSQLState());
+        after.read("SELECT tidemark.use_token(?)", Long.toString(lostTable));
+        assertEquals(
+            "22023",
+            assertThrows(SQLException.class, () -> after.read("SELECT id FROM later")).getSQLState());
       }
     }
   }

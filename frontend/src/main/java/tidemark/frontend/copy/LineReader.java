@@ -21,6 +21,7 @@ public final class LineReader {
   /** The letters that stand for the control characters from backspace to carriage return. */
   static final String CONTROL_LETTERS = "btnvfr";
 
+  private static final String COMMON_DELIMITERS = "\t;|,";
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final String table;
@@ -119,7 +120,7 @@ public final class LineReader {
     String badColumn = null;
     for (ResultColumn column : columns) {
       if (start > length) {
-        throw badFormat("missing data for column \"" + column.name() + "\"");
+        throw badFormat("missing data for column \"" + column.name() + "\"" + likelyCause(line, length));
       }
       field.clear();
       int end = options.csv() ? readCsv(line, start, length) : readText(line, start, length);
@@ -144,6 +145,22 @@ public final class LineReader {
       throw badValue;
     }
     onRow.accept(row.toBytes());
+  }
+
+  /** Why a line has too few fields, if it shows. */
+  private String likelyCause(byte[] line, int length) {
+    String text = new String(line, 0, length, StandardCharsets.UTF_8);
+    if (text.isBlank()) {
+      return "; the line is blank";
+    }
+    for (char other : COMMON_DELIMITERS.toCharArray()) {
+      if (other != options.delimiter()
+          && text.chars().filter(next -> next == other).count() >= columns.size() - 1) {
+        return "; the file may need DELIMITER "
+            + (other == '\t' ? "E'\\t'" : "'" + other + "'");
+      }
+    }
+    return "";
   }
 
   /** Unquotes a field, and gives the position of its delimiter or of the line's end. */
