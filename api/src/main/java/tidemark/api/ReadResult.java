@@ -1,5 +1,6 @@
 package tidemark.api;
 
+import java.util.UUID;
 import tidemark.sql.ResultRows;
 
 /**
@@ -7,5 +8,7 @@ import tidemark.sql.ResultRows;
  *
  * @param label a snapshot that the rows reflect
  * @param catalogVersion the catalog in force at the label, which gave the rows their columns
+ * @param history the {@link History} that the label belongs to
  */
-public record ReadResult(ResultRows rows, long label, long catalogVersion, Source source) {}
+public record ReadResult(
+    ResultRows rows, long label, long catalogVersion, Source source, UUID history) {}

@@ -168,7 +168,9 @@ public final class CacheNode implements Backend {
 
   @Override
   public @Nullable Catalog catalogAt(long token) {
-    return holdings != null && token <= holdings.log.provenTs() ? holdings.log.catalog() : null;
+    return holdings != null && token <= holdings.log.provenTs() && !holdings.history.hasLost(token)
+        ? holdings.log.catalog()
+        : null;
   }
 
   @Override

@@ -151,7 +151,8 @@ class DevClusterTest {
         after.read("SELECT tidemark.use_token(?)", Long.toString(lostTable));
         assertEquals(
             "22023",
-            assertThrows(SQLException.class, () -> after.read("SELECT id FROM later")).getSQLState());
+            assertThrows(SQLException.class, () -> after.read("SELECT id FROM later"))
+                .getSQLState());
       }
     }
   }

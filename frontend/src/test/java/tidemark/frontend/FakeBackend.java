@@ -59,9 +59,12 @@ public final class FakeBackend implements Backend {
   private final Map<String, ResultRows> cached = new HashMap<>();
   private Tables tables = new Tables();
   private Tables initial;
+  private long initialTs;
   private Catalog catalog = Catalog.EMPTY;
   private Catalog frozen;
   private long frozenTs;
+  private long lostAfterTs;
+  private long lostThroughTs;
   private long lastTs = 100;
 
   public static FakeBackend withHotels() {
@@ -69,6 +72,7 @@ public final class FakeBackend implements Backend {
     backend.commit("CREATE TABLE hotels (id int PRIMARY KEY, name text)");
     backend.commit("INSERT INTO hotels VALUES (1, 'Ritz'), (2, 'Savoy'), (3, 'Adlon')");
     backend.initial = backend.tables;
+    backend.initialTs = backend.lastTs;
     return backend;
   }
 
@@ -77,6 +81,18 @@ public final class FakeBackend implements Backend {
     install(initial);
     reads.clear();
     writes.clear();
+  }
+
+  /** Goes back to the three hotels as a restore does, which loses the timestamps since. */
+  public void restore() {
+    lostAfterTs = initialTs;
+    lostThroughTs = lastTs;
+    frozen = null;
+    install(initial);
+  }
+
+  private boolean isLost(long token) {
+    return token > lostAfterTs && token <= lostThroughTs;
   }
 
   /** A commit by some other client. */
@@ -131,7 +147,7 @@ public final class FakeBackend implements Backend {
     if (frozen != null) {
       return token > frozenTs ? null : frozen;
     }
-    return token > lastTs ? null : catalog;
+    return token > lastTs || isLost(token) ? null : catalog;
   }
 
   @Override
@@ -161,7 +177,7 @@ public final class FakeBackend implements Backend {
         () -> {
           ResultRows rows = cached.computeIfAbsent(key, _ -> select(call));
           long label = read.pinnedTs() == 0 ? lastTs : read.pinnedTs();
-          return new ReadResult(rows, label, catalog.version(), source);
+          return new ReadResult(rows, label, catalog.version(), source, new UUID(0, lostThroughTs));
         });
   }
 
@@ -255,8 +271,8 @@ public final class FakeBackend implements Backend {
         () -> {
           T value;
           try {
-            if (token > lastTs) {
-              throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "token from the future");
+            if (token > lastTs || isLost(token)) {
+              throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "no such token");
             }
             value = work.get();
           } catch (SqlException error) {

@@ -120,7 +120,8 @@ public final class LineReader {
     String badColumn = null;
     for (ResultColumn column : columns) {
       if (start > length) {
-        throw badFormat("missing data for column \"" + column.name() + "\"" + likelyCause(line, length));
+        throw badFormat(
+            "missing data for column \"" + column.name() + "\"" + likelyCause(line, length));
       }
       field.clear();
       int end = options.csv() ? readCsv(line, start, length) : readText(line, start, length);
@@ -156,8 +157,7 @@ public final class LineReader {
     for (char other : COMMON_DELIMITERS.toCharArray()) {
       if (other != options.delimiter()
           && text.chars().filter(next -> next == other).count() >= columns.size() - 1) {
-        return "; the file may need DELIMITER "
-            + (other == '\t' ? "E'\\t'" : "'" + other + "'");
+        return "; the file may need DELIMITER " + (other == '\t' ? "E'\\t'" : "'" + other + "'");
       }
     }
     return "";

@@ -3,6 +3,7 @@ package tidemark.frontend.session;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.sql.Catalog;
 
 /**
@@ -14,6 +15,13 @@ final class CatalogFetch {
   private final WaitClock clock;
   private final Runnable wake;
   private @Nullable Pending<Catalog> request;
+
+  /**
+   * What a catalog must have reached, since a statement of this transaction was misread on an older
+   * one. It is not put in the token, which would stay refused if a restore lost it.
+   */
+  private long floorTs;
+
   private long requestedNanos;
   private long token;
   private long maxStalenessNanos = Long.MAX_VALUE;
@@ -24,8 +32,21 @@ final class CatalogFetch {
     this.wake = wake;
   }
 
+  long floorTs() {
+    return floorTs;
+  }
+
+  void raiseFloor(long ts) {
+    floorTs = Math.max(floorTs, ts);
+  }
+
+  void dropFloor() {
+    floorTs = 0;
+  }
+
   /** A catalog that is at least this fresh, or null while it is on its way. */
-  @Nullable Catalog get(long neededToken, long neededStalenessNanos) {
+  @Nullable Catalog get(long clientToken, long neededStalenessNanos) {
+    long neededToken = Math.max(clientToken, floorTs);
     if (request == null
         || !reaches(request, neededToken)
         || maxStalenessNanos > neededStalenessNanos) {
@@ -44,6 +65,10 @@ final class CatalogFetch {
       return request.get();
     } catch (SqlException error) {
       forget();
+      if (floorTs > clientToken && error.state().equals(SqlState.INVALID_PARAMETER_VALUE)) {
+        dropFloor();
+        return get(clientToken, neededStalenessNanos);
+      }
       throw error;
     }
   }

@@ -62,7 +62,7 @@ final class HomeTransaction {
   }
 
   /** Takes the outcome of the part in flight, or gives false if it has not come. */
-  boolean receive(Parameters parameters, Runnable wake) {
+  boolean receive(Scope scope, Runnable wake) {
     Pending<WriteOutcome> sent = Objects.requireNonNull(inFlight);
     Batch answered = Objects.requireNonNull(batch);
     Write part = Objects.requireNonNull(write);
@@ -95,12 +95,13 @@ final class HomeTransaction {
     }
     open = part.staysOpenAfter(outcome);
     committed = outcome.error() == null && answered.ending == Ending.COMMIT;
-    parameters.raiseToken(label);
     SqlException error = outcome.error();
     if (error != null && Signature.isMismatch(error)) {
       mustStartAgain = !open;
+      scope.fetch.raiseFloor(label);
       answered.distributeMismatch(outcome, open ? outcome.results().size() : 0);
     } else {
+      scope.parameters.raiseToken(label);
       answered.distribute(outcome);
     }
     return true;

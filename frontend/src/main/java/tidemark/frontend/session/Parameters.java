@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import tidemark.api.ReadResult;
 import tidemark.api.Source;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -21,6 +23,10 @@ public final class Parameters implements SessionFunctions {
 
   private final Identity identity;
   private long token;
+
+  /** The history of the read whose label is the token; null if it came another way. */
+  private @Nullable UUID tokenHistory;
+
   private long snapshot;
   private Source source = Source.NODE;
 
@@ -39,6 +45,7 @@ public final class Parameters implements SessionFunctions {
   Parameters copy() {
     Parameters copy = new Parameters(identity);
     copy.token = token;
+    copy.tokenHistory = tokenHistory;
     copy.snapshot = snapshot;
     copy.source = source;
     copy.current = current;
@@ -85,7 +92,22 @@ public final class Parameters implements SessionFunctions {
   }
 
   void raiseToken(long ts) {
-    token = Math.max(token, ts);
+    if (ts > token) {
+      token = ts;
+      tokenHistory = null;
+    }
+  }
+
+  void raiseToken(ReadResult seen) {
+    if (seen.label() >= token) {
+      token = seen.label();
+      tokenHistory = seen.history();
+    }
+  }
+
+  /** Whether a read that was sent without the token reflects it. A restore may have lost it. */
+  boolean isReflectedIn(ReadResult result) {
+    return result.label() >= token && result.history().equals(tokenHistory);
   }
 
   void label(long ts) {

@@ -41,11 +41,16 @@ final class Reader {
   /** One request for a read. */
   final class Attempt extends Pending<ReadResult> {
     private final Read read;
+
+    /** The client's token at the time, which the read's own may exceed. */
+    private final long token;
+
     private boolean early;
     private boolean dropped;
     private int chargedBytes;
 
-    private Attempt(Read read, boolean early) {
+    private Attempt(Read read, long token, boolean early) {
+      this.token = token;
       this.read = read;
       this.early = early;
     }
@@ -68,18 +73,21 @@ final class Reader {
     }
 
     private boolean isOutdated(Parameters parameters) {
-      long token = parameters.token();
       return read.pinnedTs() != pinnedTs
           || read.maxStalenessNanos() > parameters.settings().maxStalenessNanos()
-          || (read.token() < token && mayBeBelow(token));
+          || (token < parameters.token() && mayBeBelow(parameters));
+    }
+
+    private boolean mayHaveLostItsFloor(SqlException error) {
+      return read.token() > token && error.state().equals(SqlState.INVALID_PARAMETER_VALUE);
     }
 
     /** An error has no label, so it is only known to be as recent as its read's token. */
-    private boolean mayBeBelow(long token) {
+    private boolean mayBeBelow(Parameters parameters) {
       ReadResult result = peek();
       SqlException error = error();
       return result != null
-          ? result.label() < token
+          ? !parameters.isReflectedIn(result)
           : error != null && !Session.isForWantOfHome(error) && !Signature.isMismatch(error);
     }
   }
@@ -112,13 +120,16 @@ final class Reader {
       }
       execution.attempt = null;
       SqlException error = attempt.error();
-      if (error == null || !Signature.isMismatch(error)) {
+      if (error != null && Signature.isMismatch(error)) {
+        scope.fetch.raiseFloor(Signature.catalogVersionOf(error));
+        execution.onMismatch();
+      } else if (error != null && attempt.mayHaveLostItsFloor(error)) {
+        scope.fetch.dropFloor();
+      } else {
         ReadResult result = attempt.get();
         accept(execution, attempt.read.call(), result);
         return Answer.selected(execution.prepared.columns(), result.rows());
       }
-      parameters.raiseToken(Signature.catalogVersionOf(error));
-      execution.onMismatch();
     }
   }
 
@@ -128,7 +139,7 @@ final class Reader {
       return false;
     }
     long version = Objects.requireNonNull(execution.prepared.catalog).version();
-    scope.parameters.raiseToken(version);
+    scope.fetch.raiseFloor(version);
     if (pinnedTs != 0 && version > pinnedTs) {
       throw conflict("a table has been redefined since the transaction's snapshot");
     }
@@ -141,8 +152,10 @@ final class Reader {
     }
     long nowMicros = ((Query) execution.prepared.plan()).isVolatile() ? in.nowMicros() : 0;
     long staleness = in.parameters.settings().maxStalenessNanos();
-    Read read = new Read(execution.call(nowMicros), in.parameters.token(), staleness, pinnedTs);
-    Attempt attempt = new Attempt(read, early);
+    long token = in.parameters.token();
+    long floorTs = Math.max(token, in.fetch.floorTs());
+    Read read = new Read(execution.call(nowMicros), floorTs, staleness, pinnedTs);
+    Attempt attempt = new Attempt(read, token, early);
     execution.attempt = attempt;
     scope.backend.read(read, early ? clock.overdueNanos() : clock.waitedNanos(), attempt);
     return attempt;
@@ -182,12 +195,13 @@ final class Reader {
     }
     ReadResult result = attempt.peek();
     if (result != null) {
-      parameters.raiseToken(result.label());
+      parameters.raiseToken(result);
     }
   }
 
   private void accept(Execution execution, Call call, ReadResult result) {
     Parameters parameters = scope.parameters;
+    parameters.raiseToken(result);
     parameters.label(result.label());
     parameters.answeredAt(result.source());
     if (result.source() == Source.HOME) {

@@ -93,6 +93,7 @@ public final class Scope {
   void endTransaction(boolean committed) {
     parameters.endTransaction(committed);
     fetch.forget();
+    fetch.dropFloor();
     definitions = null;
     nowMicros = 0;
     explicit = false;
@@ -248,7 +249,7 @@ public final class Scope {
     long token = Math.max(parameters.token(), command.parsed().token());
     long staleness = parameters.settings().maxStalenessNanos();
     boolean atHome = writes || command.access() == Command.Access.WRITE;
-    Catalog catalog = backend.catalogAt(token);
+    Catalog catalog = backend.catalogAt(Math.max(token, fetch.floorTs()));
     if (catalog == null) {
       catalog = fresh(token, staleness, atHome);
     }

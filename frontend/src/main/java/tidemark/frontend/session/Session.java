@@ -188,6 +188,9 @@ public final class Session {
   private void noteFailure(SqlException error) {
     if (isForWantOfHome(error)) {
       clock.onGivingUp();
+    } else {
+      // As after a conflict, a retry is to see the cause.
+      parameters.raiseToken(scope.fetch.floorTs());
     }
   }
 
@@ -223,7 +226,7 @@ public final class Session {
   }
 
   private boolean receive(HomeTransaction transaction) {
-    if (!transaction.receive(parameters, wake)) {
+    if (!transaction.receive(scope, wake)) {
       clock.start();
       return false;
     }

@@ -45,7 +45,8 @@ class LinesTest {
   void errorsNameTheLineAndTheCause() {
     assertFails("line 3: missing data for column \"b\"", CSV, "1,\"two\nlines\"\n\n");
     assertFails("line 2: missing data for column \"b\"; the line is blank", CSV, "1,2\n \n");
-    assertFails("line 1: missing data for column \"b\"; the file may need DELIMITER ';'", CSV, "1;2\n");
+    assertFails(
+        "line 1: missing data for column \"b\"; the file may need DELIMITER ';'", CSV, "1;2\n");
     assertFails("line 1: extra data", CSV, "1,2,3\n");
     assertFails("line 2: unterminated CSV quoted field", CSV, "1,2\n3,\"4\n5,6\n");
     assertFails("line 2: it ends with CRLF, but the first line ends with LF", CSV, "1,2\n3,4\r\n");

@@ -234,6 +234,21 @@ class OldSchemaTest extends WireTest {
     assertEquals("2 C(SELECT 0) 2 D(6) C(SELECT 1) Z(I)", client.receive());
   }
 
+  @ParameterizedTest
+  @CsvSource({"SELECT, C(SELECT 1)", "DELETE, C(DELETE 1)"})
+  void aRestoreOfTheOldTableRefusesNoClientThatHadNoToken(String verb, String tag) {
+    backend.freezeCatalog();
+    backend.commit("DROP TABLE hotels");
+    backend.commit("CREATE TABLE hotels (id text PRIMARY KEY)");
+    backend.holding = true;
+    client.ask(verb.replace("SELECT", "SELECT *") + " FROM hotels WHERE id = '01'");
+    backend.held.removeFirst().run();
+    backend.restore();
+    backend.release();
+    String answer = client.receive();
+    assertTrue(answer.endsWith(tag + " Z(I)"), answer);
+  }
+
   @Test
   void aChangeThatLeavesTheTypesAloneCostsNoTrip() {
     create("x int");

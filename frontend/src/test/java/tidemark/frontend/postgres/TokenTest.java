@@ -137,6 +137,18 @@ class TokenTest extends WireTest {
   }
 
   @Test
+  void anEarlyAnswerDoesNotStandForATokenThatARestoreLost() {
+    backend.commit("UPDATE hotels SET name = 'lost'");
+    client.parse("s", BY_ID).sync().send();
+    backend.holding = true;
+    client.call("s", "1").call("s", "2").sync().send();
+    backend.held.removeFirst().run();
+    backend.restore();
+    backend.release();
+    assertEquals("2 D(lost) C(SELECT 1) 2 E(22023) Z(I)", client.receive());
+  }
+
+  @Test
   void noReadOvertakesAWrite() {
     backend.holding = true;
     client.query(READ).query("UPDATE hotels SET name = 'new'").query(READ).send();
