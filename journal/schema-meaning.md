@@ -35,6 +35,10 @@ there: held rows, home's shared fills, followers, the sequencer, jobs, the secon
 read. None can forget the check, and since it is cached with the plan, a hit does not repeat it. A
 change that leaves the types alone costs no trip.
 
+CPU time for a hit (`bench hits`, 10,000 keys, 16 reads a pipeline, a busy machine, three alternating
+runs of 5 s after one to warm up): 1,826, 2,033 and 1,606 ns in 0.1.0; 1,705, 1,692 and 1,688 ns now.
+That is no difference beyond the noise.
+
 The log stores calls without the signature, so the stored format is as it was.
 
 ## What follows from it
@@ -61,7 +65,11 @@ The first version raised the client's token to the catalog that refused a statem
 restored a backup just then, and a client that had never held a token got `22023` for good. The floor
 is now the session's own, is dropped if it is lost, and enters the token only with an error. The
 simulator also showed that "label at or above the token" is not enough for a read sent ahead in a
-pipeline: the two must be of one history.
+pipeline: the two must be of one history. And a look ahead that stops at a statement which will fail
+must keep that error: if the table has appeared by the statement's turn, a transaction that was sent
+whole goes on in parts, and can lose a conflict. This is still possible if only reads precede that
+statement. They go alone and raise the token, so the kept error could be older than it, and `40001` is
+the lesser wrong.
 
 ## Two neighbours
 
@@ -78,7 +86,8 @@ alone took 16 s before.
 
 ## COPY's input
 
-69 variants of a CSV file (line endings, separators, encodings, dates) gave the same rows or the same
-SQLSTATE as PostgreSQL 15. Blank lines and other delimiters are errors in both; our message now names
-them. PostgreSQL 15 takes `\.` in CSV for the end only if a line ending follows, and its psql sends
+Of a CSV file and 69 variants (line endings, separators, encodings, dates), 36 load with the same rows
+as in PostgreSQL 15 and 32 fail in both, 8 of those with another SQLSTATE, mostly because we report a
+wrong number of fields before a bad value. Numeric `NaN` and infinity give `0A000`. Blank lines and
+other delimiters are errors in both; our message now names them. PostgreSQL 15 takes `\.` in CSV for the end only if a line ending follows, and its psql sends
 that marker, so we do the same.

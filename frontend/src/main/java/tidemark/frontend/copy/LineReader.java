@@ -21,7 +21,7 @@ public final class LineReader {
   /** The letters that stand for the control characters from backspace to carriage return. */
   static final String CONTROL_LETTERS = "btnvfr";
 
-  private static final String COMMON_DELIMITERS = "\t;|,";
+  private static final List<Character> COMMON_DELIMITERS = List.of('\t', ';', '|', ',');
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final String table;
@@ -154,7 +154,7 @@ public final class LineReader {
     if (text.isBlank()) {
       return "; the line is blank";
     }
-    for (char other : COMMON_DELIMITERS.toCharArray()) {
+    for (char other : COMMON_DELIMITERS) {
       if (other != options.delimiter()
           && text.chars().filter(next -> next == other).count() >= columns.size() - 1) {
         return "; the file may need DELIMITER " + (other == '\t' ? "E'\\t'" : "'" + other + "'");

@@ -23,6 +23,8 @@ final class QueryRun implements Script {
   private final List<Command> commands;
   private final @Nullable Execution[] executions;
   private int position;
+  private @Nullable SqlException failure;
+  private int failingIndex;
   private @Nullable Answer answer;
   private ZoneId zone = ZoneOffset.UTC;
 
@@ -93,6 +95,9 @@ final class QueryRun implements Script {
   }
 
   private @Nullable Execution bound(int index, Scope scope) {
+    if (failure != null && index == failingIndex) {
+      throw failure;
+    }
     if (executions[index] == null) {
       executions[index] = bind(commands.get(index), scope);
     }
@@ -111,6 +116,12 @@ final class QueryRun implements Script {
   public Cursor lookAhead() {
     return new Cursor() {
       private int index = position;
+
+      @Override
+      public void keepFailure(SqlException error) {
+        failingIndex = index;
+        failure = error;
+      }
 
       @Override
       public Next next(Scope scope) {

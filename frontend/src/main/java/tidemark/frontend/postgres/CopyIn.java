@@ -56,6 +56,8 @@ final class CopyIn implements Transfer {
   /** Whether the load has stopped for fear that the table is not as the node knows it. */
   private boolean isInDoubt;
 
+  private boolean wasRefused;
+
   /** What a line failed with, if that caused the doubt. */
   private @Nullable SqlException lineError;
 
@@ -121,7 +123,7 @@ final class CopyIn implements Transfer {
       }
       if (!ended && (!isPartFull() || rows.size() <= 1)) {
         if (!readMessage()) {
-          return Progress.WAITING;
+          return waitForMore();
         }
         if (!ended) {
           return Progress.MORE;
@@ -129,9 +131,17 @@ final class CopyIn implements Transfer {
       } else if (inFlight == null && (!ended || mayEndTransaction())) {
         cutPart();
       } else {
-        return Progress.WAITING;
+        return waitForMore();
       }
     }
+  }
+
+  /** The time that the client takes does not count as a wait for home. */
+  private Progress waitForMore() {
+    if (inFlight == null) {
+      session.onFlush();
+    }
+    return Progress.WAITING;
   }
 
   private boolean isPartFull() {
@@ -149,23 +159,27 @@ final class CopyIn implements Transfer {
       if (!Signature.isMismatch(error)) {
         throw located(error);
       }
+      wasRefused = true;
       isInDoubt = true;
     }
     inFlight = null;
     linesInFlight = List.of();
   }
 
-  /** Goes back to the first line, on home's newest catalog. Gives false while it waits. */
+  /**
+   * Goes back to the first line, on a catalog from after the load began. Gives false while it
+   * waits.
+   */
   private boolean startAgain() {
     if (kept == null) {
       throw lineError != null
           ? lineError
           : new SqlException(SqlState.SERIALIZATION_FAILURE, "the table was redefined during COPY");
     }
-    if (!session.scope().rebindOnNewest(insert)) {
+    // A refusal has already told the session how new a catalog it needs.
+    if (!(wasRefused ? session.scope().rebind(insert) : session.scope().rebindOnNewest(insert))) {
       return false;
     }
-    session.onFlush();
     if (++rereads > MAX_REREADS) {
       throw new SqlException(SqlState.OVERLOADED, "nothing was loaded: the table keeps changing");
     }

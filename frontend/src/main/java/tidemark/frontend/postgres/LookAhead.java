@@ -1,6 +1,7 @@
 package tidemark.frontend.postgres;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 
@@ -43,6 +44,17 @@ final class LookAhead implements Script.Cursor {
     }
     query = null;
     return endGroup(scope);
+  }
+
+  @Override
+  public void keepFailure(SqlException error) {
+    if (query != null && nextStatement > 0) {
+      query.failAt(nextStatement - 1, error);
+    } else if (inbox.peek(nextMessage - 1) instanceof Message.Parse parse) {
+      parse.failure = error;
+    } else if (inbox.peek(nextMessage - 1) instanceof Message.Bind bind) {
+      bind.failure = error;
+    }
   }
 
   private Script.Next endGroup(Scope scope) {

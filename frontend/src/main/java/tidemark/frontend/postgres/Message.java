@@ -44,6 +44,14 @@ abstract sealed class Message {
     return this == SYNC || this == FLUSH || this instanceof SimpleQuery || this instanceof Last;
   }
 
+  /** Throws if the transaction has failed, or else what a look ahead kept for the command. */
+  private static void rethrow(@Nullable SqlException kept, Scope scope, Command command) {
+    scope.requireUsable(command);
+    if (kept != null) {
+      throw kept;
+    }
+  }
+
   static final class Sync extends Message {
     private Sync() {
       super(0);
@@ -60,6 +68,8 @@ abstract sealed class Message {
     private final byte[] body;
     private @Nullable List<Command> commands;
     private @Nullable Portal[] portals = {};
+    private @Nullable SqlException failure;
+    private int failingIndex;
 
     /** The statement whose turn it is. */
     int position;
@@ -82,6 +92,9 @@ abstract sealed class Message {
     }
 
     @Nullable Portal portal(int index, Scope scope) {
+      if (index == failingIndex) {
+        rethrow(failure, scope, Objects.requireNonNull(commands).get(index));
+      }
       Portal portal = portals[index];
       if (portal == null || !portal.suits(scope)) {
         Execution execution = scope.bindLiterals(Objects.requireNonNull(commands).get(index));
@@ -89,6 +102,11 @@ abstract sealed class Message {
         portals[index] = portal;
       }
       return portal;
+    }
+
+    void failAt(int index, SqlException error) {
+      failingIndex = index;
+      failure = error;
     }
 
     long resultBytes() {
@@ -107,6 +125,7 @@ abstract sealed class Message {
     private final int[] typeOids;
     private @Nullable Command command;
     private @Nullable ClientStatement statement;
+    @Nullable SqlException failure;
 
     Parse(Fields fields) {
       super(fields.remaining());
@@ -120,7 +139,7 @@ abstract sealed class Message {
       if (command == null) {
         command = Command.of(sql, parameterTypes());
       }
-      scope.requireUsable(command);
+      rethrow(failure, scope, command);
       if (statement == null) {
         Prepared prepared = scope.prepare(command);
         statement = prepared == null ? null : new ClientStatement(prepared, !name.isEmpty());
@@ -145,6 +164,7 @@ abstract sealed class Message {
     private int valuesStart;
     private int valuesEnd;
     private @Nullable Portal portal;
+    @Nullable SqlException failure;
 
     Bind(Fields fields) {
       super(fields.remaining());
@@ -163,7 +183,7 @@ abstract sealed class Message {
     }
 
     @Nullable Portal portal(ClientStatement statement, Scope scope) {
-      scope.requireUsable(statement.prepared().command());
+      rethrow(failure, scope, statement.prepared().command());
       if (portal == null || !statement.equals(portal.statement) || !portal.suits(scope)) {
         Execution execution = scope.bind(statement.prepared(), valuesFor(statement));
         portal = execution == null ? null : portalOf(execution, statement);

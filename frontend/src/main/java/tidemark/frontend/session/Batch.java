@@ -30,6 +30,9 @@ final class Batch {
 
   private long bytes;
 
+  /** What the look ahead has come to: a statement, or null while it prepares the next. */
+  private @Nullable Execution tried;
+
   private Batch() {}
 
   /** A part that only commits. */
@@ -50,13 +53,19 @@ final class Batch {
     Script.Cursor cursor = script.lookAhead();
     try {
       while (batch.bytes < MAX_BYTES && batch.take(cursor.next(fork), fork)) {
+        batch.tried = null;
         batch.token = Math.max(batch.token, fork.parameters.token());
       }
     } catch (SqlException error) {
-      // Any other error will come again in its statement's turn.
       if (error.state().equals(SqlState.READ_REFUSED)
           || error.state().equals(SqlState.OVERLOADED)) {
         throw error;
+      }
+      // If the error were gone by its turn, a whole transaction would go on in parts.
+      if (batch.writes && batch.tried != null) {
+        batch.tried.error = error;
+      } else if (batch.writes) {
+        cursor.keepFailure(error);
       }
     }
     return batch.ending == Ending.STAY_OPEN && fork.awaitsCatalog() ? null : batch;
@@ -69,6 +78,10 @@ final class Batch {
         ending = Ending.COMMIT;
       }
       return next == Script.Gap.END_OF_GROUP && fork.explicit;
+    }
+    tried = execution;
+    if (execution.error != null) {
+      throw execution.error;
     }
     fork.parameters.raiseToken(execution.prepared.command.parsed().token());
     switch (execution.statement()) {

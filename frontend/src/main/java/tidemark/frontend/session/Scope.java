@@ -256,6 +256,9 @@ public final class Scope {
     try {
       return catalog == null ? null : planning.apply(viewOf(catalog));
     } catch (SqlException unconfirmed) {
+      if (Signature.isMismatch(unconfirmed)) {
+        throw unconfirmed;
+      }
       catalog = fresh(token, atHome ? 0 : staleness, atHome);
       return catalog == null ? null : planning.apply(viewOf(catalog));
     }

@@ -1,5 +1,7 @@
 package tidemark.frontend.session;
 
+import tidemark.core.SqlException;
+
 /**
  * The statements that a client has already sent, after the one that is running. Looking at them
  * changes nothing that the client can see.
@@ -17,6 +19,12 @@ public interface Script {
      * and throws {@code SqlException} if something will.
      */
     Next next(Scope scope);
+
+    /**
+     * Has the statement at which {@link #next} threw fail so in its turn, whatever the schema is by
+     * then.
+     */
+    default void keepFailure(SqlException error) {}
   }
 
   /** An {@link Execution} or a {@link Gap}. */

@@ -122,6 +122,9 @@ public final class Session {
   }
 
   private @Nullable Answer runLocally(Execution execution) {
+    if (execution.error != null) {
+      throw execution.error;
+    }
     // Once its batch has gone, the catalog may hold what the statements after it have done.
     boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
     return isReady ? LocalStatements.run(execution, scope) : null;

@@ -7,8 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.api.Write;
 import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
 
 /** The node still knows the table {@code t} as it was before home made it anew. */
 class OldSchemaTest extends WireTest {
@@ -247,6 +249,37 @@ class OldSchemaTest extends WireTest {
     backend.release();
     String answer = client.receive();
     assertTrue(answer.endsWith(tag + " Z(I)"), answer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anErrorThatSplitAWholeTransactionStandsThoughItsCauseHasGone(boolean simple) {
+    backend.holding = true;
+    if (simple) {
+      client.ask("DELETE FROM hotels; DELETE FROM t");
+    } else {
+      client.run("DELETE FROM hotels").run("DELETE FROM t").sync().send();
+    }
+    backend.held.removeFirst().run();
+    client.receive();
+    create("x int");
+    backend.release();
+    String answer = client.receive();
+    assertTrue(answer.endsWith("C(DELETE 3) E(42P01) Z(I)"), answer);
+    assertEquals("1:STAY_OPEN 0:ROLL_BACK", backend.parts());
+  }
+
+  @Test
+  void theTriesOfALoadShareOneAllowance() {
+    integerBecomesText();
+    backend.holding = true;
+    client.query("COPY t FROM STDIN CSV").copyData("1,007\n").copyDone().send();
+    backend.releaseAll(
+        () -> {
+          nowNanos += Scheduler.SECONDS;
+          client.receive();
+        });
+    assertEquals(2 * Scheduler.SECONDS, backend.lastWaitedNanos);
   }
 
   @Test
