@@ -1,6 +1,7 @@
 package tidemark.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -9,12 +10,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.store.Backup;
 
 /** Asks a running replica for a copy of its data. */
 @Command(
     description = {
       "Copy a running database, as of one timestamp, into a new folder. Writes go on meanwhile.",
-      "Run it on any replica's machine, as root or as the replica's user, who writes the copy."
+      "Run it on any replica's machine, as root or as the replica's user. Only you can read the copy.",
+      "It holds every write that was confirmed before the command, or the command fails."
     })
 final class BackupCommand implements Callable<Integer> {
   @Option(
@@ -34,9 +37,30 @@ final class BackupCommand implements Callable<Integer> {
     }
     Files.createDirectories(target.toAbsolutePath().getParent());
     String timestamp =
-        Control.call(dataDir, "database replica", List.of(target.toAbsolutePath().toString()));
+        Control.call(
+            dataDir, "database replica", List.of("backup"), files -> Backup.save(files, target));
     Instant time = Instant.EPOCH.plus(Long.parseLong(timestamp), ChronoUnit.MICROS);
     System.out.printf("backed up to %s, as of timestamp %s (%s)%n", target, timestamp, time);
     return 0;
+  }
+
+  /** The replica's side. */
+  static Control.Answer answer(Backup backup) {
+    return new Control.Answer() {
+      @Override
+      public String text() {
+        return Long.toString(backup.closedTs());
+      }
+
+      @Override
+      public void writeBody(OutputStream out) throws IOException {
+        backup.writeTo(out);
+      }
+
+      @Override
+      public void close() throws IOException {
+        backup.close();
+      }
+    };
   }
 }

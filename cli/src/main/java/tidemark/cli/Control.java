@@ -1,19 +1,24 @@
 package tidemark.cli;
 
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -29,9 +34,31 @@ public final class Control implements AutoCloseable {
   private static final int MAX_CALLERS = 64;
   private static final int REQUEST_TIMEOUT_MILLIS = 5_000;
 
+  /** How long either side waits for the other to go on. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
   /** Does what is asked, and says what it did. */
   public interface Handler {
-    String handle(List<String> request) throws Exception;
+    Answer handle(List<String> request) throws Exception;
+  }
+
+  /** A line of text, and any bytes that follow it. It is closed once sent, or given up. */
+  public interface Answer extends Closeable {
+    static Answer of(String text) {
+      return () -> text;
+    }
+
+    String text();
+
+    default void writeBody(OutputStream out) throws IOException {}
+
+    @Override
+    default void close() throws IOException {}
+  }
+
+  /** Takes the bytes that follow an answer's text. */
+  interface BodyReader {
+    void read(InputStream body) throws IOException;
   }
 
   // Not static, so that a caller does not wait for logging to start.
@@ -63,10 +90,19 @@ public final class Control implements AutoCloseable {
    * @param server what should be running there, for the message if it is not
    */
   public static String call(Path dir, String server, List<String> request) throws IOException {
+    return call(dir, server, request, _ -> {});
+  }
+
+  static String call(Path dir, String server, List<String> request, BodyReader reader)
+      throws IOException {
+    if (Files.notExists(dir.resolve(FILE))) {
+      throw new UserError("no %s is running in %s", server, dir);
+    }
     try (Socket socket = new Socket()) {
       List<String> portAndSecret = Files.readAllLines(dir.resolve(FILE));
       int port = Integer.parseInt(portAndSecret.getFirst());
       socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      socket.setSoTimeout((int) PATIENCE.toMillis());
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.writeUTF(portAndSecret.getLast());
       out.writeUTF(String.join("\0", request));
@@ -76,11 +112,14 @@ public final class Control implements AutoCloseable {
       if (!succeeded) {
         throw new UserError("%s", answer);
       }
+      reader.read(in);
       return answer;
-    } catch (NoSuchFileException | ConnectException _) {
+    } catch (ConnectException _) {
       throw new UserError("no %s is running in %s", server, dir);
-    } catch (EOFException _) {
-      throw new UserError("the %s in %s stopped before it answered", server, dir);
+    } catch (EOFException | SocketException _) {
+      throw new UserError("the %s in %s stopped before it had answered", server, dir);
+    } catch (SocketTimeoutException _) {
+      throw new UserError("the %s in %s does not answer", server, dir);
     }
   }
 
@@ -103,25 +142,36 @@ public final class Control implements AutoCloseable {
       DataInputStream in = new DataInputStream(socket.getInputStream());
       boolean isTrusted = MessageDigest.isEqual(bytes(secret), bytes(in.readUTF()));
       List<String> request = List.of(in.readUTF().split("\0", -1));
-      String answer;
-      boolean succeeded = false;
-      try {
-        answer = isTrusted ? handler.handle(request) : "the control file is another process's";
-        succeeded = isTrusted;
-      } catch (UserError | IOException e) {
-        answer = String.valueOf(e.getMessage());
-      } catch (Exception e) {
-        log.warn("Could not carry out {}", request, e);
-        answer = e.toString();
-      }
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      out.writeBoolean(succeeded);
-      out.writeUTF(answer);
+      Answer answer;
+      try {
+        if (!isTrusted) {
+          throw new UserError("the control file is another process's");
+        }
+        answer = handler.handle(request);
+      } catch (Exception e) {
+        out.writeBoolean(false);
+        out.writeUTF(describe(e, request));
+        return;
+      }
+      try (answer) {
+        out.writeBoolean(true);
+        out.writeUTF(answer.text());
+        answer.writeBody(new ImpatientOutput(socket.getOutputStream(), PATIENCE));
+      }
     } catch (IOException e) {
       log.debug("A control connection broke", e);
     } finally {
       callers.release();
     }
+  }
+
+  private String describe(Exception error, List<String> request) {
+    if (error instanceof UserError || error instanceof IOException) {
+      return String.valueOf(error.getMessage());
+    }
+    log.warn("Could not carry out {}", request, error);
+    return error.toString();
   }
 
   private static byte[] bytes(String text) {

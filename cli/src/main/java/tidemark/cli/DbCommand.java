@@ -88,10 +88,7 @@ final class DbCommand extends NodeCommand {
             dataDir,
             new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes()));
     Node node = Node.replica(settings, replica);
-    Control.serve(
-        dataDir,
-        controlPort,
-        request -> Long.toString(replica.backUp(Path.of(request.getFirst()))));
+    Control.serve(dataDir, controlPort, _ -> BackupCommand.answer(replica.backUp()));
     return node;
   }
 }

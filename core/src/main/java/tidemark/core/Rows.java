@@ -23,6 +23,9 @@ public final class Rows {
   /** The mask that selects every column. */
   public static final long ALL_COLUMNS = -1L;
 
+  /** The largest row that a table takes, encoded. */
+  public static final int MAX_BYTES = 8 << 20;
+
   private static final int SHORT_TEXT = 0x80;
   private static final int INTEGER = 0xC0;
   private static final int SMALL_NUMERIC = 0xC8;

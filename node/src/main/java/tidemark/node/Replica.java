@@ -2,15 +2,25 @@ package tidemark.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.api.Backend;
 import tidemark.api.Peer;
+import tidemark.api.Read;
+import tidemark.api.ReadResult;
+import tidemark.core.Reply;
+import tidemark.core.Rows;
 import tidemark.feed.FeedServer;
 import tidemark.frontend.Frontend;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.store.Backup;
 import tidemark.store.DiskDatabase;
 import tidemark.store.StoreSettings;
 import tidemark.transport.Credentials;
@@ -22,7 +32,7 @@ public final class Replica {
 
   private final Path dataDir;
   private final HomeLimits limits;
-  private volatile @Nullable DiskDatabase store;
+  private volatile @Nullable Serving serving;
 
   public Replica(Path dataDir, HomeLimits limits) {
     this.dataDir = dataDir;
@@ -32,13 +42,15 @@ public final class Replica {
   Role open(Wiring wiring) throws IOException {
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
-    store = opened;
-    return wiring.scheduler().call(() -> new Serving(wiring, opened));
+    Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened));
+    serving = role;
+    return role;
   }
 
-  /** Copies the running database into a new folder, and gives the copy's timestamp. */
-  public long backUp(Path dir) throws IOException {
-    return Objects.requireNonNull(store).backup(dir);
+  /** Sets aside a copy that holds every commit confirmed before this call, or fails. */
+  public Backup backUp() throws IOException {
+    Serving role = Objects.requireNonNull(serving);
+    return role.store.backup(role.provedTs());
   }
 
   private StoreSettings storeSettings(Wiring wiring) {
@@ -85,6 +97,25 @@ public final class Replica {
                   limits,
                   feed::hurry)
               .backend(settings.replicas(), wiring.random());
+    }
+
+    /** A read that allows no staleness is labelled with a timestamp that the leader has proved. */
+    long provedTs() throws IOException {
+      Call nothing =
+          new Call(new Shape("SELECT 1", List.of()), Rows.encode(new Object[0]), "UTC", 0);
+      CompletableFuture<ReadResult> answer = new CompletableFuture<>();
+      scheduler.execute(
+          () ->
+              backend.read(
+                  new Read(nothing, 0, 0, 0),
+                  0,
+                  Reply.of(answer::complete, answer::completeExceptionally)));
+      try {
+        return answer.join().label();
+      } catch (CompletionException e) {
+        throw new IOException(
+            "this replica reaches no leader, so its data may be old: back up another one", e);
+      }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tidemark.sql;
 
+import tidemark.core.Rows;
+
 /** The bounds on one statement. Beyond them it fails with class 54, and nothing is done. */
 final class Limits {
   static final int STATEMENT_CHARS = 16 << 20;
@@ -26,7 +28,7 @@ final class Limits {
 
   static final int NAME_BYTES = 63;
   static final int RESULT_BYTES = 64 << 20;
-  static final int ROW_BYTES = 16 << 20;
+  static final int ROW_BYTES = Rows.MAX_BYTES;
   static final int TEXT_CHARS = 16 << 20;
 
   /** For all of a statement's sorts, groups and hash tables, as estimated. */

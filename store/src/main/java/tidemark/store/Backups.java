@@ -9,7 +9,7 @@ import tidemark.store.Storage.Space;
 
 /** A backup is a directory with a checkpoint of the state and, written last, a FORMAT file. */
 public final class Backups {
-  private static final long CACHE_BYTES = 8 << 20;
+  static final long CACHE_BYTES = 8 << 20;
 
   /**
    * The place in the Raft log at which a restored state stands. It is a snapshot there, and not the
@@ -18,27 +18,6 @@ public final class Backups {
   static final TermIndex RESTORED = TermIndex.valueOf(1, 1_000);
 
   private Backups() {}
-
-  /** Gives the timestamp up to which the backup holds every commit. */
-  static long take(RaftNode node, DataDirectory directory, Path target) throws IOException {
-    requireEmpty(target);
-    Path checkpoint = directory.scratch("backup");
-    try {
-      node.checkpoint(checkpoint);
-      long closedTs;
-      try (RocksStorage storage = new RocksStorage(checkpoint, CACHE_BYTES)) {
-        closedTs = Meta.progress(storage.snapshot()).closedTs();
-      }
-      if (closedTs == 0) {
-        throw new IOException("this replica has no data yet");
-      }
-      copy(checkpoint, target.resolve("state"));
-      DataDirectory.writeFormat(target);
-      return closedTs;
-    } finally {
-      FileUtils.deleteFully(checkpoint);
-    }
-  }
 
   static void restore(Path backup, Path target, long aboveTs) throws IOException {
     DataDirectory.checkFormat(backup);
@@ -89,13 +68,13 @@ public final class Backups {
   }
 
   private static void requireEmpty(Path directory) throws IOException {
-    if (!DataDirectory.list(Files.createDirectories(directory)).isEmpty()) {
+    if (!DataDirectory.list(OwnerOnly.folderUnlessPresent(directory)).isEmpty()) {
       throw new IOException(directory + " is not empty");
     }
   }
 
   private static void copy(Path from, Path to) throws IOException {
-    Files.createDirectories(to);
+    OwnerOnly.folder(to);
     for (Path file : DataDirectory.list(from)) {
       DataDirectory.sync(Files.copy(file, to.resolve(file.getFileName())));
     }

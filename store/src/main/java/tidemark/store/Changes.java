@@ -20,7 +20,6 @@ import tidemark.store.TableChanges.Keyed;
  * Everything that a transaction has written: the rows for storage, and the makings of its records.
  */
 final class Changes {
-  private static final int MAX_ROW_BYTES = 8 << 20;
 
   /** Beyond this much in one commit, no further table is listed row by row. */
   private static final int MAX_LISTED_BYTES = 1 << 20;
@@ -126,9 +125,6 @@ final class Changes {
   /** The statement is the call that makes the change, unless that is one of many repeats. */
   void change(
       Table table, byte @Nullable [] oldRow, byte @Nullable [] newRow, @Nullable Call statement) {
-    if (newRow != null && newRow.length > MAX_ROW_BYTES) {
-      throw StoreErrors.tooLarge("the row", MAX_ROW_BYTES);
-    }
     Keyed before = Keyed.of(table, oldRow);
     Keyed after = Keyed.of(table, newRow);
     write(table, before, after);

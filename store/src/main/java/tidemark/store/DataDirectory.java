@@ -25,6 +25,7 @@ import org.apache.ratis.util.FileUtils;
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
+ * raft/GROUP/applied              how far the log is known to be whole
  * raft/GROUP/sm/TERM_INDEX/       a checkpoint of the state, which lets the log before it go
  * scratch/                        checkpoints in the making
  * </pre>
@@ -43,7 +44,7 @@ record DataDirectory(Path root) {
       checkFormat(root);
       directory.checkLog();
     } else {
-      Files.createDirectories(root);
+      OwnerOnly.folderUnlessPresent(root);
       sync(Files.writeString(directory.joining(), ""));
       writeFormat(root);
     }
@@ -129,21 +130,29 @@ record DataDirectory(Path root) {
 
   /** A path in the scratch directory at which there is nothing. */
   Path scratch(String name) throws IOException {
-    Path path = Files.createDirectories(root.resolve("scratch")).resolve(name);
+    Path path = OwnerOnly.folder(root.resolve("scratch")).resolve(name);
     FileUtils.deleteFully(path);
     return path;
+  }
+
+  void clearScratch() throws IOException {
+    FileUtils.deleteFully(root.resolve("scratch"));
   }
 
   Path snapshot(TermIndex last) {
     return snapshots().resolve(last.getTerm() + "_" + last.getIndex());
   }
 
+  Path group() {
+    return raft().resolve(GROUP.toString());
+  }
+
   Path log() {
-    return raft().resolve(GROUP.toString()).resolve("current");
+    return group().resolve("current");
   }
 
   private Path snapshots() {
-    return raft().resolve(GROUP.toString()).resolve("sm");
+    return group().resolve("sm");
   }
 
   /** Oldest first. */

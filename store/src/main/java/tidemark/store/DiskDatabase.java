@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
@@ -37,17 +39,18 @@ public final class DiskDatabase implements AutoCloseable {
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final Duration REOPEN_PERIOD = Duration.ofSeconds(1);
   private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
+  private static final Duration BACKUP_PATIENCE = Duration.ofSeconds(10);
   private static final String DISK_FULL = "the database's disk is full";
 
   private final StoreSettings settings;
   private final DataDirectory directory;
   private final DiskSpace space;
+  private final Scheduler scheduler;
   private final List<ExecutorService> pools = new ArrayList<>();
   private final ScheduledExecutorService watchers =
       Executors.newScheduledThreadPool(2, threads("watcher"));
   private final Replica replica;
   private volatile Set<String> unreachable = Set.of();
-  private final Object backupLock = new Object();
   private volatile @Nullable RaftNode node;
   private boolean isFull;
   private long failedNanos;
@@ -65,6 +68,7 @@ public final class DiskDatabase implements AutoCloseable {
     this.directory = DataDirectory.open(settings.directory());
     // Given no directory, it leaves a copy of the library among the temporary files at each kill.
     NativeLibraryLoader.getInstance().loadLibrary(directory.root().toString());
+    this.scheduler = scheduler;
     this.space = new DiskSpace(directory.root(), usableBytes);
     int cores = Runtime.getRuntime().availableProcessors();
     Environment environment =
@@ -131,18 +135,26 @@ public final class DiskDatabase implements AutoCloseable {
   }
 
   /**
-   * Copies the database into a new or empty directory, while it goes on serving.
-   *
-   * @return the timestamp up to which the copy holds every commit
+   * Sets the data aside for a backup, and goes on serving. It fails if this replica does not soon
+   * have every commit up to {@code neededTs}.
    */
-  public long backup(Path target) throws IOException {
-    synchronized (backupLock) {
-      try {
-        return Backups.take(running(), directory, target);
-      } catch (UncheckedIOException | SqlException e) {
-        throw new IOException("the backup failed: " + e.getMessage(), e);
+  public Backup backup(long neededTs) throws IOException {
+    try {
+      long deadline = System.nanoTime() + BACKUP_PATIENCE.toNanos();
+      while (closedTs() < neededTs) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException("this replica is behind the others: back up one of them");
+        }
+        LockSupport.parkNanos(10 * Scheduler.MILLIS);
       }
+      return Backup.take(running(), directory, neededTs);
+    } catch (UncheckedIOException | SqlException e) {
+      throw new IOException("the backup failed: " + e.getMessage(), e);
     }
+  }
+
+  private long closedTs() {
+    return CompletableFuture.supplyAsync(replica::closedTs, scheduler).join();
   }
 
   /**

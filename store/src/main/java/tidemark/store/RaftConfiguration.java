@@ -26,6 +26,9 @@ final class RaftConfiguration {
   /** Above any batch: a chunk that holds the largest row, a full batch, and the largest outcome. */
   static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("30MB");
 
+  /** How many of the newest entries a snapshot leaves in the log. */
+  static final int KEPT_ENTRIES = 64;
+
   private RaftConfiguration() {}
 
   static RaftProperties properties(StoreSettings settings, DataDirectory directory) {
@@ -71,7 +74,7 @@ final class RaftConfiguration {
 
     // A replica that is down must not keep the others' logs growing.
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgePreservationLogNum(properties, 64);
+    Log.setPurgePreservationLogNum(properties, KEPT_ENTRIES);
     Log.setPurgeGap(properties, 1);
     return properties;
   }

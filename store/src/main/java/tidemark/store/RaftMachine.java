@@ -1,10 +1,12 @@
 package tidemark.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -50,6 +52,8 @@ final class RaftMachine extends BaseStateMachine {
   private final ReplicatedLog log;
   private final Predicate<TermIndex> catchesUpAt;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final Transfers transfers;
+  private volatile @Nullable AppliedMark mark;
   private volatile @Nullable RocksStorage storage;
   private volatile @Nullable SnapshotInfo snapshot;
   private volatile @Nullable Checkpoint prepared;
@@ -68,12 +72,18 @@ final class RaftMachine extends BaseStateMachine {
     this.cacheBytes = cacheBytes;
     this.replica = replica;
     this.log = log;
+    this.transfers = new Transfers(directory);
   }
 
   @Override
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage files)
       throws IOException {
     super.initialize(server, group, files);
+    // Ratis now holds the folder's lock, and has not yet read its log.
+    OwnerOnly.folder(directory.raft());
+    LogRepair.run(directory);
+    mark = new AppliedMark(directory);
+    directory.clearScratch();
     // Only now, because Ratis empties its directories when it first uses them.
     if (Files.exists(directory.restored())) {
       DataDirectory.move(directory.restored(), directory.snapshot(Backups.RESTORED));
@@ -117,6 +127,13 @@ final class RaftMachine extends BaseStateMachine {
 
   @Override
   public synchronized void pause() {
+    // Ratis is about to drop the log for a snapshot that it has received and not synced.
+    try {
+      transfers.sync();
+    } catch (IOException e) {
+      failure = e;
+      throw new UncheckedIOException(e);
+    }
     state = LifeCycle.State.PAUSED;
   }
 
@@ -130,9 +147,13 @@ final class RaftMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     try {
+      Objects.requireNonNull(mark).raise(entry.getIndex());
       isCaughtUp =
           isCaughtUp || (isNearLeader(entry) && catchesUpAt.test(TermIndex.valueOf(entry)));
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
+    } catch (IOException e) {
+      failure = e;
+      throw new UncheckedIOException(e);
     } catch (RuntimeException | Error e) {
       failure = e;
       throw e;
@@ -191,26 +212,26 @@ final class RaftMachine extends BaseStateMachine {
     return getLastAppliedTermIndex().getIndex();
   }
 
-  long bytesSinceSnapshot() {
-    return bytesSinceSnapshot.get();
+  /** Is called several times a second. */
+  void tendFiles() throws IOException {
+    Objects.requireNonNull(mark).syncIfDue();
+    transfers.sweep(appliedIndex());
+    transfers.sync();
   }
 
-  /**
-   * The size of the files that the state has compacted away and only the snapshot still links to.
-   */
-  long bytesHeldBySnapshot() {
+  boolean isSnapshotDue(LogGrowth.Follower follower) {
     SnapshotInfo latest = snapshot;
-    return latest == null
-        ? 0
-        : latest.getFiles().stream()
-            .filter(file -> !Files.exists(directory.state().resolve(file.getPath().getFileName())))
-            .mapToLong(FileInfo::getFileSize)
-            .sum();
-  }
-
-  long entriesSinceSnapshot() {
-    SnapshotInfo latest = snapshot;
-    return appliedIndex() - (latest == null ? 0 : latest.getIndex());
+    long snapshotBytes = 0;
+    long heldBytes = 0;
+    for (FileInfo file : latest == null ? List.<FileInfo>of() : latest.getFiles()) {
+      snapshotBytes += file.getFileSize();
+      if (!Files.exists(directory.state().resolve(file.getPath().getFileName()))) {
+        heldBytes += file.getFileSize();
+      }
+    }
+    long entries = appliedIndex() - (latest == null ? 0 : latest.getIndex());
+    return new LogGrowth(entries, bytesSinceSnapshot.get(), heldBytes, snapshotBytes)
+        .isSnapshotDue(follower, directory.root().toFile().getUsableSpace());
   }
 
   /** Makes a checkpoint of everything applied so far, in a new directory. */
@@ -293,10 +314,14 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   @Override
-  public synchronized void close() {
+  public synchronized void close() throws IOException {
     state = LifeCycle.State.CLOSED;
     replica.onLeader(null);
     closeStorage();
+    AppliedMark open = mark;
+    if (open != null) {
+      open.close();
+    }
   }
 
   private void closeStorage() {

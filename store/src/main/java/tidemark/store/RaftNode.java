@@ -3,7 +3,6 @@ package tidemark.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -42,14 +41,10 @@ import org.slf4j.LoggerFactory;
 /** One run of a Ratis server, from its start until it is closed or fails. */
 final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final RaftGroupId GROUP = RaftGroupId.valueOf(DataDirectory.GROUP);
-  private static final long SNAPSHOT_BYTES = 128 << 20;
-  private static final long SNAPSHOT_ENTRIES = 200_000;
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 2_000;
 
-  /** How many times longer the log may grow while a follower still needs it, or the snapshot. */
-  private static final int PATIENCE = 6;
-
-  private static final int LAGGING_ENTRIES = 1_000;
+  /** A follower that is silent for longer is not waited for while it catches up. */
+  private static final long ABSENT_MILLIS = 10_000;
 
   /** An entry carries up to a megabyte of bulk rows. */
   private static final int BACKLOG_ENTRIES = 200;
@@ -221,11 +216,8 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
       throw new IOException("the Raft server has stopped");
     }
     segments.releaseDeleted();
-    int patience = hasLaggingFollower(info) ? PATIENCE : 1;
-    if (machine.hasPreparedSnapshot()
-        || machine.bytesSinceSnapshot() > patience * SNAPSHOT_BYTES
-        || machine.entriesSinceSnapshot() > patience * SNAPSHOT_ENTRIES
-        || machine.bytesHeldBySnapshot() > patience * 2L * SNAPSHOT_BYTES) {
+    machine.tendFiles();
+    if (machine.hasPreparedSnapshot() || machine.isSnapshotDue(worstFollower(info))) {
       snapshot();
     }
   }
@@ -279,11 +271,20 @@ final class RaftNode implements ReplicatedLog, AutoCloseable {
         .getFollowerInfoList();
   }
 
-  private static boolean hasLaggingFollower(DivisionInfo info) {
-    long[] followers = info.getFollowerNextIndices();
-    return followers != null
-        && Arrays.stream(followers)
-            .anyMatch(next -> next < info.getLastAppliedIndex() - LAGGING_ENTRIES);
+  private LogGrowth.Follower worstFollower(DivisionInfo info) throws IOException {
+    long[] matched = info.getFollowerMatchIndices();
+    List<ServerRpcProto> followers = followers();
+    LogGrowth.Follower worst = LogGrowth.Follower.CURRENT;
+    // Ratis lists both in one order. Their lengths differ only as the lead is won or lost.
+    for (int i = 0; matched != null && i < Math.min(matched.length, followers.size()); i++) {
+      if (matched[i] < info.getLastAppliedIndex() - RaftConfiguration.KEPT_ENTRIES) {
+        if (followers.get(i).getLastRpcElapsedTimeMs() < ABSENT_MILLIS) {
+          return LogGrowth.Follower.CATCHING_UP;
+        }
+        worst = LogGrowth.Follower.ABSENT;
+      }
+    }
+    return worst;
   }
 
   /** If the replica is too busy to finish it, or is being sent one, it is left for later. */

@@ -56,6 +56,7 @@ final class RocksStorage implements Storage, AutoCloseable {
   private volatile boolean isClosing;
 
   RocksStorage(Path directory, long cacheBytes) throws IOException {
+    OwnerOnly.folder(directory);
     RocksDB.loadLibrary();
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
@@ -167,10 +168,11 @@ final class RocksStorage implements Storage, AutoCloseable {
   }
 
   /** Makes a new directory that holds every edit so far, of hard links where it can. */
-  void checkpoint(Path directory) {
+  void checkpoint(Path directory) throws IOException {
     enter();
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       check(() -> checkpoint.createCheckpoint(directory.toString()));
+      OwnerOnly.folder(directory);
     } finally {
       leave();
     }

@@ -1,5 +1,7 @@
 package tidemark.store;
 
+import static tidemark.store.Backups.CACHE_BYTES;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -28,7 +30,6 @@ import tidemark.api.History;
  */
 final class Seeds {
   private static final Logger LOG = LoggerFactory.getLogger(Seeds.class);
-  private static final long CACHE_BYTES = 8 << 20;
 
   private Seeds() {}
 
@@ -104,6 +105,7 @@ final class Seeds {
 
   /** Applies the whole log to a copy of the state. The folder changes only with the last step. */
   private static void sow(DataDirectory directory, Consumer<Storage> finish) throws IOException {
+    LogRepair.run(directory);
     Path draft = directory.scratch("seed-draft");
     try (RocksStorage state = new RocksStorage(directory.state(), CACHE_BYTES)) {
       List<TermIndex> snapshots = directory.listSnapshots();

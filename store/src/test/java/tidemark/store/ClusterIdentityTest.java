@@ -267,7 +267,7 @@ class ClusterIdentityTest {
     setAside("db-2");
     startWithARow();
     Path backup = root.resolve("backup");
-    cluster.running.get(cluster.leader()).backup(backup);
+    cluster.backUp(cluster.leader(), 0, backup);
     cluster.stop("db-3");
     put(foreign, "db-3");
     cluster.start("db-3");

@@ -3,6 +3,8 @@ package tidemark.store;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -174,6 +176,16 @@ final class DiskCluster implements AutoCloseable, Scheduler {
     WriteOutcome outcome = write(Sql.whole(Sql.step(sql, arguments)));
     assertNull(outcome.error());
     return outcome.label();
+  }
+
+  /** Gives the backup's timestamp. */
+  long backUp(String name, long neededTs, Path target) throws IOException {
+    try (Backup backup = running.get(name).backup(neededTs)) {
+      ByteArrayOutputStream files = new ByteArrayOutputStream();
+      backup.writeTo(files);
+      Backup.save(new ByteArrayInputStream(files.toByteArray()), target);
+      return backup.closedTs();
+    }
   }
 
   /** Reads at one replica, once it has reached the timestamp. */

@@ -211,7 +211,7 @@ class ReplicationTest {
 
     long kept = cluster.run("INSERT INTO t VALUES (1, 'kept')");
     Path backup = root.resolve("backup");
-    assertTrue(cluster.running.get(cluster.leader()).backup(backup) >= kept);
+    assertTrue(cluster.backUp(cluster.follower(), kept, backup) >= kept);
     long lost = cluster.run("INSERT INTO t VALUES (2, 'lost')");
     History before =
         cluster.ask(cluster.leader(), (database, reply) -> reply.succeed(database.history()));

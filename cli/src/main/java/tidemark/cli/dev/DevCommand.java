@@ -61,7 +61,9 @@ public final class DevCommand implements Callable<Integer> {
     Ports ports = new Ports(options.basePort);
     int controlPort = ports.take(1);
     Cluster cluster = new Cluster(options, dir, ports);
-    Control control = Control.serve(dir, controlPort, new FaultInjector(cluster));
+    FaultInjector faults = new FaultInjector(cluster);
+    Control control =
+        Control.serve(dir, controlPort, words -> Control.Answer.of(faults.handle(words)));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, control), "stop"));
 
     System.out.printf("starting %d nodes in %s%n", cluster.nodes().size(), dir);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import tidemark.cli.Control;
 import tidemark.cli.UserError;
 import tidemark.core.Keys;
 import tidemark.feed.FeedFault;
@@ -16,7 +15,7 @@ import tidemark.node.NodeFaults;
 import tidemark.transport.Link;
 
 /** Carries out {@code tidemark fault}, and remembers what is broken for nodes that start later. */
-final class FaultInjector implements Control.Handler {
+final class FaultInjector {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Cluster cluster;
@@ -27,8 +26,7 @@ final class FaultInjector implements Control.Handler {
     this.cluster = cluster;
   }
 
-  @Override
-  public String handle(List<String> request) throws IOException, InterruptedException {
+  String handle(List<String> request) throws IOException, InterruptedException {
     String action = request.getFirst();
     List<String> operands = request.subList(1, request.size());
     List<String> expected = operandsOf(action);
