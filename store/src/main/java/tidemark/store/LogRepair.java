@@ -98,7 +98,10 @@ final class LogRepair {
     return file.looksTorn() && !file.goesOnTo(file.nextIndex() + unsynced);
   }
 
-  private static void cut(Segment segment, SegmentFile file) throws IOException {
+  private void cut(Segment segment, SegmentFile file) throws IOException {
+    // A pass would vouch that the replica still has all that it acknowledged.
+    Files.deleteIfExists(directory.pass());
+    DataDirectory.sync(directory.root());
     LOG.warn(
         "Dropping {} bytes that a crash left half written, from entry {} in {}",
         file.brokenBytes(),

@@ -41,7 +41,6 @@ final class Recovery {
   private final Answerer others;
   private final Passes passes = new Passes();
   private final UUID run = UUID.randomUUID();
-  private final UUID pass;
   private volatile Identity identity;
   private boolean isJoining;
   private volatile @Nullable Reach promised;
@@ -61,7 +60,6 @@ final class Recovery {
     this.self = self;
     this.members = members;
     this.others = others;
-    this.pass = Passes.read(directory);
     this.isJoining = directory.isJoining();
     if (members.size() == 1) {
       // It elects itself at once, and has nobody to ask.
@@ -78,7 +76,8 @@ final class Recovery {
   }
 
   private Answer ask(String name) throws IOException {
-    return others.ask(new Question(self, name, run, pass, false));
+    // Read only now, because mending the log withdraws the pass.
+    return others.ask(new Question(self, name, run, Passes.read(directory), false));
   }
 
   /** Asks the others where they stand. It is to be repeated until {@link #isCaughtUp}. */

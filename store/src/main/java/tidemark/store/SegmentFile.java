@@ -109,7 +109,7 @@ final class SegmentFile {
 
   private Claim claimAt(int at) {
     CodedInputStream in = CodedInputStream.newInstance(bytes, at, bytes.length - at);
-    long end = at + MAX_LENGTH_BYTES;
+    long end = (long) at + MAX_LENGTH_BYTES;
     try {
       long length = Integer.toUnsignedLong(in.readRawVarint32());
       end = at + in.getTotalBytesRead() + length + Integer.BYTES;

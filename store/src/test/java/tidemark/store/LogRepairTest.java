@@ -133,6 +133,16 @@ class LogRepairTest {
   }
 
   @Test
+  void aReplicaThatDropsEntriesLosesItsPass() throws IOException {
+    byte[] whole = write(open, 0, 2, 200);
+    Files.writeString(directory.pass(), "pass");
+    assertEquals(2, entriesAfterRepair(whole));
+    assertTrue(Files.exists(directory.pass()));
+    assertEquals(1, entriesAfterRepair(zeroed(whole, ends.getLast() - 5, whole.length)));
+    assertTrue(Files.notExists(directory.pass()));
+  }
+
+  @Test
   void whatWasAppliedIsNeverTakenForATornTail() throws IOException {
     byte[] whole = write(open, 0, 10, 3 * BLOCK);
     applied(9);
