@@ -51,6 +51,8 @@ final class Referee {
   private static final Pattern REORDERS =
       Pattern.compile("(?is)\\b(join|group|distinct|generate_series)|from.*(,|select).*order");
 
+  private static final Pattern LIMITS = Pattern.compile("(?i)\\b(limit|offset|fetch)\\b");
+
   /** Among several subqueries, it is up to the plan which values are computed and so can fail. */
   private static final Pattern NESTED = Pattern.compile("(?is)select.*select.*select");
 
@@ -104,7 +106,8 @@ final class Referee {
     }
     List<Outcome> reversed = undone(backwards, step);
     if (!sorted(expected).equals(sorted(actual))) {
-      return sorted(expected).equals(sorted(reversed)) ? Verdict.WRONG : Verdict.UNDECIDED;
+      boolean picksAnyRows = REORDERS.matcher(step.text()).find() && LIMITS.matcher(step.text()).find();
+      return !picksAnyRows && sorted(expected).equals(sorted(reversed)) ? Verdict.WRONG : Verdict.UNDECIDED;
     }
     boolean ordered =
         step.isQuery()
