@@ -67,6 +67,6 @@ labels; unread columns of subqueries raised errors.
 | Last, with new seeds | 600,000 | 99,640 | 9,938 | 490,368 | 50 | 4 |
 
 Of the last four, one was the referee's mistake, a `LIMIT` over groups in no order. Three were a date
-followed by stray quotes, which PostgreSQL's date input ignores. Of the ten before, three were errors
+followed by stray quotes, which PostgreSQL's date input ignores, as ours now does. Of the ten before, three were errors
 in nested subqueries whose values PostgreSQL's plan never needs. Those were not mended: the referee
 now counts that kind as open.

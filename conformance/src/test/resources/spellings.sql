@@ -75,5 +75,6 @@ select s like 'a' escape from t
 select + a from t group by - a
 select a from t group by + a
 alter table t add column xmin int
+alter table t add column c int primary key
 alter table t add constraint t_pkey check ( id > 0 )
 alter table t add constraint k check ( id > 0 ) , add constraint k unique ( id )

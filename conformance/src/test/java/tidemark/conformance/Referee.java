@@ -106,8 +106,11 @@ final class Referee {
     }
     List<Outcome> reversed = undone(backwards, step);
     if (!sorted(expected).equals(sorted(actual))) {
-      boolean picksAnyRows = REORDERS.matcher(step.text()).find() && LIMITS.matcher(step.text()).find();
-      return !picksAnyRows && sorted(expected).equals(sorted(reversed)) ? Verdict.WRONG : Verdict.UNDECIDED;
+      boolean picksAnyRows =
+          REORDERS.matcher(step.text()).find() && LIMITS.matcher(step.text()).find();
+      return !picksAnyRows && sorted(expected).equals(sorted(reversed))
+          ? Verdict.WRONG
+          : Verdict.UNDECIDED;
     }
     boolean ordered =
         step.isQuery()

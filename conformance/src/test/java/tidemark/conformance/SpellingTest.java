@@ -82,6 +82,8 @@ class SpellingTest {
         "select 1 as a, 1 as a from t order by a",
         "insert into t values (1) on conflict (id) do update set a = public.excluded.a",
         "select 1 + 2 at",
+        "select 1 as one group by rollup(one)",
+        "insert into t as excluded values (1) on conflict (id) do update set a = 3",
         "prepare p as select $1",
         "copy t from stdin (on_error ignore)"
       })

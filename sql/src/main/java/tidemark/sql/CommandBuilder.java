@@ -214,6 +214,7 @@ final class CommandBuilder {
     String defaultSql = null;
     boolean notNull = serial != null;
     boolean nullable = false;
+    boolean primary = false;
     List<Element> constraints = new ArrayList<>();
     for (ColumnConstraintContext each : tree.columnConstraint()) {
       String constraint = Trees.optionalName(each.name());
@@ -223,7 +224,7 @@ final class CommandBuilder {
       } else if (each.CHECK() != null) {
         constraints.add(new Command.NewCheck(constraint, Trees.source(each.expression(), sql)));
       } else if (each.PRIMARY() != null || each.UNIQUE() != null) {
-        notNull |= each.PRIMARY() != null;
+        primary |= each.PRIMARY() != null;
         constraints.add(new Command.NewKey(constraint, each.PRIMARY() != null, List.of(name)));
       } else if (defaultSql != null || generation != Generation.NONE) {
         throw Errors.syntax("multiple default values specified for column \"" + name + "\"");
@@ -234,7 +235,7 @@ final class CommandBuilder {
         defaultSql = Trees.source(each.value(), sql);
       }
     }
-    if (notNull && nullable) {
+    if ((notNull || primary) && nullable) {
       throw Errors.syntax("conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
     }
     DeclaredType type = serial != null ? DeclaredType.of(serial) : Trees.type(tree.type());

@@ -166,6 +166,9 @@ final class InsertPlan implements Mutation {
   }
 
   private Upsert bindUpsert(Compilation compilation, Command.OnConflict clause) {
+    if (target.relation.alias().equals("excluded")) {
+      throw Errors.unsupported("ON CONFLICT DO UPDATE of a table that is called excluded");
+    }
     Relation excluded = compilation.relation(target.table, "excluded");
     Scope scope = Scope.of(target.relation, excluded);
     Expr[] values = target.bindAssignments(compilation, scope, clause.assignments());

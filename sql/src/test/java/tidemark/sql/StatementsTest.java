@@ -171,6 +171,7 @@ class StatementsTest {
           SELECT 1 2 | 42601 | syntax error at or near "2"
           SELECT 1 WHERE a = ? | 42601 | syntax error at or near "?"
           CREATE TABEL t (a int) | 42601 | syntax error at or near "TABEL"
+          CREATE TABLE t (a int PRIMARY KEY NULL) | 42601 | conflicting NULL/NOT NULL declarations for column "a"
           SELECT * FORM t | 42601 | syntax error at or near "FORM"
           SELECT a, FROM t | 42601 | syntax error at or near "FROM"
           SELECT (1 FROM t | 42601 | syntax error at or near "FROM"

@@ -178,8 +178,7 @@ final class Functions {
     List<Term> operands = List.of(operand);
     return switch (type) {
       case "regclass" -> strict(TEXT, operands, (run, v) -> run.tables.objects().regclass(v[0]));
-      case "regtype" ->
-          strict(TEXT, operands, (_, v) -> new Named(integer(v[0]), formatType(integer(v[0]), -1)));
+      case "regtype" -> strict(TEXT, operands, (_, v) -> regtype(v[0]));
       case "regproc" -> strict(TEXT, operands, (_, v) -> text(v[0]).replace("pg_catalog.", ""));
       default -> {
         SqlType target = plainType(type);
@@ -272,6 +271,13 @@ final class Functions {
     String to = text(values[2]);
     run.charge(text.length() * (1L + from.length() + to.length()));
     return from.isEmpty() ? text : text.replace(from, to);
+  }
+
+  private static Named regtype(Object oid) {
+    if (oid instanceof String name && !name.matches("\\d+")) {
+      throw Datums.unsupported("a type's name as a regtype");
+    }
+    return new Named(integer(oid), formatType(integer(oid), -1));
   }
 
   private static String prettySize(long bytes) {
