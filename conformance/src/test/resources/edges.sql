@@ -249,3 +249,10 @@ select count() from padded
 select 'a' like 'a\', 'b' like 'a\'
 select 'ab' like 'a\'
 drop table padded
+-- A time is compared even where it would not fit the other side's type
+select timestamp '4714-11-24 BC' < timestamptz '2027-01-05', timestamp '4714-11-24 BC' > timestamptz '-infinity'
+create table distant (d date primary key)
+insert into distant values ('2027-01-05'), ('2300000-01-01'), ('infinity')
+select d from distant where d > timestamp '2027-01-06' order by d
+select d from distant where d < timestamptz 'infinity' order by d
+drop table distant

@@ -72,11 +72,11 @@ final class Binder {
   }
 
   private Expr comparable(Expr value, SqlType type) {
-    if (value.type() != SqlType.DATE || type == SqlType.DATE) {
+    if (!value.type().isTemporal() || value.type() == type) {
       return coercion.implicit(value, type);
     }
     compilation.usesTimeZone |= type == SqlType.TIMESTAMPTZ;
-    return compilation.hoist(new Scalar.DateAmongTimes(value, type));
+    return compilation.hoist(new Scalar.ComparedTime(value, type));
   }
 
   /** As in PostgreSQL, an operator that is given a constant null computes nothing from the row. */

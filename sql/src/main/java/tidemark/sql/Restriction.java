@@ -89,11 +89,14 @@ record Restriction(Expr condition, int column, Kind kind, Expr value, boolean ex
 
     void add(Expr side, Kind kind, Expr value) {
       Expr inner =
-          side instanceof Scalar.Cast cast
-                  && cast.modifier().equals(TypeModifier.NONE)
-                  && Casts.isImplicit(cast.operand().type(), cast.type())
-              ? cast.operand()
-              : side;
+          switch (side) {
+            case Scalar.Cast cast
+                when cast.modifier().equals(TypeModifier.NONE)
+                    && Casts.isImplicit(cast.operand().type(), cast.type()) ->
+                cast.operand();
+            case Scalar.ComparedTime time -> time.operand();
+            default -> side;
+          };
       if (!(inner instanceof Expr.Slot(int slot, SqlType type))
           || !relation.hasSlot(slot)
           || value.depends(Expr.ON_CHANCE)

@@ -30,24 +30,26 @@ interface Scalar extends Expr {
     }
   }
 
-  /** A date that is compared with a timestamp, even if it is beyond the range of timestamps. */
-  record DateAmongTimes(Expr date, SqlType type) implements Scalar {
+  /**
+   * A date or timestamp that is compared in a wider type, even if it is beyond that one's range.
+   */
+  record ComparedTime(Expr operand, SqlType type) implements Scalar {
     @Override
     public @Nullable Object eval(Run run) {
-      if (!(date.eval(run) instanceof Long days)) {
+      if (!(operand.eval(run) instanceof Long time)) {
         return null;
       }
       try {
-        return Casts.cast(days, SqlType.DATE, type, run.zone());
+        return Casts.cast(time, operand.type(), type, run.zone());
       } catch (SqlException _) {
         // Between the finite timestamps and infinity.
-        return days > 0 ? Long.MAX_VALUE - 1 : Long.MIN_VALUE + 1;
+        return time > 0 ? Long.MAX_VALUE - 1 : Long.MIN_VALUE + 1;
       }
     }
 
     @Override
     public List<Expr> operands() {
-      return List.of(date);
+      return List.of(operand);
     }
   }
 

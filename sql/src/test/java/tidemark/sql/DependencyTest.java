@@ -72,6 +72,8 @@ class DependencyTest {
     assertEquals(2, rowsInRanges("SELECT 1 FROM hotels WHERE id > 3.5::float8"));
     assertEquals(2, rowsInRanges("SELECT 1 FROM hotels WHERE name LIKE 'Al%d'"));
     assertEquals(2, rowsInRanges("SELECT 1 FROM hotels WHERE id = ANY ('{1,5}')"));
+    String late = "SELECT 1 FROM nights WHERE hotel_id = 1 AND night > timestamp '2027-01-06'";
+    assertEquals(1, rowsInRanges(late));
   }
 
   @Test
