@@ -69,4 +69,8 @@ labels; unread columns of subqueries raised errors.
 Of the last four, one was the referee's mistake, a `LIMIT` over groups in no order. Three were a date
 followed by stray quotes, which PostgreSQL's date input ignores, as ours now does. Of the ten before, three were errors
 in nested subqueries whose values PostgreSQL's plan never needs. Those were not mended: the referee
-now counts that kind as open.
+now counts that kind as open. A further 200,000 on 18 found one more, a valid label `escape` that
+`Spelling` refused. It is the one place whose mistakes can call valid SQL wrong, so keep it small.
+
+One mend did harm that no comparison of answers could show. Comparing a date with a timestamp through
+an expression of its own hid the column from the planner, so `day >= now()` lost its index range.

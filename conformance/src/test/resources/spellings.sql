@@ -38,7 +38,7 @@ select * from t inner join ( select id * 1.0 as id from u ) x using ( id )
 select id from t x ( id , b ) left join u using ( id ) cross join ( select 1 as c ) y where b > 0
 select public . t . a , public . t . * from public . t where public . t . id between 1 and 2
 select a is distinct from id , a is not null is true , not a = id , a isnull , s notnull from t
-select s like 'a%' escape '!' , s not ilike 'A_' , s || 'x' || 1 + 2 = 'abx3' from t
+select s like 'a%' escape '!' escape , s not ilike 'A_' , s || 'x' || 1 + 2 = 'abx3' from t
 select case a when 1 then 'x' else s end , case when a > 0 then 1 end , coalesce ( a , 0 ) , nullif ( a , 1 ) from t
 select ( a , id ) < ( 2 , 3 ) , a = any ( array [ 1 , 2 ] ) , a not in ( 1 , 2 ) from t
 select 1 + 2 * 3 - 4 / 2 % 3 , true or false and null , 2 not between 1 and 3 and true
