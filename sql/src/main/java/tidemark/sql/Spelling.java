@@ -188,7 +188,9 @@ final class Spelling {
     while (last.getChildCount() > 0 && !(last instanceof MembershipContext)) {
       last = last.getChild(last.getChildCount() - 1);
     }
-    return last instanceof MembershipContext test && test.ESCAPE() == null && (test.LIKE() != null || test.ILIKE() != null);
+    return last instanceof MembershipContext test
+        && test.ESCAPE() == null
+        && (test.LIKE() != null || test.ILIKE() != null);
   }
 
   private void checkColumn(QualifiedNameContext column) {
