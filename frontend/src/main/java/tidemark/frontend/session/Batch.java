@@ -33,6 +33,9 @@ final class Batch {
   /** What the look ahead has come to: a statement, or null while it prepares the next. */
   private @Nullable Execution tried;
 
+  /** Has the statement that the batch stops before fail in its turn. Null unless one will fail. */
+  private @Nullable Runnable keepFailure;
+
   private Batch() {}
 
   /** A part that only commits. */
@@ -61,14 +64,30 @@ final class Batch {
           || error.state().equals(SqlState.OVERLOADED)) {
         throw error;
       }
-      // If the error were gone by its turn, a whole transaction would go on in parts.
-      if (batch.writes && batch.tried != null) {
-        batch.tried.error = error;
-      } else if (batch.writes) {
-        cursor.keepFailure(error);
-      }
+      Execution culprit = batch.tried;
+      batch.keepFailure =
+          culprit == null ? () -> cursor.keepFailure(error) : () -> culprit.error = error;
     }
     return batch.ending == Ending.STAY_OPEN && fork.awaitsCatalog() ? null : batch;
+  }
+
+  boolean stopsBeforeFailure() {
+    return keepFailure != null;
+  }
+
+  /** If this stops where an earlier look did, and for an error, makes that error final. */
+  boolean confirmFailureOf(Batch earlier) {
+    if (keepFailure == null || steps.size() != earlier.steps.size()) {
+      return false;
+    }
+    keepFailure.run();
+    return true;
+  }
+
+  /** Forgets what home made of the steps, which are to run again. */
+  void withdraw() {
+    steps.getFirst().onMismatch();
+    steps.forEach(step -> step.result = null);
   }
 
   /** Gives false at the end of the batch. */

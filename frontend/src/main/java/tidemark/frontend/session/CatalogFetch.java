@@ -26,6 +26,17 @@ final class CatalogFetch {
   private long token;
   private long maxStalenessNanos = Long.MAX_VALUE;
 
+  /** Its failure may go unread, if the log catches up meanwhile, but the time has been spent. */
+  private final class Request extends Pending<Catalog> {
+    @Override
+    public void fail(SqlException error) {
+      if (Session.isForWantOfHome(error)) {
+        clock.onGivingUp();
+      }
+      super.fail(error);
+    }
+  }
+
   CatalogFetch(Backend backend, WaitClock clock, Runnable wake) {
     this.clock = clock;
     this.backend = backend;
@@ -53,7 +64,7 @@ final class CatalogFetch {
       // Each request is as strict as all before it, so that two statements never undo each other's.
       token = Math.max(token, neededToken);
       maxStalenessNanos = Math.min(maxStalenessNanos, neededStalenessNanos);
-      request = new Pending<>();
+      request = new Request();
       requestedNanos = clock.nowNanos();
       backend.catalog(token, maxStalenessNanos, clock.waitedNanos(), request);
     }

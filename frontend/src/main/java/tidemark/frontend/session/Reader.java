@@ -75,7 +75,8 @@ final class Reader {
     private boolean isOutdated(Parameters parameters) {
       return read.pinnedTs() != pinnedTs
           || read.maxStalenessNanos() > parameters.settings().maxStalenessNanos()
-          || (token < parameters.token() && mayBeBelow(parameters));
+          || (token < parameters.token() && mayBeBelow(parameters))
+          || (token > parameters.token() && hasFailedOnItsSnapshot());
     }
 
     private boolean mayHaveLostItsFloor(SqlException error) {
@@ -85,10 +86,12 @@ final class Reader {
     /** An error has no label, so it is only known to be as recent as its read's token. */
     private boolean mayBeBelow(Parameters parameters) {
       ReadResult result = peek();
+      return result != null ? !parameters.isReflectedIn(result) : hasFailedOnItsSnapshot();
+    }
+
+    private boolean hasFailedOnItsSnapshot() {
       SqlException error = error();
-      return result != null
-          ? !parameters.isReflectedIn(result)
-          : error != null && !Session.isForWantOfHome(error) && !Signature.isMismatch(error);
+      return error != null && !Session.isForWantOfHome(error) && !Signature.isMismatch(error);
     }
   }
 
@@ -205,7 +208,7 @@ final class Reader {
     parameters.label(result.label());
     parameters.answeredAt(result.source());
     if (result.source() == Source.HOME) {
-      clock.forgive();
+      clock.forgiveIfWaiting();
     }
     if (parameters.settings().sharesSnapshot()) {
       pinnedTs = result.label();

@@ -36,6 +36,9 @@ public final class Session {
   private final Reader reader;
   private @Nullable HomeTransaction home;
 
+  /** A first part that stops before an error, until that is known to hold at the part's label. */
+  private @Nullable Batch split;
+
   Session(Sessions sessions, Identity identity, Runnable wake) {
     this.sessions = sessions;
     this.wake = wake;
@@ -203,7 +206,13 @@ public final class Session {
   }
 
   private @Nullable Answer accessTables(Execution execution, Script script) {
-    while (execution.result == null && execution.error == null) {
+    while (split != null || (execution.result == null && execution.error == null)) {
+      if (split != null && execution.result != null) {
+        if (!checkSplit(split, script)) {
+          return null;
+        }
+        continue;
+      }
       if (home == null && execution.readsAlone) {
         return reader.read(execution, script);
       }
@@ -219,6 +228,7 @@ public final class Session {
           }
           return reader.read(execution, script);
         }
+        split = home == null && batch.stopsBeforeFailure() ? batch : null;
         send(batch);
       }
       if (!receive(Objects.requireNonNull(home))) {
@@ -234,10 +244,39 @@ public final class Session {
       return false;
     }
     clock.forgive();
+    if (!transaction.isOpen()) {
+      split = null;
+    }
     if (transaction.mustStartAgain()) {
       home = null;
-    } else {
+    } else if (split == null) {
       reader.forgetEarlierReads();
+    }
+    return true;
+  }
+
+  /**
+   * Starts the transaction again if the error has gone. Were it to go on in parts, it could lose a
+   * conflict though it was sent whole. Gives false while it waits.
+   */
+  private boolean checkSplit(Batch sent, Script script) {
+    boolean stands = true;
+    try {
+      Batch again = Batch.gather(sent.steps.getFirst(), script, scope.fork());
+      if (again == null) {
+        return false;
+      }
+      stands = again.confirmFailureOf(sent);
+    } catch (SqlException forWantOfHome) {
+      // The statement is tried once more in its turn.
+    }
+    split = null;
+    if (stands) {
+      reader.forgetEarlierReads();
+    } else {
+      Objects.requireNonNull(home).abandon();
+      home = null;
+      sent.withdraw();
     }
     return true;
   }
@@ -327,6 +366,7 @@ public final class Session {
       home.abandon();
       home = null;
     }
+    split = null;
     clock.reset();
     reader.endTransaction(committed);
     scope.endTransaction(committed);

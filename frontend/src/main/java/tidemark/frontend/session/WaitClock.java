@@ -65,6 +65,11 @@ final class WaitClock {
     isOverdue = false;
   }
 
+  /** An answer that lay ready before its turn does not show that home is back. */
+  void forgiveIfWaiting() {
+    isOverdue &= !running;
+  }
+
   /** What a statement further back in the pipeline has used. */
   long overdueNanos() {
     return isOverdue ? since(overdueSinceNanos) : 0;

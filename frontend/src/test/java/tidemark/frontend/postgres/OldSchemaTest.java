@@ -253,7 +253,7 @@ class OldSchemaTest extends WireTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anErrorThatSplitAWholeTransactionStandsThoughItsCauseHasGone(boolean simple) {
+  void aWholeTransactionGoesAgainIfTheErrorThatSplitItHasGone(boolean simple) {
     backend.holding = true;
     if (simple) {
       client.ask("DELETE FROM hotels; DELETE FROM t");
@@ -265,8 +265,8 @@ class OldSchemaTest extends WireTest {
     create("x int");
     backend.release();
     String answer = client.receive();
-    assertTrue(answer.endsWith("C(DELETE 3) E(42P01) Z(I)"), answer);
-    assertEquals("1:STAY_OPEN 0:ROLL_BACK", backend.parts());
+    assertTrue(answer.endsWith("C(DELETE 0) Z(I)"), answer);
+    assertEquals("1:STAY_OPEN 0:ROLL_BACK 2:COMMIT", backend.parts());
   }
 
   @Test
