@@ -31,7 +31,8 @@ It may have acknowledged entries that it no longer has. Ratis discounts its vote
 log is wholly empty: one that is half caught up could join a stale replica in electing a leader without
 those entries. I found this by reading Ratis's election code, not by seeing it happen. A marker file now
 keeps such a replica from voting or standing until it has applied what was committed when it first
-heard from a leader. Founders know themselves by an election among empty logs.
+heard from a leader. Founders know themselves by an election among empty logs. That proved too little, and
+[a roll call](cluster-identity.md) has replaced it.
 
 Ratis's metadata entries record the commit index, which is what makes a restarted candidate discount
 an empty voter. Such a voter now refuses by itself, so they are off.
