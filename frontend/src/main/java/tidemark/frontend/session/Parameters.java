@@ -237,7 +237,7 @@ public final class Parameters implements SessionFunctions {
       return null;
     }
     boolean mayBeMissing = arguments.size() > 1 && Boolean.TRUE.equals(arguments.get(1));
-    return mayBeMissing ? find(name) : show(name);
+    return mayBeMissing && name.contains(".") ? find(name) : show(name);
   }
 
   private String setConfig(List<@Nullable Object> arguments) {
@@ -269,7 +269,13 @@ public final class Parameters implements SessionFunctions {
         "malformed token \"%.40s\": expected a decimal timestamp".formatted(text));
   }
 
+  /** A name with no dot may well be one of PostgreSQL's own. */
   private static SqlException unrecognized(String name) {
+    if (!name.contains(".")) {
+      return new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "configuration parameter \"" + name + "\" is not supported");
+    }
     return new SqlException("42704", "unrecognized configuration parameter \"" + name + "\"");
   }
 }

@@ -161,7 +161,7 @@ class ProtocolTest extends WireTest {
   void startUpRefusesWhatItCannotHonour() {
     assertEquals("E(3D000)", new Wire(port).startup("database", "other").send());
     assertEquals("E(0A000)", new Wire(port).startup("client_encoding", "LATIN1").send());
-    assertEquals("E(42704)", new Wire(port).startup("options", "-c nonsense=1").send());
+    assertEquals("E(0A000)", new Wire(port).startup("options", "-c nonsense=1").send());
     assertEquals("v R K Z(I)", new Wire(port).startup("_pq_.future", "on").send());
   }
 }

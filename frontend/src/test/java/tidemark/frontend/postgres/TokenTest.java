@@ -85,6 +85,8 @@ class TokenTest extends WireTest {
     assertEquals("E(22023) Z(I)", client.ask("SET tidemark.max_staleness = '2001ms'"));
     assertEquals("E(55P02) Z(I)", client.ask("SET tidemark.snapshot = '1'"));
     assertEquals("E(42704) Z(I)", client.ask("SET tidemark.tokn = '1'"));
+    assertEquals("E(0A000) Z(I)", client.ask("SET work_mem = '1MB'"));
+    assertTrue(client.ask("SELECT current_setting('work_mem', true)").endsWith("E(0A000) Z(I)"));
   }
 
   @Test
