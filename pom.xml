@@ -15,27 +15,31 @@
   </licenses>
 
   <modules>
-    <module>core</module>
-    <module>sql</module>
-    <module>log</module>
-    <module>api</module>
-    <module>testkit</module>
-    <module>store</module>
-    <module>feed</module>
-    <module>home</module>
-    <module>cache</module>
-    <module>transport</module>
-    <module>frontend</module>
-    <module>node</module>
-    <module>bench</module>
-    <module>check</module>
-    <module>cli</module>
-    <module>simulator</module>
-    <module>harness</module>
-    <module>e2e</module>
-    <module>client</module>
-    <module>conformance</module>
-    <module>drivers</module>
+    <module>engine/core</module>
+    <module>engine/sql</module>
+    <module>engine/log</module>
+    <module>engine/results</module>
+    <module>cluster/net</module>
+    <module>cluster/protocol</module>
+    <module>cluster/transport</module>
+    <module>cluster/feed</module>
+    <module>home/origin</module>
+    <module>home/server</module>
+    <module>home/store</module>
+    <module>site/rows</module>
+    <module>site/cache</module>
+    <module>server/frontend</module>
+    <module>server/node</module>
+    <module>server/cli</module>
+    <module>clients/java</module>
+    <module>testing/testkit</module>
+    <module>testing/simulator</module>
+    <module>testing/bench</module>
+    <module>testing/check</module>
+    <module>testing/system/harness</module>
+    <module>testing/system/e2e</module>
+    <module>testing/system/conformance</module>
+    <module>testing/system/drivers</module>
   </modules>
 
   <properties>

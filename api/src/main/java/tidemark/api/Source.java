@@ -1,8 +1,0 @@
-package tidemark.api;
-
-/** Where a read was answered, nearest first. */
-public enum Source {
-  NODE,
-  SITE,
-  HOME
-}

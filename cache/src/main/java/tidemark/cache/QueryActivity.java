@@ -1,8 +1,0 @@
-package tidemark.cache;
-
-/**
- * How one query shape has fared on a node.
- *
- * @param invalidatedBy the table and columns of the write that last closed one of its results
- */
-public record QueryActivity(String sql, long reads, long invalidations, String invalidatedBy) {}

@@ -1,0 +1,152 @@
+package tidemark.feed;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ByteReader;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.feed.FeedMessage.Answer;
+import tidemark.feed.FeedMessage.Appointment;
+import tidemark.feed.FeedMessage.Discover;
+import tidemark.feed.FeedMessage.Fetch;
+import tidemark.feed.FeedMessage.JoinRequest;
+import tidemark.feed.FeedMessage.Joined;
+import tidemark.feed.FeedMessage.Probe;
+import tidemark.log.Frame;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+
+/**
+ * Home's end of the log, on every database replica. It answers probes, streams new frames to the
+ * relays that keep probing, and lets any cache join or fetch what it has missed. Nothing here waits
+ * for a cache, or keeps anything for one.
+ */
+public final class FeedServer {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
+  private static final int MAX_PROOFS_UNDER_WAY = 4096;
+
+  private final Scheduler scheduler;
+  private final Database database;
+  private final Outbox outbox;
+  private final Map<String, FeedFault> faults = new HashMap<>();
+  private final Leases leases;
+  private final LiveStream live;
+  private final LogServer log;
+  private int proofsUnderWay;
+
+  public FeedServer(Scheduler scheduler, Network network, Database database, Metrics metrics) {
+    this(scheduler, network, database, metrics, FeedLimits.DEFAULT);
+  }
+
+  public FeedServer(
+      Scheduler scheduler, Network network, Database database, Metrics metrics, FeedLimits limits) {
+    this.scheduler = scheduler;
+    this.database = database;
+    outbox = new Outbox(network);
+    leases = new Leases(scheduler);
+    live = new LiveStream(scheduler, network.self().site(), outbox, leases, this::fault, metrics);
+    log = new LogServer(scheduler, database, outbox, this::fault, metrics, limits);
+    metrics.gauge(
+        "tidemark_log_relays",
+        "Relays to which this replica streams the log.",
+        () -> leases.streaming().size());
+    network.listen(Network.Service.FEED, this::onMessage);
+    database.follow(this::onFrame);
+  }
+
+  public FeedFault fault(String site) {
+    return faults.getOrDefault(site, FeedFault.NONE);
+  }
+
+  public void setFault(String site, FeedFault fault) {
+    if (!fault.equals(fault(site))) {
+      LOG.warn("The log to site {} now has {}", site, fault);
+      faults.put(site, fault);
+    }
+  }
+
+  /** The site has been told a recent timestamp, so its caches may be about to wait for the log. */
+  public void hurry(String site) {
+    live.hurry(site);
+  }
+
+  /** Ends every fault. */
+  public void heal() {
+    faults.clear();
+  }
+
+  private void onFrame(Frame frame) {
+    History history = database.history();
+    if (history != null && frame.closedTs() > frame.afterTs()) {
+      log.remember(history.id(), frame);
+      live.add(history.id(), frame);
+    }
+  }
+
+  private void onMessage(Peer from, byte[] bytes) {
+    FeedMessage message = FeedCodec.decode(bytes);
+    History history = database.history();
+    if (history == null) {
+      return;
+    }
+    switch (message) {
+      case Probe probe -> {
+        long arrivalMicros = scheduler.wallMicros();
+        prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
+      }
+      case Discover discover ->
+          prove(
+              _ ->
+                  outbox.sendLive(from, new Appointment(leases.appoint(from, discover.suspect()))));
+      case JoinRequest _ ->
+          outbox.sendReliably(
+              from,
+              FeedCodec.encodeCompressed(
+                  new Joined(history, database.closedTs(), database.catalog().encode())));
+      case Fetch fetch -> log.serve(from, fetch, history.id());
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  /** A replica that does not lead stays silent: relays ask all of them when answers stop. */
+  private void prove(LongConsumer whenProved) {
+    if (proofsUnderWay == MAX_PROOFS_UNDER_WAY) {
+      return;
+    }
+    proofsUnderWay++;
+    database.prove(
+        Reply.of(
+            closedTs -> {
+              proofsUnderWay--;
+              whenProved.accept(closedTs);
+            },
+            _ -> proofsUnderWay--));
+  }
+
+  private void answer(Peer relay, Probe probe, UUID history, long closedTs, long arrivalMicros) {
+    if (leases.renew(relay, probe.followers())) {
+      LOG.info("Streaming the log to {}", relay.name());
+      live.open(relay.site());
+      if (history.equals(probe.history())) {
+        log.pushIfSmall(relay, history, probe.positionTs());
+      }
+    }
+    live.hurry(relay.site());
+    outbox.sendLive(
+        relay,
+        new Answer(
+            probe.term(),
+            probe.sequence(),
+            history,
+            closedTs,
+            arrivalMicros,
+            leases.rivals(relay)));
+  }
+}

@@ -1,0 +1,128 @@
+package tidemark.feed;
+
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import tidemark.feed.FeedMessage.Proof;
+import tidemark.protocol.Feed;
+import tidemark.protocol.ProbeClock;
+
+/**
+ * What home's answers prove to one cache. An answer covers the writes confirmed before its probe
+ * was sent, however long it took to come. Probes and reads are timed by this process's {@link
+ * ProbeClock}. Home's clock can make a proof older, but never younger.
+ */
+final class Freshness {
+  /** Enough for the longest staleness bound plus the longest that a read waits. */
+  private static final int CAPACITY = 256;
+
+  /** The part of a bound that is held back, in case this clock runs slow. */
+  private static final int MARGIN_DIVISOR = 64;
+
+  private final long incarnation;
+  private final long[] sentNanos = new long[CAPACITY];
+  private final long[] closedTs = new long[CAPACITY];
+  private final long[] homeWallMicros = new long[CAPACITY];
+  private UUID history = FeedMessage.NO_HISTORY;
+  private long historyAdoptedNanos;
+  private long oldest;
+  private long end;
+  private long cursor;
+  private long heardNanos;
+
+  /**
+   * @param incarnation tells this process's probes from those of others that had its name, whose
+   *     clocks mean nothing here
+   */
+  Freshness(long incarnation) {
+    this.incarnation = incarnation;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  /**
+   * Says whether the proof is new.
+   *
+   * @param nowNanos by the probe clock
+   * @param elapsedNanos the same moment in plain elapsed time, by which silence is measured
+   */
+  boolean accept(Proof proof, long nowNanos, long elapsedNanos) {
+    if (proof.incarnation() != incarnation || proof.sentNanos() > nowNanos) {
+      return false;
+    }
+    if (!proof.history().equals(history)) {
+      // Histories have no order of their own. One that answers a probe sent after this one was
+      // adopted has outlived it; any other answer may be a straggler from before a restore.
+      if (proof.sentNanos() <= historyAdoptedNanos) {
+        return false;
+      }
+      history = proof.history();
+      historyAdoptedNanos = nowNanos;
+      oldest = end;
+    } else if (proof.sentNanos() <= sentNanos[slot(end - 1)]) {
+      return false;
+    }
+    sentNanos[slot(end)] = proof.sentNanos();
+    closedTs[slot(end)] = proof.closedTs();
+    homeWallMicros[slot(end)] = proof.homeWallMicros();
+    end++;
+    oldest = Math.max(oldest, end - CAPACITY);
+    heardNanos = elapsedNanos;
+    ageByHomeClock(nowNanos);
+    return true;
+  }
+
+  /**
+   * An earlier probe is at least as old as the time that passed at home between it and the newest.
+   * That changes nothing unless this machine's clocks both stood still, or home's jumped.
+   */
+  private void ageByHomeClock(long nowNanos) {
+    long newestMicros = homeWallMicros[slot(end - 1)];
+    for (long at = end - 2; at >= oldest; at--) {
+      long ageNanos =
+          TimeUnit.MICROSECONDS.toNanos(Math.max(0, newestMicros - homeWallMicros[slot(at)]));
+      long latestNanos = Math.min(nowNanos - ageNanos, sentNanos[slot(at + 1)]);
+      sentNanos[slot(at)] = Math.min(sentNanos[slot(at)], latestNanos);
+    }
+  }
+
+  /** The history that home last proved to be its own. */
+  UUID history() {
+    return history;
+  }
+
+  /** The answer to the oldest probe sent within the bound. Successive calls move a step at most. */
+  long floor(long arrivalNanos, long maxStalenessNanos) {
+    long boundNanos = arrivalNanos - (maxStalenessNanos - maxStalenessNanos / MARGIN_DIVISOR);
+    if (oldest == end || sentNanos[slot(end - 1)] <= boundNanos) {
+      return Feed.UNPROVED;
+    }
+    long at = Math.max(cursor, oldest);
+    while (sentNanos[slot(at)] <= boundNanos) {
+      at++;
+    }
+    while (at > oldest && sentNanos[slot(at - 1)] > boundNanos) {
+      at--;
+    }
+    cursor = at;
+    return closedTs[slot(at)];
+  }
+
+  /** The newest answer, or 0. */
+  long newestTs() {
+    return end == 0 ? 0 : closedTs[slot(end - 1)];
+  }
+
+  long silenceNanos(long elapsedNanos) {
+    return end == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
+  }
+
+  long homeMicros(long elapsedNanos) {
+    return end == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
+  }
+
+  private static int slot(long index) {
+    return (int) index & (CAPACITY - 1);
+  }
+}

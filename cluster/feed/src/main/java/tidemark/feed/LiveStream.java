@@ -1,0 +1,145 @@
+package tidemark.feed;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
+import tidemark.feed.FeedMessage.Piece;
+import tidemark.log.Frame;
+import tidemark.net.Peer;
+
+/**
+ * Sends new frames to each site's relay: at once when idle, and joined together under load.
+ *
+ * <p>Each frame costs every cache a wake-up, and every inner node of a site's tree a dozen sends.
+ * Nobody at a far site waits for one unless home has told the site of a later timestamp, so only
+ * then is it sent in a hurry.
+ */
+final class LiveStream {
+  private static final long HURRIED_INTERVAL_NANOS = 2 * Scheduler.MILLIS;
+  private static final long USUAL_INTERVAL_NANOS = 10 * Scheduler.MILLIS;
+
+  /** A larger frame is not pushed. Relays see the gap, and fetch it at their own pace. */
+  private static final int MAX_FRAME_BYTES = 240 << 10;
+
+  private final Scheduler scheduler;
+  private final String homeSite;
+  private final Outbox outbox;
+  private final Leases leases;
+  private final Function<String, FeedFault> faults;
+  private final LongAdder sentBytes;
+  private final Map<String, SiteStream> streams = new LinkedHashMap<>();
+
+  LiveStream(
+      Scheduler scheduler,
+      String homeSite,
+      Outbox outbox,
+      Leases leases,
+      Function<String, FeedFault> faults,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.homeSite = homeSite;
+    this.outbox = outbox;
+    this.leases = leases;
+    this.faults = faults;
+    sentBytes = LogServer.sentBytes(metrics, "live");
+  }
+
+  /** The site has a relay. Its stream ends by itself when it has none. */
+  void open(String site) {
+    streams.computeIfAbsent(site, SiteStream::new).ended = false;
+  }
+
+  void add(UUID history, Frame frame) {
+    streams.values().removeIf(stream -> stream.ended);
+    streams.values().forEach(stream -> stream.add(history, frame));
+  }
+
+  /** Somebody at the site may be about to wait for the frames so far. */
+  void hurry(String site) {
+    SiteStream stream = streams.get(site);
+    if (stream != null && !stream.waiting.isEmpty()) {
+      stream.flushAfter(HURRIED_INTERVAL_NANOS);
+    }
+  }
+
+  private final class SiteStream {
+    private final String site;
+    private final long intervalNanos;
+    private final List<Frame> waiting = new ArrayList<>();
+    private UUID history = FeedMessage.NO_HISTORY;
+    private long waitingBytes;
+    private long sentNanos;
+    private long dueNanos = Long.MAX_VALUE;
+    private boolean ended;
+
+    SiteStream(String site) {
+      this.site = site;
+      // Clients at home also get timestamps from the database's own SQL port.
+      intervalNanos = site.equals(homeSite) ? HURRIED_INTERVAL_NANOS : USUAL_INTERVAL_NANOS;
+      sentNanos = scheduler.nowNanos() - intervalNanos;
+    }
+
+    void add(UUID frameHistory, Frame frame) {
+      int bytes = frame.encoded().length;
+      if (!waiting.isEmpty()
+          && (!frameHistory.equals(history)
+              || frame.afterTs() != waiting.getLast().closedTs()
+              || waitingBytes + bytes > MAX_FRAME_BYTES)) {
+        flush();
+      }
+      if (bytes <= MAX_FRAME_BYTES) {
+        history = frameHistory;
+        waiting.add(frame);
+        waitingBytes += bytes;
+        flushAfter(intervalNanos);
+      }
+    }
+
+    void flushAfter(long nanosSinceLast) {
+      long due = sentNanos + nanosSinceLast;
+      if (due <= scheduler.nowNanos()) {
+        flush();
+      } else if (due < dueNanos) {
+        dueNanos = due;
+        scheduler.schedule(
+            due - scheduler.nowNanos(),
+            () -> {
+              if (dueNanos == due) {
+                flush();
+              }
+            });
+      }
+    }
+
+    private void flush() {
+      Frame frame = Frame.join(waiting);
+      waiting.clear();
+      waitingBytes = 0;
+      sentNanos = scheduler.nowNanos();
+      dueNanos = Long.MAX_VALUE;
+      List<Peer> relays =
+          leases.streaming().stream().filter(relay -> relay.site().equals(site)).toList();
+      ended = relays.isEmpty();
+      FeedFault fault = faults.apply(site);
+      if (!ended && !fault.stalled()) {
+        byte[] message =
+            FeedCodec.encodeCompressed(
+                new Piece(
+                    history,
+                    FeedMessage.WHOLE_LOG,
+                    FeedMessage.PUSHED,
+                    frame.withholding(fault.withheld())));
+        for (Peer relay : relays) {
+          sentBytes.add(message.length);
+          outbox.sendLive(relay, message);
+        }
+      }
+    }
+  }
+}

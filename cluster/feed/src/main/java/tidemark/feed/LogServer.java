@@ -1,0 +1,172 @@
+package tidemark.feed;
+
+import static tidemark.feed.FeedMessage.WHOLE_LOG;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlState;
+import tidemark.feed.FeedMessage.Fetch;
+import tidemark.feed.FeedMessage.NoPiece;
+import tidemark.feed.FeedMessage.Piece;
+import tidemark.feed.FeedMessage.Reason;
+import tidemark.log.Frame;
+import tidemark.log.LogRecord;
+import tidemark.net.Peer;
+import tidemark.origin.Database;
+
+/** Answers fetches at home, from memory if it can and otherwise from the database's log. */
+final class LogServer {
+  private static final int MAX_READS_UNDER_WAY = 32;
+
+  /** A repair keeps one partition of 64, so it may read further for a reply that is still small. */
+  static final int REPAIR_READ_FACTOR = 4;
+
+  /**
+   * Log that is cut and compressed for one site each second. That is done on the thread which
+   * confirms writes, and they must not wait for a site that is catching up.
+   */
+  private static final double SITE_BYTES_PER_SECOND = 32 << 20;
+
+  private final Map<String, Allowance> allowances = new HashMap<>();
+  private final Scheduler scheduler;
+  private final Database database;
+  private final Outbox outbox;
+  private final Function<String, FeedFault> faults;
+  private final int pieceBytes;
+  private final Backlog backlog;
+  private final LongAdder catchUpBytes;
+  private final LongAdder repairBytes;
+  private UUID backlogHistory = FeedMessage.NO_HISTORY;
+  private int readsUnderWay;
+
+  LogServer(
+      Scheduler scheduler,
+      Database database,
+      Outbox outbox,
+      Function<String, FeedFault> faults,
+      Metrics metrics,
+      FeedLimits limits) {
+    this.scheduler = scheduler;
+    this.database = database;
+    this.outbox = outbox;
+    this.faults = faults;
+    pieceBytes = limits.pieceBytes();
+    backlog = new Backlog(limits.homeBacklogBytes());
+    catchUpBytes = sentBytes(metrics, "catch_up");
+    repairBytes = sentBytes(metrics, "repair");
+  }
+
+  static LongAdder sentBytes(Metrics metrics, String path) {
+    return metrics.counter(
+        "tidemark_log_sent_bytes_total", "Compressed log sent to caches.", "path", path);
+  }
+
+  void remember(UUID history, Frame frame) {
+    if (!history.equals(backlogHistory)) {
+      backlogHistory = history;
+      backlog.clear();
+    }
+    backlog.append(frame);
+  }
+
+  /** Saves a relay whose stream has just started the round trip for what it missed. */
+  void pushIfSmall(Peer relay, UUID history, long positionTs) {
+    long closedTs = database.closedTs();
+    Frame missed = recent(history, positionTs, closedTs, pieceBytes);
+    if (missed != null && missed.closedTs() == closedTs && !faults.apply(relay.site()).stalled()) {
+      send(relay, new Fetch(history, WHOLE_LOG, FeedMessage.PUSHED, positionTs, closedTs), missed);
+    }
+  }
+
+  void serve(Peer to, Fetch fetch, UUID history) {
+    Allowance allowance = allowances.computeIfAbsent(to.site(), _ -> new Allowance());
+    if (!fetch.history().equals(history)
+        || fetch.afterTs() >= database.closedTs()
+        || faults.apply(to.site()).blocks(fetch.partition())
+        || !allowance.isOpen(SITE_BYTES_PER_SECOND, scheduler.nowNanos())) {
+      refuse(to, fetch, Reason.TRY_LATER);
+      return;
+    }
+    int maxBytes = fetch.partition() == WHOLE_LOG ? pieceBytes : REPAIR_READ_FACTOR * pieceBytes;
+    Frame recent = recent(history, fetch.afterTs(), fetch.throughTs(), maxBytes);
+    if (recent != null) {
+      allowance.take(recent.encoded().length);
+      send(to, fetch, recent);
+    } else if (readsUnderWay == MAX_READS_UNDER_WAY) {
+      refuse(to, fetch, Reason.TRY_LATER);
+    } else {
+      readStored(to, fetch, maxBytes, allowance);
+    }
+  }
+
+  private @Nullable Frame recent(UUID history, long afterTs, long throughTs, int maxBytes) {
+    return history.equals(backlogHistory) ? backlog.read(afterTs, throughTs, maxBytes) : null;
+  }
+
+  /** Charges the most that the read can bring, and gives back what it did not. */
+  private void readStored(Peer to, Fetch fetch, int maxBytes, Allowance allowance) {
+    allowance.take(maxBytes);
+    readsUnderWay++;
+    database.readLog(
+        fetch.afterTs(),
+        maxBytes,
+        Reply.of(
+            frame -> {
+              readsUnderWay--;
+              allowance.take(frame.encoded().length - maxBytes);
+              // The cache is asking for what follows in another fetch.
+              send(to, fetch, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
+            },
+            error -> {
+              readsUnderWay--;
+              allowance.take(-maxBytes);
+              boolean lost = error.state().equals(SqlState.READ_REFUSED);
+              refuse(to, fetch, lost ? Reason.LOST : Reason.TRY_LATER);
+            }));
+  }
+
+  private void send(Peer to, Fetch fetch, Frame frame) {
+    boolean wholeLog = fetch.partition() == WHOLE_LOG;
+    Frame shaped =
+        wholeLog
+            ? frame.withholding(faults.apply(to.site()).withheld())
+            : cut(frame.only(1L << fetch.partition()), fetch);
+    byte[] message =
+        FeedCodec.encodeCompressed(
+            new Piece(fetch.history(), fetch.partition(), fetch.requestId(), shaped));
+    (wholeLog ? catchUpBytes : repairBytes).add(message.length);
+    outbox.sendReliably(to, message);
+  }
+
+  /** Drops the records after the end of a fetch. The frame still closes all up to the first one. */
+  private static Frame cut(Frame frame, Fetch fetch) {
+    if (frame.closedTs() <= fetch.throughTs()) {
+      return frame;
+    }
+    List<LogRecord> records = frame.records();
+    int kept = 0;
+    while (kept < records.size() && records.get(kept).commitTs() <= fetch.throughTs()) {
+      kept++;
+    }
+    long closedTs = fetch.throughTs();
+    if (fetch.partition() == WHOLE_LOG) {
+      closedTs = kept == records.size() ? frame.closedTs() : records.get(kept).commitTs() - 1;
+    }
+    byte[] encoded = Frame.of(frame.afterTs(), closedTs, records.subList(0, kept)).encoded();
+    return new Frame(frame.afterTs(), closedTs, frame.withheld(), encoded);
+  }
+
+  private void refuse(Peer to, Fetch fetch, Reason reason) {
+    outbox.sendReliably(
+        to, new NoPiece(fetch.history(), fetch.partition(), fetch.requestId(), reason));
+  }
+}

@@ -1,0 +1,357 @@
+package tidemark.feed;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
+import tidemark.feed.FeedMessage.Answer;
+import tidemark.feed.FeedMessage.Fetch;
+import tidemark.feed.FeedMessage.JoinRequest;
+import tidemark.feed.FeedMessage.Joined;
+import tidemark.feed.FeedMessage.NoPiece;
+import tidemark.feed.FeedMessage.Piece;
+import tidemark.feed.FeedMessage.Progress;
+import tidemark.feed.FeedMessage.Proof;
+import tidemark.feed.FeedMessage.Reason;
+import tidemark.feed.FeedMessage.Status;
+import tidemark.feed.Reassembly.Gap;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.origin.Read;
+import tidemark.protocol.Feed;
+import tidemark.protocol.HomeRoute;
+import tidemark.protocol.ProbeClock;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * A cache's end of the log. {@link Membership} finds the relay, whose proofs feed {@link Freshness}
+ * and name the history to join; a {@link JoinedLog} follows that history until it must be given up.
+ */
+public final class SiteFeed implements Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteFeed.class);
+  private static final long JOIN_RETRY_NANOS = 300 * Scheduler.MILLIS;
+  private static final long SILENCE_NANOS = Membership.SILENT_TICKS * Membership.TICK_NANOS;
+  private static final Progress NOT_JOINED = new Progress(FeedMessage.NO_HISTORY, 0, List.of());
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Outbox outbox;
+  private final List<Peer> replicas;
+  private final FeedLimits limits;
+  private final ProbeClock probeClock;
+  private final Freshness freshness;
+  private final Membership membership;
+  private final FeedCounters counters;
+  private @Nullable Listener listener;
+  private @Nullable JoinedLog log;
+
+  /** Whether the log that was joined belongs to the history that the proofs are of. */
+  private boolean proofsApply;
+
+  private @Nullable String joinCause;
+  private long joinFloorTs;
+  private long nextJoinNanos;
+  private Peer leader;
+  private long roundTripNanos;
+  private long lastRequestId;
+  private boolean homeSilent;
+
+  public SiteFeed(
+      Scheduler scheduler,
+      Network network,
+      List<Peer> replicas,
+      RandomGenerator random,
+      Metrics metrics) {
+    this(scheduler, network, replicas, random, metrics, FeedLimits.DEFAULT);
+  }
+
+  public SiteFeed(
+      Scheduler scheduler,
+      Network network,
+      List<Peer> replicas,
+      RandomGenerator random,
+      Metrics metrics,
+      FeedLimits limits) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.replicas = List.copyOf(replicas);
+    this.limits = limits;
+    leader = replicas.getFirst();
+    outbox = new Outbox(network);
+    probeClock = new ProbeClock(scheduler);
+    freshness = new Freshness(random.nextLong());
+    membership = new Membership(scheduler, outbox, new Host(), random, freshness.incarnation());
+    counters = FeedCounters.register(metrics, this);
+  }
+
+  @Override
+  public void start(Listener newListener) {
+    listener = newListener;
+    network.listen(
+        Network.Service.FEED,
+        new Network.Receiver() {
+          @Override
+          public void onMessage(Peer from, byte[] message) {
+            receive(from, message);
+          }
+
+          @Override
+          public void onUnreachable(Peer peer) {
+            membership.onUnreachable(peer);
+          }
+        });
+    scheduler.execute(this::tick);
+    scheduler.repeat(Membership.TICK_NANOS, this::tick);
+  }
+
+  @Override
+  public long freshnessFloor(long arrivalNanos, long maxStalenessNanos) {
+    return proofsApply ? freshness.floor(probeClock.at(arrivalNanos), maxStalenessNanos) : UNPROVED;
+  }
+
+  @Override
+  public long watermark(int partition) {
+    return log == null ? 0 : log.watermark(partition);
+  }
+
+  /** The timestamp up to which this node has had all partitions in full; 0 before it joins. */
+  public long watermark() {
+    return log == null ? 0 : log.watermark();
+  }
+
+  /** Where this node last joined the log; 0 before it has. */
+  public long recoveredWatermark() {
+    return log == null ? 0 : log.joinedTs();
+  }
+
+  /** How far the watermark trails home's clock as seen from here, so not counting the distance. */
+  public double lagSeconds() {
+    return log == null ? 0 : Math.max(0, homeMicros() - log.watermark()) / 1e6;
+  }
+
+  public boolean isRelay() {
+    return membership.isRelay();
+  }
+
+  /** The site's relay, as far as this node knows. */
+  public @Nullable Peer relay() {
+    return isRelay() ? network.self() : membership.followed();
+  }
+
+  @Override
+  public List<Peer> members() {
+    return membership.members();
+  }
+
+  @Override
+  public List<Peer> replicas() {
+    return replicas;
+  }
+
+  @Override
+  public Peer leader() {
+    return leader;
+  }
+
+  @Override
+  public long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  @Override
+  public long silenceNanos() {
+    return freshness.silenceNanos(scheduler.nowNanos());
+  }
+
+  @Override
+  public boolean hasFreshProof() {
+    return freshness.floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS)
+        != UNPROVED;
+  }
+
+  @Override
+  public long homeMicros() {
+    return freshness.homeMicros(scheduler.nowNanos());
+  }
+
+  private void tick() {
+    membership.tick();
+    maybeAskToJoin();
+    if (!homeSilent && log != null && silenceNanos() > Read.MAX_STALENESS_NANOS) {
+      homeSilent = true;
+      LOG.warn("No proof of freshness for 2 s, so reads cannot be served here");
+    }
+  }
+
+  private void receive(Peer from, byte[] bytes) {
+    FeedMessage message = FeedCodec.decode(bytes);
+    switch (message) {
+      case Joined joined -> onJoined(joined);
+      case Piece piece -> {
+        counters.receivedBytes().add(bytes.length);
+        if (log != null) {
+          log.onPiece(piece);
+        }
+      }
+      case NoPiece refusal -> {
+        if (log != null) {
+          log.onNoPiece(refusal);
+        }
+      }
+      case Fetch fetch ->
+          outbox.sendReliably(
+              from,
+              log != null
+                  ? log.serve(fetch)
+                  : new NoPiece(
+                      fetch.history(), fetch.partition(), fetch.requestId(), Reason.TRY_LATER));
+      default -> membership.onMessage(from, message);
+    }
+    if (log == null) {
+      return;
+    }
+    if (message instanceof Status status) {
+      log.expect(status.progress(), /* isHome= */ false);
+    } else if (message instanceof Answer answer && isRelay()) {
+      log.expect(new Progress(answer.history(), answer.closedTs(), List.of()), /* isHome= */ true);
+    }
+  }
+
+  private boolean accept(Proof proof) {
+    boolean wasSilent = silenceNanos() > SILENCE_NANOS;
+    UUID earlierHistory = freshness.history();
+    if (!freshness.accept(proof, probeClock.nowNanos(), scheduler.nowNanos())) {
+      return false;
+    }
+    if (homeSilent) {
+      homeSilent = false;
+      LOG.info("Home is heard from again");
+    }
+    roundTripNanos = proof.roundTripNanos();
+    if (wasSilent || !proof.leader().equals(leader.name())) {
+      replicas.stream().filter(each -> each.name().equals(proof.leader())).forEach(this::setLeader);
+    }
+    if (!proof.history().equals(earlierHistory)) {
+      proofsApply = false;
+      wantJoin(log == null ? "this node is new" : "the database has a new history");
+    }
+    return true;
+  }
+
+  private void setLeader(Peer replica) {
+    leader = replica;
+    forgetRequests();
+  }
+
+  private void forgetRequests() {
+    if (log != null) {
+      log.forgetRequests();
+    }
+  }
+
+  private void wantJoin(String cause) {
+    joinCause = cause;
+    joinFloorTs = freshness.newestTs();
+    nextJoinNanos = 0;
+    if (log != null) {
+      log.stop();
+      joinFloorTs = proofsApply ? Math.max(joinFloorTs, log.positionTs()) : joinFloorTs;
+    }
+    maybeAskToJoin();
+  }
+
+  private void maybeAskToJoin() {
+    if (joinCause != null && scheduler.nowNanos() >= nextJoinNanos) {
+      nextJoinNanos = scheduler.nowNanos() + JOIN_RETRY_NANOS + roundTripNanos;
+      outbox.sendReliably(leader, new JoinRequest());
+    }
+  }
+
+  private void onJoined(Joined joined) {
+    UUID history = joined.history().id();
+    if (joinCause == null || !history.equals(freshness.history()) || joined.ts() < joinFloorTs) {
+      return;
+    }
+    Catalog catalog = Catalog.decode(joined.catalog());
+    LOG.info("Joining the log at {}: {}", joined.ts(), joinCause);
+    // A new history skips nothing: home still has its log for those that joined it earlier.
+    boolean skipped = log != null && log.history().equals(history);
+    if (log != null) {
+      counters.rejoins().increment();
+    }
+    Listener cache = Objects.requireNonNull(listener);
+    log = new JoinedLog(scheduler, new Host(), cache, limits, history, joined.ts(), skipped);
+    joinCause = null;
+    proofsApply = true;
+    cache.onJoin(joined.history(), joined.ts(), catalog);
+  }
+
+  private final class Host implements Membership.Host, JoinedLog.Host {
+    @Override
+    public HomeRoute route() {
+      return SiteFeed.this;
+    }
+
+    @Override
+    public Progress progress() {
+      return log == null ? NOT_JOINED : log.progress();
+    }
+
+    @Override
+    public long probeClockNanos() {
+      return probeClock.nowNanos();
+    }
+
+    @Override
+    public boolean onProof(Proof proof) {
+      return accept(proof);
+    }
+
+    @Override
+    public void onRelayChanged() {
+      counters.relayChanges().increment();
+      forgetRequests();
+    }
+
+    @Override
+    public void onMembers(List<Peer> members) {
+      Objects.requireNonNull(listener).onMembers(members);
+    }
+
+    @Override
+    public long fetch(int partition, Gap gap, boolean mustAskHome) {
+      Peer relay = membership.followed();
+      (partition == FeedMessage.WHOLE_LOG ? counters.gaps() : counters.repairs()).increment();
+      UUID history = Objects.requireNonNull(log).history();
+      outbox.sendReliably(
+          relay == null || mustAskHome ? leader : relay,
+          new Fetch(history, partition, ++lastRequestId, gap.afterTs(), gap.throughTs()));
+      return lastRequestId;
+    }
+
+    @Override
+    public long roundTripNanos() {
+      return roundTripNanos;
+    }
+
+    @Override
+    public void fanOut(Piece piece) {
+      List<Peer> children = membership.children();
+      if (!children.isEmpty()) {
+        byte[] message = FeedCodec.encode(piece);
+        children.forEach(child -> outbox.sendLive(child, message));
+      }
+    }
+
+    @Override
+    public void rejoin(String cause) {
+      LOG.warn("Dropping everything cached: {}", cause);
+      wantJoin(cause);
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package tidemark.feed;
+
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import tidemark.core.KeyRange;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.log.Frame;
+import tidemark.log.RowChange;
+import tidemark.net.Peer;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+import tidemark.origin.Layout;
+import tidemark.origin.Slice;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.results.Fill;
+import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
+import tidemark.testkit.Links;
+import tidemark.testkit.RecordedMetrics;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
+
+/** Three replicas of a log that has no tables behind it, each with a real {@link FeedServer}. */
+final class FakeHome {
+  private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
+
+  final List<Replica> replicas = new ArrayList<>();
+  final RecordedMetrics metrics = new RecordedMetrics();
+
+  /** The timestamp of the last write, by the true time at which it was confirmed. */
+  final TreeMap<Long, Long> confirmed = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+  private final World world;
+  private final RandomGenerator random;
+  private final Map<UUID, TreeMap<Long, RowChange>> records = new HashMap<>();
+  private final TreeMap<Long, Frame> frames = new TreeMap<>();
+  private final List<Reply<Long>> proofs = new ArrayList<>();
+  History history;
+  long closedTs = EPOCH_MICROS;
+  long clockShiftMicros;
+  long keptMicros = Long.MAX_VALUE / 2;
+  double writesPerMilli = 0.2;
+  int leader;
+  boolean confirmsToTheSite;
+
+  FakeHome(World world, FeedLimits limits) {
+    this.world = world;
+    random = world.newRandom();
+    history = newHistory();
+    for (int i = 0; i < 3; i++) {
+      replicas.add(new Replica(i, limits));
+    }
+    commit();
+  }
+
+  List<Peer> peers() {
+    return replicas.stream().map(replica -> replica.node.self()).toList();
+  }
+
+  NavigableMap<Long, RowChange> records(UUID ofHistory, long afterTs, long throughTs) {
+    return records.get(ofHistory).subMap(afterTs, false, throughTs, true);
+  }
+
+  void setFault(String site, FeedFault fault) {
+    replicas.forEach(replica -> replica.server.setFault(site, fault));
+  }
+
+  /** Nobody leads for a while, and then the next replica does. */
+  void failOver(long nanos) {
+    int next = (leader + 1) % replicas.size();
+    leader = -1;
+    proofs.forEach(reply -> reply.fail(new SqlException(Database.UNAVAILABLE, "deposed")));
+    proofs.clear();
+    world.after(nanos, () -> leader = next);
+  }
+
+  /** Starts a new history, with timestamps below those of the last. */
+  void restore() {
+    history = newHistory();
+    frames.clear();
+    clockShiftMicros -= 60_000_000;
+    closedTs -= 60_000_000;
+  }
+
+  private History newHistory() {
+    History next = new History(new UUID(random.nextLong(), 1), List.of());
+    records.put(next.id(), new TreeMap<>());
+    return next;
+  }
+
+  private void commit() {
+    world.after(MILLIS, this::commit);
+    int writes = (int) (writesPerMilli + random.nextDouble());
+    if (leader < 0 || (writes == 0 && proofs.isEmpty())) {
+      return;
+    }
+    long ts = Math.max(closedTs + 1, EPOCH_MICROS + world.nowNanos() / 1000 + clockShiftMicros);
+    List<RowChange> changes = new ArrayList<>();
+    for (int i = 0; i < writes; i++) {
+      RowChange change = change(ts++);
+      changes.add(change);
+      records.get(history.id()).put(change.commitTs(), change);
+      confirmed.put(world.nowNanos(), change.commitTs());
+    }
+    Frame frame = Frame.of(closedTs, ts, changes);
+    closedTs = ts;
+    frames.put(ts, frame);
+    frames.headMap(ts - keptMicros).clear();
+    List<Reply<Long>> proved = List.copyOf(proofs);
+    proofs.clear();
+    for (Replica replica : replicas) {
+      replica.listeners.forEach(listener -> listener.onFrame(frame));
+    }
+    proved.forEach(reply -> reply.succeed(frame.closedTs()));
+    if (confirmsToTheSite && writes > 0) {
+      replicas.get(leader).server.hurry(Scene.SITE);
+    }
+  }
+
+  /** About 130 bytes, a third of which do not compress. */
+  private RowChange change(long ts) {
+    byte[] noise = new byte[24];
+    random.nextBytes(noise);
+    byte[] key = Arrays.copyOf(noise, 10);
+    byte[] row = Arrays.copyOf(noise, 52);
+    return new RowChange(
+        ts, random.nextInt(64), 1, List.of(new RowChange.IndexKeys(1, key, key)), row, row);
+  }
+
+  final class Replica implements Database {
+    final SimNode node;
+    final FeedServer server;
+    private final int index;
+    private final List<LogListener> listeners = new ArrayList<>();
+
+    Replica(int index, FeedLimits limits) {
+      this.index = index;
+      node = world.start("db-" + index, Links.HOME);
+      server = new FeedServer(node, node, this, metrics, limits);
+    }
+
+    @Override
+    public History history() {
+      return history;
+    }
+
+    @Override
+    public String leader() {
+      return leader < 0 ? null : "db-" + leader;
+    }
+
+    @Override
+    public long closedTs() {
+      return closedTs;
+    }
+
+    @Override
+    public Catalog catalog() {
+      return Catalog.EMPTY;
+    }
+
+    @Override
+    public void follow(LogListener listener) {
+      listeners.add(listener);
+    }
+
+    @Override
+    public void prove(Reply<Long> reply) {
+      if (leader == index) {
+        proofs.add(reply);
+      } else {
+        reply.fail(new SqlException(UNAVAILABLE, "not the leader"));
+      }
+    }
+
+    @Override
+    public void readLog(long afterTs, int maxBytes, Reply<Frame> reply) {
+      if (frames.isEmpty() || frames.firstEntry().getValue().afterTs() > afterTs) {
+        reply.fail(new SqlException(SqlState.READ_REFUSED, "no longer kept"));
+        return;
+      }
+      List<Frame> read = new ArrayList<>();
+      long bytes = 0;
+      for (Frame frame : frames.tailMap(afterTs, false).values()) {
+        read.add(frame);
+        bytes += frame.encoded().length;
+        if (bytes >= maxBytes) {
+          break;
+        }
+      }
+      node.schedule(MILLIS, () -> reply.succeed(Frame.join(read)));
+    }
+
+    @Override
+    public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
+      throw new AssertionError("the feed does not write");
+    }
+
+    @Override
+    public void read(Call call, long pinnedTs, Reply<Fill> reply) {
+      throw new AssertionError("the feed does not query");
+    }
+
+    @Override
+    public void fetch(
+        List<KeyRange> ranges,
+        int maxBytes,
+        Function<List<Slice>, byte[]> encode,
+        Reply<byte[]> reply) {
+      throw new AssertionError("the feed does not fetch rows");
+    }
+
+    @Override
+    public void layout(int indexId, Reply<Layout> reply) {
+      throw new AssertionError("the feed needs no layout");
+    }
+  }
+}

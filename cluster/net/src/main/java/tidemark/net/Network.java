@@ -1,0 +1,54 @@
+package tidemark.net;
+
+/**
+ * Messages between nodes. A message may be lost, repeated, late or out of order, but never altered.
+ * All calls, both ways, are on the node's scheduler thread. Peers are told apart by name, and a
+ * reply takes the connection that its peer opened.
+ */
+public interface Network {
+  /** The largest message. */
+  int MAX_MESSAGE_BYTES = 80 << 20;
+
+  /** Which part of a node a message is for. */
+  enum Service {
+    /** The log, probes and membership. */
+    FEED,
+    /** Requests to the database. */
+    HOME,
+    /** The database's replies. */
+    HOME_REPLY,
+    /** Requests between the caches of a site, and their replies. */
+    SITE,
+    /** Figures for the status page. */
+    STATUS
+  }
+
+  /** How a message crosses between sites. Inside a site all lanes are alike. */
+  enum Lane {
+    /** Sent with redundancy and never again: on time, or rarely not at all. */
+    LIVE,
+    /** Retransmitted, and never held up by another message's lost packet. */
+    REQUEST,
+    /** Retransmitted, and sent when the other lanes leave room. */
+    BULK
+  }
+
+  /** Takes one service's messages. */
+  interface Receiver {
+    /** Throws {@code SqlException} if the message is malformed; it is then dropped. */
+    void onMessage(Peer from, byte[] message);
+
+    /** A hint that a connection broke or was refused, so that waiting for replies is pointless. */
+    default void onUnreachable(Peer peer) {}
+  }
+
+  Peer self();
+
+  void listen(Service service, Receiver receiver);
+
+  /**
+   * Connects if need be. Never blocks, and never calls a receiver before it returns. Drops the
+   * message if too much is queued for the peer. The array must not change afterwards.
+   */
+  void send(Peer to, Service service, Lane lane, byte[] message);
+}

@@ -1,0 +1,42 @@
+package tidemark.protocol;
+
+import java.util.List;
+import tidemark.log.Frame;
+import tidemark.net.Peer;
+import tidemark.origin.History;
+import tidemark.sql.catalog.Catalog;
+
+/** A cache's share of its site's link to home: the log, proof of freshness, and its neighbours. */
+public interface Feed extends HomeRoute {
+  /** What {@link #freshnessFloor} gives when it has no proof. */
+  long UNPROVED = -1;
+
+  /** Takes the log. */
+  interface Listener {
+    /** The log starts, or starts afresh, just after {@code ts}. Nothing from before is of use. */
+    void onJoin(History history, long ts, Catalog catalog);
+
+    /** The next frame, which starts exactly where the last one, or the join, ended. */
+    void onFrame(Frame frame);
+
+    /** Rows that frames already given had withheld, in the form of {@link Frame#only}. */
+    void onRepair(Frame repair);
+
+    /** The site's live members have changed. */
+    void onMembers(List<Peer> members);
+  }
+
+  void start(Listener listener);
+
+  /**
+   * The lowest timestamp known to cover every write that was confirmed {@code maxStalenessNanos}
+   * before {@code arrivalNanos}, in the history last joined; or {@link #UNPROVED}.
+   */
+  long freshnessFloor(long arrivalNanos, long maxStalenessNanos);
+
+  /** The highest timestamp up to which this node has had a partition's records in full. */
+  long watermark(int partition);
+
+  /** The site's live caches, this one included. Only a hint. */
+  List<Peer> members();
+}

@@ -1,0 +1,464 @@
+package tidemark.protocol;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Gathering;
+import tidemark.core.KeyRange;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.Sweeper;
+import tidemark.net.Network;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+import tidemark.net.Peer;
+import tidemark.origin.Layout;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * Sends requests home, finds the leader, and repeats a request until it is answered or its time is
+ * up. Repeats are safe: reads change nothing, and the database runs a write at most once.
+ */
+public final class HomeClient {
+  /** How long a statement may wait, leaving a margin within the promised five seconds. */
+  public static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
+
+  private static final long SWEEP_NANOS = 20 * Scheduler.MILLIS;
+  private static final long RESEND_MARGIN_NANOS = 400 * Scheduler.MILLIS;
+
+  /** A link that has been silent for this long, beyond its round trip, is taken to be down. */
+  private static final long LINK_DOWN_NANOS = 2 * Scheduler.SECONDS;
+
+  /** What a site sends while proofs are late or absent. More could keep a choked link choked. */
+  private static final double READS_PER_SECOND_WITHOUT_PROOFS = 200;
+
+  /**
+   * Writes closer than this share a packet. The leader has only so many, and batches them anyway.
+   */
+  private static final long WRITE_SPACING_NANOS = Scheduler.MILLIS / 2;
+
+  /** A large message is allowed time to cross at 2 MB/s. */
+  private static final long NANOS_PER_BYTE = 500;
+
+  private static final long OBSTACLE_KEPT_NANOS = 10 * Scheduler.SECONDS;
+  private static final int MAX_PENDING = 50_000;
+  private static final long MAX_PENDING_BYTES = 256L << 20;
+
+  private static final class Request<T> {
+    final int kind;
+    final Supplier<byte[]> message;
+    final Function<ByteReader, T> decoder;
+    final Reply<T> reply;
+    byte[] encoded = new byte[0];
+    @Nullable Peer target;
+    int attempts;
+    String lastObjection = "";
+    long deadlineNanos;
+    long resendNanos;
+
+    Request(int kind, Supplier<byte[]> message, Function<ByteReader, T> decoder, Reply<T> reply) {
+      this.kind = kind;
+      this.message = message;
+      this.decoder = decoder;
+      this.reply = reply;
+    }
+
+    /** Decodes first, so that a malformed reply leaves the request waiting. */
+    Runnable completion(ByteReader in) {
+      T value = decoder.apply(in);
+      return () -> reply.succeed(value);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final HomeRoute route;
+  private final IntSupplier siteSize;
+  private final Map<Long, Request<?>> pending = new LinkedHashMap<>();
+  private final Allowance trickle = new Allowance();
+  private final Ration ration = new Ration();
+  private final Readers readers;
+  private final Sweeper sweeper;
+  private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
+  private long writesSentNanos;
+  private long pendingBytes;
+  private long nextId;
+
+  private String lastLeader = "";
+  private @Nullable String obstacle;
+  private long obstacleNanos;
+
+  public HomeClient(
+      Scheduler scheduler,
+      Network network,
+      HomeRoute route,
+      IntSupplier siteSize,
+      RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.route = route;
+    this.siteSize = siteSize;
+    this.readers = new Readers(scheduler, route, network.self().site());
+    // A restarted node must not take a reply that was meant for its former self.
+    this.nextId = random.nextLong();
+    network.listen(
+        Service.HOME_REPLY,
+        new Network.Receiver() {
+          @Override
+          public void onMessage(Peer from, byte[] message) {
+            onReply(from, new ByteReader(message));
+          }
+
+          @Override
+          public void onUnreachable(Peer peer) {
+            hurry(peer);
+          }
+        });
+    sweeper = new Sweeper(scheduler, SWEEP_NANOS, this::sweep, pending::isEmpty);
+  }
+
+  public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
+    long nowNanos = scheduler.nowNanos();
+    if (nowNanos >= deadlineNanos) {
+      reply.fail(explained(refusal()));
+      return;
+    }
+    boolean proved = read.floor().proved();
+    if ((isLinkDown() || (!proved && !route.hasFreshProof()))
+        && route.roundTripNanos() > 0
+        && !trickle.tryTake(READS_PER_SECOND_WITHOUT_PROOFS / siteSize.getAsInt(), nowNanos)) {
+      reply.fail(explained(refusal()));
+    } else if (!ration.tryTake(nowNanos)) {
+      reply.fail(overBudget());
+    } else {
+      submitTo(
+          proved && read.pinnedTs() == 0 ? reader() : route.leader(),
+          HomeProtocol.READ,
+          out -> read.writeTo(out.varLong(ration.wantedPerSecond())),
+          in -> {
+            takeGrant(in);
+            return HomeRead.Answer.readFrom(in);
+          },
+          deadlineNanos,
+          reply);
+    }
+  }
+
+  /** The replica to ask for what need not come from the leader. */
+  public Peer reader() {
+    return readers.choose();
+  }
+
+  private void takeGrant(ByteReader in) {
+    ration.grant(in.varLong(), scheduler.nowNanos());
+  }
+
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
+    submit(
+        HomeProtocol.WRITE,
+        out -> write.writeTo(out.varLong(route.homeMicros())),
+        WriteOutcome::readFrom,
+        defaultDeadline() - waitedNanos,
+        reply);
+  }
+
+  public void catalog(Floor floor, long deadlineNanos, Reply<Catalog> reply) {
+    if (scheduler.nowNanos() >= deadlineNanos) {
+      reply.fail(refusal());
+      return;
+    }
+    submit(
+        HomeProtocol.CATALOG,
+        floor::writeTo,
+        in -> Catalog.decode(in.bytes()),
+        deadlineNanos,
+        reply);
+  }
+
+  /** A replica that does not lead may answer with an older snapshot. */
+  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, Reply<Fetched> reply) {
+    submitTo(
+        replica,
+        HomeProtocol.FETCH,
+        out -> out.varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
+        Fetched::decompress,
+        defaultDeadline(),
+        reply);
+  }
+
+  public void layout(int indexId, Reply<Layout> reply) {
+    submit(
+        HomeProtocol.LAYOUT,
+        out -> out.varLong(indexId),
+        Layout::readFrom,
+        defaultDeadline(),
+        reply);
+  }
+
+  /** A timestamp that the leader closes after this call. */
+  public void time(Reply<Long> reply) {
+    submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, defaultDeadline(), reply);
+  }
+
+  public boolean isLinkDown() {
+    return route.silenceNanos() > LINK_DOWN_NANOS + route.roundTripNanos();
+  }
+
+  public static SqlException refusal() {
+    return new SqlException(
+        SqlState.READ_REFUSED,
+        "read refused: this node cannot prove a fresh enough answer, and home is out of reach");
+  }
+
+  /** Why a replica has lately said that it waits, unless home has answered since. */
+  public @Nullable String obstacle() {
+    return scheduler.nowNanos() - obstacleNanos < OBSTACLE_KEPT_NANOS ? obstacle : null;
+  }
+
+  private void noteObstacle(String reason) {
+    if (!reason.isEmpty()) {
+      obstacle = reason;
+      obstacleNanos = scheduler.nowNanos();
+    }
+  }
+
+  private SqlException explained(SqlException error) {
+    String reason = obstacle();
+    return reason == null
+        ? error
+        : new SqlException(error.state(), error.getMessage() + ". " + reason);
+  }
+
+  private long defaultDeadline() {
+    return scheduler.nowNanos() + PATIENCE_NANOS;
+  }
+
+  private <T> void submit(
+      int kind,
+      Consumer<ByteWriter> body,
+      Function<ByteReader, T> decoder,
+      long deadlineNanos,
+      Reply<T> reply) {
+    submitTo(route.leader(), kind, body, decoder, deadlineNanos, reply);
+  }
+
+  private <T> void submitTo(
+      Peer first,
+      int kind,
+      Consumer<ByteWriter> body,
+      Function<ByteReader, T> decoder,
+      long deadlineNanos,
+      Reply<T> reply) {
+    if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES) {
+      reply.fail(
+          kind != HomeProtocol.WRITE && isLinkDown()
+              ? refusal()
+              : new SqlException(SqlState.OVERLOADED, "too many requests are waiting for home"));
+      return;
+    }
+    long id = nextId++;
+    Supplier<byte[]> message =
+        () -> {
+          ByteWriter out = new ByteWriter(256).int64(id).int8(kind);
+          body.accept(out);
+          return out.toBytes();
+        };
+    Request<T> request = new Request<>(kind, message, decoder, reply);
+    request.deadlineNanos = deadlineNanos;
+    if (kind != HomeProtocol.WRITE && isLinkDown() && route.roundTripNanos() > 0) {
+      // One try tells whether the link has come back.
+      request.deadlineNanos = Math.min(deadlineNanos, scheduler.nowNanos() + resendDelay(request));
+    }
+    if (pending.isEmpty()) {
+      lastLeader = route.leader().name();
+    }
+    pending.put(id, request);
+    sweeper.wake();
+    maybeSend(request, first);
+  }
+
+  /** A write is held back while the link is down: unsent, it can still fail for certain. */
+  private void maybeSend(Request<?> request, Peer target) {
+    if (request.attempts == 0) {
+      if (request.kind == HomeProtocol.WRITE && (isLinkDown() || route.homeMicros() == 0)) {
+        return;
+      }
+      request.encoded = request.message.get();
+      pendingBytes += request.encoded.length;
+    }
+    request.attempts++;
+    request.target = target;
+    request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+    if (request.kind == HomeProtocol.WRITE && !target.name().equals(network.self().name())) {
+      writes.execute(() -> network.send(target, Service.HOME, Lane.REQUEST, request.encoded));
+    } else {
+      network.send(target, Service.HOME, Lane.REQUEST, request.encoded);
+    }
+  }
+
+  private void whenWritesAreDue(Runnable send) {
+    long nowNanos = scheduler.nowNanos();
+    writesSentNanos = Math.max(nowNanos, writesSentNanos + WRITE_SPACING_NANOS);
+    scheduler.schedule(writesSentNanos - nowNanos, send);
+  }
+
+  private long resendDelay(Request<?> request) {
+    long delay = 2 * route.roundTripNanos() + RESEND_MARGIN_NANOS;
+    // Rows queue behind each other on the link, and asking again would only lengthen the queue.
+    return request.kind == HomeProtocol.FETCH
+        ? PATIENCE_NANOS
+        : delay + NANOS_PER_BYTE * request.encoded.length;
+  }
+
+  private void onReply(Peer from, ByteReader in) {
+    readers.onReply(from);
+    long id = in.int64();
+    Request<?> request = pending.get(id);
+    if (request == null) {
+      return;
+    }
+    switch (in.int8()) {
+      case HomeProtocol.DONE -> {
+        Runnable completion = request.completion(in);
+        obstacle = null;
+        forget(id, request);
+        completion.run();
+      }
+      case HomeProtocol.FAILED -> onFailure(id, request, SqlException.readFrom(in));
+      case HomeProtocol.ELSEWHERE -> {
+        String leader = in.string();
+        noteObstacle(in.string());
+        onRedirect(request, from, leader);
+      }
+      case HomeProtocol.RUNNING -> {
+        request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+        long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
+        request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
+      }
+      case HomeProtocol.SHED -> {
+        takeGrant(in);
+        forget(id, request);
+        request.reply.fail(overBudget());
+      }
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  private void onFailure(long id, Request<?> request, SqlException error) {
+    // This attempt did nothing, but another copy of it may yet commit. Only an outcome settles it.
+    if (request.kind == HomeProtocol.WRITE && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+      request.lastObjection = " (its last answer: " + error.getMessage() + ")";
+      request.resendNanos = scheduler.nowNanos() + SWEEP_NANOS * Math.min(request.attempts, 10);
+      return;
+    }
+    forget(id, request);
+    request.reply.fail(error);
+  }
+
+  private void onRedirect(Request<?> request, Peer from, String leader) {
+    if (request.target == null || !request.target.name().equals(from.name())) {
+      return;
+    }
+    if (request.kind == HomeProtocol.READ && request.attempts == 1) {
+      readers.passOver(request.target);
+    }
+    for (Peer replica : route.replicas()) {
+      if (replica.name().equals(leader) && !leader.equals(from.name()) && request.attempts < 4) {
+        maybeSend(request, replica);
+        return;
+      }
+    }
+    request.resendNanos = scheduler.nowNanos() + 2 * SWEEP_NANOS;
+  }
+
+  private void hurry(Peer unreachable) {
+    if (route.replicas().contains(unreachable)) {
+      readers.passOver(unreachable);
+    }
+    long soonNanos = scheduler.nowNanos() + 2 * SWEEP_NANOS;
+    for (Request<?> request : pending.values()) {
+      if (request.target != null && request.target.name().equals(unreachable.name())) {
+        request.resendNanos = Math.min(request.resendNanos, soonNanos);
+      }
+    }
+  }
+
+  private void sweep() {
+    long nowNanos = scheduler.nowNanos();
+    Peer leader = route.leader();
+    boolean newLeader = !leader.name().equals(lastLeader);
+    lastLeader = leader.name();
+    List<Runnable> failures = new ArrayList<>();
+    for (Iterator<Request<?>> all = pending.values().iterator(); all.hasNext(); ) {
+      Request<?> request = all.next();
+      Peer target = request.target;
+      if (nowNanos >= request.deadlineNanos) {
+        all.remove();
+        pendingBytes -= request.encoded.length;
+        failures.add(() -> request.reply.fail(explained(timeout(request))));
+      } else if (target == null || (newLeader && !target.name().equals(leader.name()))) {
+        maybeSend(request, leader);
+      } else if (nowNanos >= request.resendNanos) {
+        resend(request, target, leader);
+      }
+    }
+    failures.forEach(Runnable::run);
+  }
+
+  private void resend(Request<?> request, Peer last, Peer leader) {
+    if (request.kind != HomeProtocol.READ || last.equals(leader) || request.attempts > 1) {
+      maybeSend(request, nextTarget(request, leader));
+    } else if (readers.isAnswering(last, resendDelay(request))) {
+      // It is only busy. Asking the others as well would spread its overload to them.
+      request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+    } else {
+      readers.passOver(last);
+      maybeSend(request, reader());
+    }
+  }
+
+  /** The leader on every other attempt, and between those each replica in turn. */
+  private Peer nextTarget(Request<?> request, Peer leader) {
+    List<Peer> replicas = route.replicas();
+    return request.attempts % 2 == 0
+        ? leader
+        : replicas.get((replicas.indexOf(leader) + 1 + request.attempts / 2) % replicas.size());
+  }
+
+  private void forget(long id, Request<?> request) {
+    pending.remove(id);
+    pendingBytes -= request.encoded.length;
+  }
+
+  private static SqlException timeout(Request<?> request) {
+    if (request.kind != HomeProtocol.WRITE) {
+      return refusal();
+    }
+    return request.attempts == 0
+        ? new SqlException(SqlState.OVERLOADED, "home is out of reach, so the write was not sent")
+        : new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "home did not answer in time; the write may have committed" + request.lastObjection);
+  }
+
+  private static SqlException overBudget() {
+    return new SqlException(
+        SqlState.OVERLOADED, "this site is over its budget of reads forwarded to home");
+  }
+}

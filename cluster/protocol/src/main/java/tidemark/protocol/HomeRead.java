@@ -1,0 +1,49 @@
+package tidemark.protocol;
+
+import java.util.UUID;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.origin.ReadResult;
+import tidemark.results.Fill;
+import tidemark.results.Source;
+import tidemark.sql.Call;
+
+/**
+ * A read that is forwarded home.
+ *
+ * @param pinnedTs the one snapshot that it must reflect, or 0
+ * @param shared whether a result that home keeps for all sites will do
+ */
+public record HomeRead(Call call, Floor floor, long pinnedTs, boolean shared) {
+
+  /**
+   * Home's answer.
+   *
+   * @param floorTs the floor as home proved it, in {@code history}
+   */
+  public record Answer(UUID history, long floorTs, Fill fill) {
+    public void writeTo(ByteWriter out) {
+      fill.writeTo(out.uuid(history).varLong(floorTs));
+    }
+
+    public static Answer readFrom(ByteReader in) {
+      return new Answer(in.uuid(), in.varLong(), Fill.readFrom(in));
+    }
+
+    /** The result for the client, labelled no higher than it need be. */
+    public ReadResult toResult(long pinnedTs, Source source) {
+      long label = pinnedTs != 0 ? pinnedTs : Math.max(fill.fromTs(), floorTs);
+      return new ReadResult(fill.rows(), label, fill.catalogVersion(), source, history);
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    call.writeTo(out);
+    floor.writeTo(out);
+    out.varLong(pinnedTs).bool(shared);
+  }
+
+  public static HomeRead readFrom(ByteReader in) {
+    return new HomeRead(Call.readFrom(in), Floor.readFrom(in), in.varLong(), in.bool());
+  }
+}

@@ -1,0 +1,27 @@
+package tidemark.protocol;
+
+import java.util.List;
+import tidemark.net.Peer;
+
+/** What a cache knows about the way home. */
+public interface HomeRoute {
+  /** The database replicas. */
+  List<Peer> replicas();
+
+  /** The replica that last proved that it leads; before any has, the first. */
+  Peer leader();
+
+  /** The smoothed round trip to home; 0 before the first answer. */
+  long roundTripNanos();
+
+  /** How long ago home was last heard from, by way of the site; very long if never. */
+  long silenceNanos();
+
+  /** Whether a read with the default staleness could be proved fresh here now. */
+  boolean hasFreshProof();
+
+  /**
+   * The time at home: its last closed timestamp, plus what has elapsed here since. 0 if unknown.
+   */
+  long homeMicros();
+}

@@ -1,0 +1,220 @@
+package tidemark.transport.quic;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.quic.EpollQuicUtils;
+import io.netty.handler.codec.quic.QuicChannel;
+import io.netty.handler.codec.quic.QuicChannelOption;
+import io.netty.handler.codec.quic.QuicClientCodecBuilder;
+import io.netty.handler.codec.quic.QuicCodecBuilder;
+import io.netty.handler.codec.quic.QuicCongestionControlAlgorithm;
+import io.netty.handler.codec.quic.QuicServerCodecBuilder;
+import io.netty.handler.codec.quic.SegmentedDatagramPacketAllocator;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import tidemark.net.Peer;
+import tidemark.transport.loop.Sockets;
+import tidemark.transport.wire.Connection;
+import tidemark.transport.wire.NodeContext;
+
+/**
+ * A node's QUIC sockets and threads: several that listen on a replica, one that dials on a cache.
+ */
+public final class QuicEndpoint implements AutoCloseable {
+  /** Fits a 1,500-byte packet with room for IPv6 and a tunnel. */
+  private static final int MAX_UDP_PAYLOAD_BYTES = 1350;
+
+  /**
+   * The library's BBR never shrinks below its initial window, so this takes it out of play. It
+   * would mistake random loss for congestion, and Netty does not pace it. {@link SitePath} decides
+   * instead.
+   */
+  private static final int WINDOW_PACKETS = 16_384;
+
+  /**
+   * A receiver reads at once, so flow control would only stall a stream behind each lost packet.
+   */
+  private static final long UNLIMITED_BYTES = 1L << 60;
+
+  private static final int MAX_OPEN_STREAMS = 131_072;
+  private static final int MAX_QUEUED_DATAGRAMS = 2048;
+  private static final int MAX_SESSIONS = 8192;
+
+  /** How a replica finds that a cache has gone. Longer than a cache's own {@link Silence} lasts. */
+  private static final int IDLE_TIMEOUT_SECONDS = 6;
+
+  private static final int PACKETS_PER_SEND = 32;
+  private static final int LISTENING_THREADS =
+      Sockets.EPOLL ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
+
+  private final NodeContext node;
+  private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
+  private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
+  private final List<QuicDialler> diallers = new ArrayList<>();
+  private final EventLoopGroup loops;
+  private final EventLoop diallingLoop;
+  private @Nullable ChannelFuture diallingSocket;
+  private volatile boolean closed;
+
+  public QuicEndpoint(NodeContext node) {
+    this.node = node;
+    loops = Sockets.newLoops("quic-" + node.self().name(), LISTENING_THREADS);
+    diallingLoop = loops.next();
+  }
+
+  /** One socket a thread. The kernel keeps each remote address on the same socket. */
+  public void listen(InetSocketAddress address) throws IOException {
+    // Made here, or the first caller would wait for it.
+    var _ = node.credentials().quicServer();
+    for (int i = 0; i < LISTENING_THREADS; i++) {
+      ChannelHandler codec =
+          configure(new QuicServerCodecBuilder())
+              .sslEngineProvider(quic -> node.credentials().quicServer().newEngine(quic.alloc()))
+              .option(QuicChannelOption.SEGMENTED_DATAGRAM_PACKET_ALLOCATOR, segmenter())
+              .handler(
+                  new ChannelInitializer<QuicChannel>() {
+                    @Override
+                    protected void initChannel(QuicChannel channel) {
+                      accept(channel);
+                    }
+                  })
+              .streamHandler(QuicSession.STREAM_INITIALIZER)
+              .build();
+      Bootstrap socket = Sockets.udp(loops.next(), codec);
+      if (LISTENING_THREADS > 1) {
+        socket.option(EpollChannelOption.SO_REUSEPORT, true);
+      }
+      Sockets.bound(socket.bind(address), "UDP", address);
+    }
+  }
+
+  private void accept(QuicChannel channel) {
+    if (sessions.size() >= MAX_SESSIONS) {
+      var _ = channel.close();
+    } else {
+      install(channel, new QuicCaller(node, this));
+    }
+  }
+
+  /** A connection that dials again by itself for as long as the node runs. */
+  public Connection dial(Peer replica) {
+    QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica);
+    node.scheduler().guarding(diallingLoop).execute(() -> startTicking(dialler));
+    return dialler.connection();
+  }
+
+  /** The diallers share one timer, so that an idle thread wakes once for them all. */
+  private void startTicking(QuicDialler dialler) {
+    if (diallers.isEmpty()) {
+      var _ =
+          diallingLoop.scheduleWithFixedDelay(
+              () -> node.scheduler().guarded(() -> diallers.forEach(QuicDialler::tick)),
+              Silence.TICK_NANOS,
+              Silence.TICK_NANOS,
+              TimeUnit.NANOSECONDS);
+    }
+    diallers.add(dialler);
+    dialler.tick();
+  }
+
+  /** Starts one handshake. Called on the dialling thread. */
+  void connect(InetSocketAddress address, QuicSession.Owner owner) {
+    if (diallingSocket == null) {
+      ChannelHandler codec =
+          configure(new QuicClientCodecBuilder())
+              .sslEngineProvider(quic -> node.credentials().quicClient().newEngine(quic.alloc()))
+              .build();
+      diallingSocket = Sockets.udp(diallingLoop, codec).bind(0);
+    }
+    ChannelFuture socket = diallingSocket;
+    socket.addListener(
+        _ -> {
+          if (!socket.isSuccess()) {
+            node.complaints().report("cannot open a UDP socket", socket.cause());
+            diallingSocket = null;
+            return;
+          }
+          var _ =
+              QuicChannel.newBootstrap(socket.channel())
+                  .option(QuicChannelOption.SEGMENTED_DATAGRAM_PACKET_ALLOCATOR, segmenter())
+                  .handler(
+                      new ChannelInitializer<QuicChannel>() {
+                        @Override
+                        protected void initChannel(QuicChannel channel) {
+                          install(channel, owner);
+                        }
+                      })
+                  .streamHandler(QuicSession.STREAM_INITIALIZER)
+                  .remoteAddress(address)
+                  .connect()
+                  .addListener(
+                      connected -> {
+                        if (connected.cause() instanceof SSLException e) {
+                          node.complaints().report("no TLS handshake with " + address, e);
+                        }
+                      });
+        });
+  }
+
+  private void install(QuicChannel channel, QuicSession.Owner owner) {
+    QuicSession session = new QuicSession(node, channel, owner);
+    sessions.add(session);
+    channel.closeFuture().addListener(_ -> sessions.remove(session));
+    channel.pipeline().addLast(session);
+  }
+
+  /** All of this node's connections to a site share one path, as they share one link. */
+  SitePath pathTo(String site) {
+    return paths.computeIfAbsent(
+        site,
+        _ -> {
+          SitePath path = new SitePath(System.nanoTime());
+          node.scheduler().execute(() -> node.traffic().watch(site, path));
+          return path;
+        });
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    sessions.forEach(QuicSession::closeSoon);
+    Sockets.stop(loops);
+  }
+
+  private static SegmentedDatagramPacketAllocator segmenter() {
+    return Sockets.EPOLL
+        ? EpollQuicUtils.newSegmentedAllocator(PACKETS_PER_SEND)
+        : SegmentedDatagramPacketAllocator.NONE;
+  }
+
+  private static <B extends QuicCodecBuilder<B>> B configure(B builder) {
+    return builder
+        .congestionControlAlgorithm(QuicCongestionControlAlgorithm.BBR)
+        .initialCongestionWindowPackets(WINDOW_PACKETS)
+        .maxSendUdpPayloadSize(MAX_UDP_PAYLOAD_BYTES)
+        .maxRecvUdpPayloadSize(MAX_UDP_PAYLOAD_BYTES)
+        .initialMaxData(UNLIMITED_BYTES)
+        .initialMaxStreamDataUnidirectional(UNLIMITED_BYTES)
+        .initialMaxStreamsUnidirectional(MAX_OPEN_STREAMS)
+        .datagram(MAX_QUEUED_DATAGRAMS, MAX_QUEUED_DATAGRAMS)
+        .maxIdleTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .activeMigration(false);
+  }
+}

@@ -1,0 +1,221 @@
+package tidemark.transport.quic;
+
+import tidemark.core.Scheduler;
+import tidemark.net.Network.Lane;
+
+/**
+ * Congestion control for all that a node sends to one other site. Thread-safe.
+ *
+ * <p>Long links lose packets at random, so ordinary loss says nothing about room. A queue does: a
+ * round trip that stays above its least means that the link is full, and what comes through
+ * meanwhile is its capacity. Sending is then cut to just under that. Three things give way in turn:
+ * the pace of bulk transfers, the share of redundancy, and last the live lane, which is then paced
+ * like bulk. They come back quickly while well under the capacity, and slowly near it.
+ *
+ * <p>A busy machine at either end looks like a queue too, and sending less does not cure it. So
+ * until a queue has overflowed, which proves that the link is the limit, only bulk gives way, and
+ * only down to its first pace.
+ */
+public final class SitePath {
+  private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
+
+  /** A shorter queue never costs redundancy. */
+  private static final long LONG_QUEUE_NANOS = 20 * Scheduler.MILLIS;
+
+  /** A queue this long is as good a proof as an overflow. */
+  private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
+
+  private static final long PROOF_MEMORY_NANOS = 120 * Scheduler.SECONDS;
+
+  private static final double MIN_BULK_RATE = 128 << 10;
+  private static final double FIRST_BULK_RATE = 8 << 20;
+  private static final double MAX_BULK_RATE = 256 << 20;
+
+  /** Bulk keeps this much of a full link, because a cache that is behind catches up with it. */
+  private static final double BULK_SHARE_OF_FULL_LINK = 0.15;
+
+  private static final double MIN_REDUNDANCY_SHARE = 0.05;
+  private static final double USE_OF_CAPACITY = 0.85;
+  private static final double DEEPEST_CUT = 0.4;
+  private static final double WELL_PAST_CAPACITY = 1.1;
+
+  /** A pace that is not kept up with is not raised. */
+  private static final double PACE_IN_USE = 0.85;
+
+  /** Bounds on the fraction by which sending rises in a round trip. */
+  private static final double MIN_GROWTH = 0.005;
+
+  private static final double MAX_GROWTH = 0.5;
+  private static final double ROUNDS_TO_DOUBLE_PROBING = 12;
+  private static final double ROUNDS_TO_DOUBLE_UNPROVEN = 3;
+
+  /** A sender that was late may catch up by this much. */
+  private static final long CATCH_UP_NANOS = 2 * Scheduler.MILLIS;
+
+  private static final int MAX_SLICE_BYTES = 40 << 10;
+
+  private final PathMeter meter;
+  private double bulkRate = FIRST_BULK_RATE;
+  private double redundancyShare = 1;
+  private boolean overloaded;
+  private double capacity = Double.POSITIVE_INFINITY;
+  private double probingGrowth = MIN_GROWTH;
+  private long nextSliceNanos;
+  private long lastCutNanos;
+  private long provenUntilNanos;
+  private long previousQueueNanos;
+
+  // What was sent in the meter's current interval.
+  private long pacedBytes;
+  private long redundantBytes;
+  private boolean pacedLive;
+
+  SitePath(long nowNanos) {
+    meter = new PathMeter(nowNanos);
+    nextSliceNanos = nowNanos;
+    lastCutNanos = nowNanos;
+    provenUntilNanos = nowNanos;
+  }
+
+  /** About a millisecond's worth of bulk. */
+  synchronized int sliceBytes() {
+    return Math.clamp((long) bulkRate / 1000, Shard.MAX_PAYLOAD_BYTES, MAX_SLICE_BYTES);
+  }
+
+  /** Books the next turn on the link for a slice, and returns how long to wait for it. */
+  synchronized long reserve(long nowNanos, int bytes, Lane lane) {
+    long waitNanos = Math.max(nextSliceNanos - nowNanos, -CATCH_UP_NANOS);
+    nextSliceNanos = nowNanos + waitNanos + (long) (bytes / bulkRate * Scheduler.SECONDS);
+    pacedBytes += bytes;
+    pacedLive |= lane == Lane.LIVE;
+    return Math.max(waitNanos, 0);
+  }
+
+  synchronized void countRedundancy(int bytes) {
+    redundantBytes += bytes;
+  }
+
+  synchronized void observe(long nowNanos, PathMeter.Sample sample) {
+    PathMeter.Interval interval = meter.add(nowNanos, sample);
+    if (interval == null) {
+      return;
+    }
+    if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
+      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
+    }
+    // Until then, what is measured was sent before the last cut.
+    long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
+    boolean draining = interval.queueNanos() < previousQueueNanos - Scheduler.MILLIS;
+    if (nowNanos - cutShowsNanos >= 0) {
+      if (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS) {
+        grow(nowNanos, interval);
+      } else if (!draining) {
+        cut(nowNanos, interval);
+      }
+    }
+    previousQueueNanos = interval.queueNanos();
+    pacedBytes = 0;
+    redundantBytes = 0;
+    pacedLive = false;
+  }
+
+  private void grow(long nowNanos, PathMeter.Interval interval) {
+    overloaded = false;
+    double rate = meter.usualSendRate();
+    boolean shareMayGrow = redundancyShare < 1 && !pacedLive;
+    boolean bulkMayGrow =
+        interval.perSecond(pacedBytes) > bulkRate * PACE_IN_USE
+            && (!shareMayGrow || bulkRate < rate * BULK_SHARE_OF_FULL_LINK);
+    long roundNanos = Math.max(meter.roundTripNanos(), PathMeter.INTERVAL_NANOS);
+    double rounds = Math.min(1, (double) interval.nanos() / roundNanos);
+    double room = capacity * USE_OF_CAPACITY / rate - 1;
+    double step = Math.clamp(room / 3, probingGrowth, MAX_GROWTH) * rounds;
+    if (shareMayGrow) {
+      double rise = step * rate / Math.max(interval.perSecond(redundantBytes), 1);
+      redundancyShare = Math.min(1, redundancyShare * (1 + Math.min(rise, rounds)));
+    }
+    if (bulkMayGrow) {
+      bulkRate = Math.min(MAX_BULK_RATE, bulkRate + step * Math.min(rate, 2 * bulkRate));
+    }
+    if (shareMayGrow || bulkMayGrow) {
+      boolean outgrown = meter.usualDeliveryRate() > capacity * WELL_PAST_CAPACITY;
+      double roundsToDouble =
+          isProven(nowNanos) ? ROUNDS_TO_DOUBLE_PROBING : ROUNDS_TO_DOUBLE_UNPROVEN;
+      double faster = probingGrowth * Math.pow(2, outgrown ? rounds : rounds / roundsToDouble);
+      probingGrowth = Math.min(MAX_GROWTH, faster);
+    }
+  }
+
+  private void cut(long nowNanos, PathMeter.Interval interval) {
+    boolean proven = isProven(nowNanos);
+    boolean severe = proven && (interval.lossy() || interval.queueNanos() > LONG_QUEUE_NANOS);
+    if (!severe && (pacedBytes == 0 || (!proven && bulkRate <= FIRST_BULK_RATE))) {
+      return;
+    }
+    double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
+    double delivered = Math.max(interval.deliveryRate(), meter.usualDeliveryRate());
+    capacity = Math.max(delivered, rate * DEEPEST_CUT);
+    double excess = rate - capacity * USE_OF_CAPACITY;
+    if (excess <= 0) {
+      // The queue is the echo of one large message.
+      return;
+    }
+    if (pacedBytes > 0) {
+      double least = Math.max(MIN_BULK_RATE, capacity * BULK_SHARE_OF_FULL_LINK);
+      double before = Math.clamp(interval.perSecond(pacedBytes), bulkRate / 2, bulkRate);
+      bulkRate = Math.min(before, Math.max(least, before - excess));
+      bulkRate = Math.max(proven ? MIN_BULK_RATE : FIRST_BULK_RATE, bulkRate);
+      excess -= before - bulkRate;
+      // A pause drains the queue.
+      nextSliceNanos += Math.min(interval.queueNanos(), meter.roundTripNanos() / 2);
+    }
+    if (severe && excess > 0 && !pacedLive) {
+      cutRedundancy(excess, interval.perSecond(redundantBytes));
+    }
+    if (proven) {
+      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
+    }
+    probingGrowth = MIN_GROWTH;
+    lastCutNanos = nowNanos;
+  }
+
+  private boolean isProven(long nowNanos) {
+    return provenUntilNanos - nowNanos > 0;
+  }
+
+  private void cutRedundancy(double excess, double redundantRate) {
+    if (redundancyShare > MIN_REDUNDANCY_SHARE) {
+      double kept = Math.max(DEEPEST_CUT / 2, 1 - excess / Math.max(redundantRate, 1));
+      redundancyShare = Math.max(MIN_REDUNDANCY_SHARE, redundancyShare * kept);
+    } else if (excess > redundantRate) {
+      overloaded = true;
+      bulkRate = Math.max(MIN_BULK_RATE, capacity * DEEPEST_CUT);
+    }
+  }
+
+  public synchronized long roundTripNanos() {
+    return meter.roundTripNanos();
+  }
+
+  public synchronized double loss() {
+    return meter.loss();
+  }
+
+  synchronized boolean losesBursts(long nowNanos) {
+    return meter.losesBursts(nowNanos);
+  }
+
+  public synchronized double bulkBytesPerSecond() {
+    return bulkRate;
+  }
+
+  /** From just above 0 to 1: how much of the wanted redundancy the link has room for. */
+  public synchronized double redundancyShare() {
+    return redundancyShare;
+  }
+
+  /** Whether the link is too small for the live lane, even with the least redundancy. */
+  synchronized boolean isOverloaded() {
+    return overloaded;
+  }
+}

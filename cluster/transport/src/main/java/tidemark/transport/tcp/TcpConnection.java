@@ -1,0 +1,258 @@
+package tidemark.transport.tcp;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.transport.loop.Addresses;
+import tidemark.transport.loop.Sockets;
+import tidemark.transport.wire.Connection;
+import tidemark.transport.wire.Envelope;
+import tidemark.transport.wire.FrameReader;
+import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.NodeContext;
+import tidemark.transport.wire.Traffic;
+
+/**
+ * A connection inside the site, on the node's own thread. Messages gather in a buffer that is
+ * written when the loop has handled its ready sockets, so one system call carries a turn's worth.
+ */
+public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Connection {
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final int GATHER_BYTES = 64 << 10;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final long HELLO_TIMEOUT_NANOS = 10 * Scheduler.SECONDS;
+
+  /** Giving up soon beats TCP's back-off, which would outlast a healed partition. */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2000;
+
+  private static final int KEEP_ALIVE_IDLE_SECONDS = 5;
+
+  private final NodeContext node;
+  private final FrameReader frames;
+  private final List<Envelope> unsent = new ArrayList<>();
+  private final Runnable flushTask = this::flush;
+  private @Nullable Peer peer;
+  private @Nullable Channel channel;
+  private @Nullable SSLEngine tlsEngine;
+
+  /** Whether the other end has shown that it is the peer. Nothing passes before that. */
+  private boolean proven;
+
+  private long queuedBytes;
+  private boolean closed;
+
+  private TcpConnection(NodeContext node, @Nullable Peer peer) {
+    this.node = node;
+    this.peer = peer;
+    this.frames = new FrameReader(peer == null ? Hello.MAX_BYTES : Network.MAX_MESSAGE_BYTES);
+  }
+
+  public static ChannelFuture listen(NodeContext node, InetSocketAddress address) {
+    return new ServerBootstrap()
+        .group(node.scheduler().eventLoop())
+        .channel(Sockets.TCP_SERVER)
+        .childHandler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel accepted) {
+                TcpConnection connection = new TcpConnection(node, null);
+                connection.install(accepted, node.credentials().tcpServer());
+                node.scheduler().schedule(HELLO_TIMEOUT_NANOS, connection::closeIfAnonymous);
+              }
+            })
+        .bind(address);
+  }
+
+  /** Takes messages at once, and starts to connect after the delay. */
+  public static TcpConnection dial(NodeContext node, Peer peer, long delayNanos) {
+    TcpConnection connection = new TcpConnection(node, peer);
+    connection.send(Hello.write(node.self(), peer));
+    node.scheduler()
+        .schedule(
+            delayNanos,
+            () -> Addresses.resolve(peer, node.scheduler(), connection::connect, connection::fail));
+    return connection;
+  }
+
+  private void connect(InetSocketAddress address) {
+    new Bootstrap()
+        .group(node.scheduler().eventLoop())
+        .channel(Sockets.TCP)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel dialled) {
+                install(dialled, node.credentials().tcpClient());
+              }
+            })
+        .connect(address)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                fail(connected.cause());
+              }
+            });
+  }
+
+  private void install(Channel socket, @Nullable SslContext tls) {
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    // A channel that is not epoll's ignores these.
+    socket.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+    socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
+    socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+    if (tls != null) {
+      SslHandler handler = tls.newHandler(socket.alloc());
+      tlsEngine = handler.engine();
+      socket.pipeline().addLast(handler);
+    }
+    socket.pipeline().addLast(this);
+  }
+
+  @Override
+  public Peer peer() {
+    return Objects.requireNonNull(peer);
+  }
+
+  @Override
+  public boolean send(Envelope message) {
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      return false;
+    }
+    if (unsent.isEmpty()) {
+      node.scheduler().execute(flushTask);
+    }
+    unsent.add(message);
+    queuedBytes += message.framedBytes();
+    return true;
+  }
+
+  private void flush() {
+    if (channel == null || !proven || closed) {
+      return;
+    }
+    Envelope[] batch = unsent.toArray(new Envelope[0]);
+    unsent.clear();
+    for (int next = 0; next < batch.length; ) {
+      int end = next;
+      int bytes = 0;
+      while (end < batch.length && bytes < GATHER_BYTES) {
+        bytes += batch[end++].framedBytes();
+      }
+      ByteBuf buffer = channel.alloc().ioBuffer(bytes);
+      while (next < end) {
+        batch[next++].writeFrame(buffer);
+      }
+      int written = bytes;
+      channel.write(buffer).addListener(_ -> queuedBytes -= written);
+    }
+    channel.flush();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (tlsEngine == null && peer != null) {
+      prove(peer);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.isSuccess()
+        && peer != null) {
+      prove(peer);
+    }
+  }
+
+  private void prove(Peer claimed) {
+    node.credentials().requirePeer(tlsEngine, claimed.name());
+    proven = true;
+    flush();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    Envelope envelope;
+    while (!closed && (envelope = frames.next(in)) != null) {
+      if (peer == null) {
+        Peer caller = Hello.read(envelope, node.self());
+        prove(caller);
+        peer = caller;
+        frames.allow(Network.MAX_MESSAGE_BYTES);
+        node.events().onAccepted(this);
+      } else if (proven && envelope.isMessage()) {
+        node.events().onMessage(this, envelope);
+      } else {
+        throw ByteReader.malformed();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      node.scheduler().reportBug(cause);
+    }
+    fail(cause);
+  }
+
+  private void fail(Throwable cause) {
+    if (!closed) {
+      Object other = peer != null ? peer.name() : Objects.requireNonNull(channel).remoteAddress();
+      node.complaints().report("no connection with " + other, cause);
+      close();
+    }
+  }
+
+  private void closeIfAnonymous() {
+    if (peer == null) {
+      close();
+    }
+  }
+
+  private void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    node.traffic()
+        .dropped(
+            Traffic.Drop.UNREACHABLE, (int) unsent.stream().filter(Envelope::isMessage).count());
+    unsent.clear();
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    if (peer != null) {
+      node.events().onClosed(this);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package tidemark.transport.tls;
+
+import io.netty.handler.codec.quic.QuicSslContext;
+import io.netty.handler.codec.quic.QuicSslContextBuilder;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+
+/** How a node proves who it is, and checks who its peers are. Safe for any thread. */
+public final class Credentials {
+  private static final String PROTOCOL = "tidemark";
+
+  private record Identity(
+      PrivateKey key,
+      X509Certificate[] chain,
+      X509TrustManager trust,
+      SslContext tcpServer,
+      SslContext tcpClient) {}
+
+  private final Roster roster;
+  private volatile @Nullable Identity identity;
+
+  // Made when first needed, since a node uses at most one of them.
+  private @Nullable QuicSslContext quicServer;
+  private @Nullable QuicSslContext quicClient;
+
+  private Credentials(Set<String> replicas) {
+    roster = new Roster(Set.copyOf(replicas));
+  }
+
+  /** Anyone may connect. TCP is plain, and QUIC, which must encrypt, checks no certificate. */
+  public static Credentials insecure() {
+    return new Credentials(Set.of());
+  }
+
+  /** Mutual TLS in a cluster with these replicas. Fails as {@link #replace} does. */
+  public static Credentials of(String self, Set<String> replicas, String authority, Pem own)
+      throws IOException {
+    Credentials credentials = new Credentials(replicas);
+    credentials.replace(self, authority, own);
+    return credentials;
+  }
+
+  /** Shows a certificate without asking whether peers will accept it. */
+  static Credentials unchecked(Pem own, X509TrustManager trust) throws IOException {
+    Credentials credentials = insecure();
+    credentials.use(own, trust);
+    return credentials;
+  }
+
+  /**
+   * Takes effect at the next handshake; open connections stay. Fails, and changes nothing, if peers
+   * would refuse the certificate.
+   */
+  public void replace(String self, String authority, Pem own) throws IOException {
+    try {
+      MemberTrust trust = new MemberTrust(Pem.parseCertificates(authority));
+      trust.checkClientTrusted(own.chain(), own.key().getAlgorithm());
+      roster.requireNode(own.chain()[0], self);
+      use(own, trust);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private void use(Pem own, X509TrustManager trust) throws IOException {
+    PrivateKey key = own.key();
+    X509Certificate[] chain = own.chain();
+    SslContext server =
+        SslContextBuilder.forServer(key, chain)
+            .protocols("TLSv1.3")
+            .trustManager(trust)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build();
+    SslContext client =
+        SslContextBuilder.forClient()
+            .protocols("TLSv1.3")
+            .keyManager(key, chain)
+            .trustManager(trust)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    synchronized (this) {
+      identity = new Identity(key, chain, trust, server, client);
+      quicServer = null;
+      quicClient = null;
+    }
+  }
+
+  public boolean isSecure() {
+    return identity != null;
+  }
+
+  /** For Raft's port. It follows {@link #replace}. */
+  public KeyManager keyManager() {
+    return new CurrentKey(() -> current().key(), () -> current().chain());
+  }
+
+  /** The name of the replica whose certificate this is. Fails for any other certificate. */
+  public String replicaOf(X509Certificate[] chain) throws CertificateException {
+    current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+    return roster.requireReplica(chain[0]);
+  }
+
+  /** Throws 28000 unless the other end of a finished handshake is the node of this name. */
+  public void requirePeer(@Nullable SSLEngine tls, String name) {
+    if (!isSecure()) {
+      return;
+    }
+    try {
+      roster.requireNode(
+          (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0],
+          name);
+    } catch (CertificateException | SSLPeerUnverifiedException e) {
+      throw new SqlException("28000", String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  private Identity current() {
+    return Objects.requireNonNull(identity);
+  }
+
+  public @Nullable SslContext tcpServer() {
+    return isSecure() ? current().tcpServer() : null;
+  }
+
+  public @Nullable SslContext tcpClient() {
+    return isSecure() ? current().tcpClient() : null;
+  }
+
+  public synchronized QuicSslContext quicServer() {
+    if (quicServer == null) {
+      QuicSslContextBuilder builder =
+          isSecure()
+              ? QuicSslContextBuilder.forServer(current().key(), null, current().chain())
+                  .trustManager(current().trust())
+                  .clientAuth(ClientAuth.REQUIRE)
+              : anonymousQuicServer();
+      quicServer = builder.applicationProtocols(PROTOCOL).build();
+    }
+    return quicServer;
+  }
+
+  private static QuicSslContextBuilder anonymousQuicServer() {
+    Pem throwaway =
+        CertificateAuthority.create("throwaway").issueNode("throwaway", NodeRole.REPLICA);
+    try {
+      return QuicSslContextBuilder.forServer(throwaway.key(), null, throwaway.chain());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public synchronized QuicSslContext quicClient() {
+    if (quicClient == null) {
+      QuicSslContextBuilder builder = QuicSslContextBuilder.forClient();
+      if (isSecure()) {
+        builder
+            .keyManager(current().key(), null, current().chain())
+            .trustManager(current().trust());
+      } else {
+        builder.trustManager(InsecureTrustManagerFactory.INSTANCE);
+      }
+      quicClient =
+          builder.endpointIdentificationAlgorithm(null).applicationProtocols(PROTOCOL).build();
+    }
+    return quicClient;
+  }
+}

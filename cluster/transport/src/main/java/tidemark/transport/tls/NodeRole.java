@@ -1,0 +1,15 @@
+package tidemark.transport.tls;
+
+import java.util.Locale;
+
+/** What a node's certificate lets it be. */
+public enum NodeRole {
+  REPLICA,
+  CACHE;
+
+  /** As it stands in a certificate's organizational unit. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

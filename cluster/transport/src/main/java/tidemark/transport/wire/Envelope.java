@@ -1,0 +1,48 @@
+package tidemark.transport.wire;
+
+import io.netty.buffer.ByteBuf;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+
+/**
+ * A message with its tag, which names its service and lane or one of the transport's own uses. On a
+ * stream it is framed as a four-byte length, the tag and the body.
+ */
+public record Envelope(int tag, byte[] body) {
+  public static final int HEADER_BYTES = Integer.BYTES + 1;
+  public static final int HELLO = 0xFF;
+  public static final int PARCEL = 0xFE;
+
+  private static final Service[] SERVICES = Service.values();
+  private static final Lane[] LANES = Lane.values();
+
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
+  public static Envelope of(Service service, Lane lane, byte[] body) {
+    return new Envelope(service.ordinal() * LANES.length + lane.ordinal(), body);
+  }
+
+  /** Whether this is for a receiver, so that it has a service and a lane. */
+  public boolean isMessage() {
+    return tag < SERVICES.length * LANES.length;
+  }
+
+  public Service service() {
+    return SERVICES[tag / LANES.length];
+  }
+
+  public Lane lane() {
+    return LANES[tag % LANES.length];
+  }
+
+  public int framedBytes() {
+    return HEADER_BYTES + body.length;
+  }
+
+  public ByteBuf writeHeader(ByteBuf out) {
+    return out.writeInt(body.length).writeByte(tag);
+  }
+
+  public ByteBuf writeFrame(ByteBuf out) {
+    return writeHeader(out).writeBytes(body);
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.transport.wire;
+
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.TimeZones;
+import tidemark.net.Peer;
+
+/** The first thing that a dialling node says: its versions, who it is and whom it wants. */
+public final class Hello {
+  public static final int MAX_BYTES = 1024;
+  public static final int PROTOCOL_VERSION = 2;
+
+  private Hello() {}
+
+  public static Envelope write(Peer self, Peer wanted) {
+    ByteWriter out = new ByteWriter().varLong(PROTOCOL_VERSION).string(wanted.name());
+    self.writeTo(out);
+    out.string(TimeZones.rulesVersion());
+    return new Envelope(Envelope.HELLO, out.toBytes());
+  }
+
+  /** The caller. Throws 08P01, with the reason, if this node should not talk to it. */
+  public static Peer read(Envelope hello, Peer self) {
+    if (hello.tag() != Envelope.HELLO || hello.body().length > MAX_BYTES) {
+      throw refusal("it did not start with a hello");
+    }
+    ByteReader in = new ByteReader(hello.body());
+    int version = in.varInt();
+    if (version != PROTOCOL_VERSION) {
+      throw refusal("it speaks protocol " + version + " and this node " + PROTOCOL_VERSION);
+    }
+    String wanted = in.string();
+    Peer caller = Peer.readFrom(in);
+    if (!wanted.equals(self.name())) {
+      throw refusal(caller.name() + " wants " + wanted + ", but this node is " + self.name());
+    }
+    // Results pass between nodes, so they must agree on what a local time means.
+    String zoneRules = in.string();
+    if (!zoneRules.equals(TimeZones.rulesVersion())) {
+      throw refusal(
+          "%s has time zone rules %s and this node %s"
+              .formatted(caller.name(), zoneRules, TimeZones.rulesVersion()));
+    }
+    return caller;
+  }
+
+  private static SqlException refusal(String reason) {
+    return new SqlException(SqlState.PROTOCOL_VIOLATION, reason.replaceAll("\\p{Cntrl}", "?"));
+  }
+}

@@ -1,0 +1,14 @@
+package tidemark.transport.wire;
+
+import tidemark.net.Peer;
+import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
+
+/** What every connection of a node shares. */
+public record NodeContext(
+    EventLoopScheduler scheduler,
+    Peer self,
+    Credentials credentials,
+    Connection.Events events,
+    Traffic traffic,
+    Complaints complaints) {}

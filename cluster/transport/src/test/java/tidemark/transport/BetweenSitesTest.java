@@ -1,0 +1,113 @@
+package tidemark.transport;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.transport.TestCluster.randomBytes;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+import tidemark.net.Peer;
+import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.LinkConditions;
+
+class BetweenSitesTest {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  private TestNode db;
+  private TestNode cache;
+  private Link link;
+  private Peer replica;
+
+  private void connect(LinkConditions conditions) throws Exception {
+    db = cluster.start("db-1", "home");
+    cache = cluster.start("far-1", "far");
+    link = cluster.link(conditions);
+    replica = db.behind(link);
+    cache.run(() -> cache.network.keepConnected(List.of(replica)));
+    reach(db);
+  }
+
+  /** Sends until a message gets through, as the network's users do. */
+  private void reach(TestNode home) throws InterruptedException {
+    TestNode.await(
+        () -> {
+          cache.run(() -> cache.network.send(home.peer, Service.SITE, Lane.REQUEST, new byte[0]));
+          return home.counter("tidemark_network_dropped_total reason malformed") > 0;
+        });
+  }
+
+  @Test
+  void everyLaneCarriesEverySizeBothWays() throws Exception {
+    connect(LinkConditions.of(10, 0));
+    for (Lane lane : Lane.values()) {
+      for (int size : new int[] {0, 1, 1275, 1280, 4000, 65_000, 70_000, 300_000, 3_000_000}) {
+        byte[] message = randomBytes(size, size);
+        cache.send(replica, lane, message);
+        TestNode.Received request = db.receive();
+        assertEquals(cache.peer, request.from());
+        assertArrayEquals(message, request.message());
+        db.send(cache.peer, lane, message);
+        TestNode.Received reply = cache.receive();
+        assertEquals(replica, reply.from());
+        assertArrayEquals(message, reply.message());
+      }
+    }
+  }
+
+  @Test
+  void reliableLanesDeliverEachMessageOnceUnderHeavyLoss() throws Exception {
+    connect(LinkConditions.of(20, 8));
+    int count = 600;
+    for (int i = 0; i < count; i++) {
+      db.send(cache.peer, i % 3 == 0 ? Lane.BULK : Lane.REQUEST, randomBytes(i * 13, i));
+    }
+    Set<Integer> seen = new HashSet<>();
+    while (seen.size() < count) {
+      byte[] message = cache.receive().message();
+      int index = message.length / 13;
+      assertArrayEquals(randomBytes(index * 13, index), message);
+      assertTrue(seen.add(index), "delivered twice");
+    }
+  }
+
+  @Test
+  void aCutIsReportedAtBothEndsAndTheConnectionReturnsWhenItHeals() throws Exception {
+    connect(LinkConditions.of(20, 0));
+    link.cut();
+    assertEquals(replica, TestNode.next(cache.unreachable));
+    assertEquals(cache.peer, TestNode.next(db.unreachable));
+    link.heal();
+    TestNode.await(
+        () -> {
+          db.send(cache.peer, Lane.REQUEST, new byte[] {7});
+          return !cache.received.isEmpty();
+        });
+  }
+
+  @Test
+  void aReplicaThatRestartedWithoutSayingGoodbyeIsFoundAgain() throws Exception {
+    connect(LinkConditions.of(20, 0));
+    link.cut();
+    db.close();
+    TestNode restarted = cluster.restart(db);
+    link.heal();
+    reach(restarted);
+    restarted.send(cache.peer, Lane.REQUEST, new byte[] {7});
+    assertArrayEquals(new byte[] {7}, cache.receive().message());
+  }
+
+  @Test
+  void aReplicaNeverDialsAnotherSite() throws Exception {
+    db = cluster.start("db-1", "home");
+    cache = cluster.start("far-1", "far");
+    db.send(cache.peer, Lane.REQUEST, new byte[] {1});
+    assertEquals(cache.peer, TestNode.next(db.unreachable));
+    assertEquals(1, db.counter("tidemark_network_dropped_total reason unreachable"));
+  }
+}

@@ -1,0 +1,54 @@
+package tidemark.sql;
+
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
+import tidemark.sql.catalog.Column;
+
+/** A column of a statement's result. An array's modifier is that of its elements. */
+public record ResultColumn(String name, SqlType type, TypeModifier modifier) {
+  private static final SqlType[] TYPES = SqlType.values();
+
+  /** Set in the type's byte if a modifier follows. Release 0.1.0 stored columns without one. */
+  private static final int HAS_MODIFIER = 0x80;
+
+  public ResultColumn(String name, SqlType type) {
+    this(name, type, TypeModifier.NONE);
+  }
+
+  public static ResultColumn of(Column column) {
+    return new ResultColumn(column.name(), column.type(), column.declared().modifier());
+  }
+
+  public ResultColumn named(String alias) {
+    return new ResultColumn(alias, type, modifier);
+  }
+
+  /** The modifier as a RowDescription gives it. */
+  public int typmod() {
+    return modifier.typmod(type);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public void writeTo(ByteWriter out) {
+    out.string(name);
+    if (typmod() < 0) {
+      out.int8(type.ordinal());
+    } else {
+      out.int8(type.ordinal() | HAS_MODIFIER).varLong(typmod());
+    }
+  }
+
+  public static ResultColumn readFrom(ByteReader in) {
+    String name = in.string();
+    int tag = in.int8();
+    int ordinal = tag & ~HAS_MODIFIER;
+    if (ordinal >= TYPES.length) {
+      throw ByteReader.malformed();
+    }
+    SqlType type = TYPES[ordinal];
+    int typmod = (tag & HAS_MODIFIER) == 0 ? -1 : in.varInt();
+    return new ResultColumn(name, type, TypeModifier.fromTypmod(type, typmod));
+  }
+}

@@ -1,0 +1,94 @@
+package tidemark.sql.catalog;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
+import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
+
+/** The bytes of a catalog, on disk and in the log. Enums go by name, so they may be reordered. */
+final class CatalogCodec {
+  private CatalogCodec() {}
+
+  static byte[] encode(Catalog catalog) {
+    ByteWriter out = new ByteWriter().varLong(catalog.version()).varLong(catalog.nextId());
+    return out.list(catalog.tables(), CatalogCodec::writeTable).toBytes();
+  }
+
+  static Catalog decode(byte[] encoded) {
+    ByteReader in = new ByteReader(encoded);
+    return new Catalog(in.varLong(), in.varInt(), in.list(CatalogCodec::readTable));
+  }
+
+  private static void writeTable(Table table, ByteWriter out) {
+    out.string(table.name())
+        .list(table.columns(), CatalogCodec::writeColumn)
+        .list(table.indexes(), CatalogCodec::writeIndex)
+        .list(
+            table.checks(),
+            (check, to) -> writeExpression(check.condition(), to.string(check.name())));
+  }
+
+  private static Table readTable(ByteReader in) {
+    return new Table(
+        in.string(),
+        in.list(CatalogCodec::readColumn),
+        in.list(CatalogCodec::readIndex),
+        in.list(from -> new Table.Check(from.string(), readExpression(from))));
+  }
+
+  private static void writeColumn(Column column, ByteWriter out) {
+    DeclaredType declared = column.declared();
+    out.string(column.name())
+        .string(declared.type().name())
+        .varLong(declared.precision())
+        .varLong(declared.scale())
+        .bool(column.notNull())
+        .string(column.generation().name())
+        .varLong(column.sequenceId())
+        .bytes(Rows.encode(new @Nullable Object[] {column.missingValue()}))
+        .bool(column.defaultValue() != null);
+    if (column.defaultValue() != null) {
+      writeExpression(column.defaultValue(), out);
+    }
+  }
+
+  private static Column readColumn(ByteReader in) {
+    String name = in.string();
+    DeclaredType declared =
+        new DeclaredType(
+            SqlType.valueOf(in.string()), new TypeModifier((int) in.varLong(), (int) in.varLong()));
+    boolean notNull = in.bool();
+
+    Column.Generation generation = Column.Generation.valueOf(in.string());
+    int sequenceId = in.varInt();
+    byte[] missing = in.bytes();
+    return new Column(
+        name,
+        declared,
+        notNull,
+        in.bool() ? readExpression(in) : null,
+        generation,
+        sequenceId,
+        Rows.decode(missing, 0, missing.length)[0]);
+  }
+
+  private static void writeExpression(StoredExpression expression, ByteWriter out) {
+    out.string(expression.sql()).string(expression.timeZone());
+  }
+
+  private static StoredExpression readExpression(ByteReader in) {
+    return new StoredExpression(in.string(), in.string());
+  }
+
+  private static void writeIndex(Index index, ByteWriter out) {
+    out.varLong(index.id()).string(index.name());
+    out.list(index.columns(), (column, to) -> to.varLong(column));
+    out.bool(index.unique()).bool(index.constraint());
+  }
+
+  private static Index readIndex(ByteReader in) {
+    return new Index(in.varInt(), in.string(), in.list(ByteReader::varInt), in.bool(), in.bool());
+  }
+}

@@ -1,0 +1,219 @@
+package tidemark.sql.exec;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.core.Like;
+import tidemark.core.SqlType;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.exec.Restriction.Kind;
+
+/**
+ * A way into a table: an index, values for its leading columns, and bounds on the one after them.
+ */
+public final class Access {
+  /** There are no statistics, since every node must choose alike, so these stand for all tables. */
+  static final double TABLE_ROWS = 1e6;
+
+  private static final double ROWS_PER_VALUE = 100;
+  private static final double VALUES_PER_LIST = 5;
+  private static final double KEPT_BY_FURTHER_COLUMN = 0.2;
+  private static final double KEPT_BY_BOUND = 0.3;
+  private static final byte PAST_ALL = (byte) 0xFF;
+
+  /** Takes a range. */
+  public interface RangeSink {
+    /** False if no more are wanted. */
+    boolean accept(KeyRange range);
+  }
+
+  private final Table table;
+  private final Index index;
+  private final List<Integer> keyColumns;
+  private final Restriction[] fixed;
+  private final Expr[] fixedValues;
+  private final @Nullable Restriction lower;
+  private final @Nullable Restriction upper;
+  private final @Nullable Restriction prefix;
+  private final boolean hasLists;
+
+  /** The most that an index can make of these restrictions. */
+  public Access(Table table, Index index, List<Restriction> restrictions) {
+    this.table = table;
+    this.index = index;
+    keyColumns = table.keyColumns(index);
+    List<Restriction> leading = new ArrayList<>();
+    for (int column : keyColumns) {
+      Restriction equal = find(restrictions, column, Kind.EQUAL, Kind.IS_NULL, Kind.IN);
+      if (equal == null) {
+        break;
+      }
+      leading.add(equal);
+    }
+    fixed = leading.toArray(Restriction[]::new);
+    fixedValues = leading.stream().map(Restriction::value).toArray(Expr[]::new);
+    hasLists = leading.stream().anyMatch(each -> each.kind() == Kind.IN);
+    int next = fixed.length < keyColumns.size() ? keyColumns.get(fixed.length) : -1;
+    lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
+    upper = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
+    prefix = lower == null && upper == null ? find(restrictions, next, Kind.PREFIX) : null;
+  }
+
+  public Index index() {
+    return index;
+  }
+
+  public List<Integer> keyColumns() {
+    return keyColumns;
+  }
+
+  public List<Restriction> restrictions() {
+    List<Restriction> used = new ArrayList<>(Arrays.asList(fixed));
+    used.addAll(Arrays.asList(lower, upper, prefix));
+    used.removeIf(Objects::isNull);
+    return used;
+  }
+
+  /** Whether each range is one whole primary key. */
+  public boolean isLookUp() {
+    return fixed.length == keyColumns.size() && index.equals(table.primaryKey());
+  }
+
+  /** A guess at how many rows it reads. */
+  public double rows() {
+    double ranges = 1;
+    boolean unique = index.unique() && fixed.length >= index.columns().size();
+    for (Restriction each : fixed) {
+      ranges *= each.kind() == Kind.IN ? VALUES_PER_LIST : 1;
+      unique &= each.kind() != Kind.IS_NULL;
+      if (each.kind() == Kind.IS_NULL || each.value().type() == SqlType.BOOLEAN) {
+        ranges *= VALUES_PER_LIST;
+      }
+    }
+    if (unique) {
+      return ranges;
+    }
+    double rows =
+        fixed.length == 0
+            ? TABLE_ROWS
+            : ROWS_PER_VALUE * Math.pow(KEPT_BY_FURTHER_COLUMN, fixed.length - 1);
+    int bounds = prefix != null ? 2 : (lower != null ? 1 : 0) + (upper != null ? 1 : 0);
+    return ranges * (1 + rows * Math.pow(KEPT_BY_BOUND, bounds));
+  }
+
+  /** Whether reading it forwards, or backwards, gives rows in this order of columns. */
+  public boolean gives(List<ColumnOrder> order, boolean descending) {
+    int next = 0;
+    for (ColumnOrder term : order) {
+      while (next < fixed.length && fixed[next].kind() != Kind.IN) {
+        next++;
+      }
+      int position = keyColumns.indexOf(term.column());
+      if (position >= 0 && position < fixed.length && fixed[position].kind() != Kind.IN) {
+        continue;
+      }
+      boolean nullsAgree =
+          term.nullsFirst() == descending || table.columns().get(term.column()).notNull();
+      if (position != next++ || term.descending() != descending || !nullsAgree) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A term of {@code ORDER BY} that is a column of the table. */
+  public record ColumnOrder(int column, boolean descending, boolean nullsFirst) {}
+
+  /** Gives the ranges in key order or its reverse, leaving out those that can hold no key. */
+  public boolean forEachRange(Run run, boolean descending, RangeSink sink) {
+    @Nullable Object[] values = new Object[fixed.length];
+    return forEachRange(run, descending, values, 0, sink);
+  }
+
+  public boolean hasOneRange() {
+    return !hasLists;
+  }
+
+  /** The range of an access that {@link #hasOneRange}, or null if it can hold no key. */
+  @Nullable KeyRange onlyRange(Run run) {
+    return range(Expr.evalAll(fixedValues, run), run);
+  }
+
+  private boolean forEachRange(
+      Run run, boolean descending, @Nullable Object[] values, int position, RangeSink sink) {
+    if (position == fixed.length) {
+      run.visitRow();
+      KeyRange range = range(values, run);
+      return range == null || sink.accept(range);
+    }
+    Object value = fixed[position].value().eval(run);
+    if (!(value instanceof ValueSet set)) {
+      values[position] = value;
+      return forEachRange(run, descending, values, position + 1, sink);
+    }
+    for (int i = 0; i < set.size(); i++) {
+      values[position] = set.get(descending ? set.size() - 1 - i : i);
+      if (!forEachRange(run, descending, values, position + 1, sink)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable KeyRange range(@Nullable Object[] values, Run run) {
+    // A subquery in a bound would use the key buffer too, so these come first.
+    Object low = lower == null ? null : lower.value().eval(run);
+    Object high = upper == null ? null : upper.value().eval(run);
+    Object pattern = prefix == null ? null : prefix.value().eval(run);
+    if ((lower != null && low == null)
+        || (upper != null && high == null)
+        || (prefix != null && pattern == null)) {
+      return null;
+    }
+    ByteWriter key = run.key;
+    key.clear();
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == null && fixed[i].kind() != Kind.IS_NULL) {
+        return null;
+      }
+      Keys.append(key, values[i]);
+    }
+    if (pattern instanceof Like like) {
+      Keys.appendTextPrefix(key, like.prefix());
+    }
+    if (lower == null && upper == null) {
+      return KeyRange.prefix(index.id(), key.toBytes());
+    }
+    int shared = key.size();
+    byte[] from = lower == null ? key.toBytes() : bound(key, low, lower.kind() == Kind.ABOVE);
+    key.clear();
+    // With no upper bound the range ends at null, which sorts last and meets no comparison.
+    byte[] to =
+        bound(key.raw(from, 0, shared), high, upper != null && upper.kind() == Kind.AT_MOST);
+    return Arrays.compareUnsigned(from, to) < 0 ? new KeyRange(index.id(), from, to) : null;
+  }
+
+  /** The position just before all keys that go on with a value, or just after them. */
+  private static byte[] bound(ByteWriter key, @Nullable Object value, boolean after) {
+    Keys.append(key, value);
+    return (after ? key.int8(PAST_ALL) : key).toBytes();
+  }
+
+  private static @Nullable Restriction find(
+      List<Restriction> restrictions, int column, Kind... preferred) {
+    for (Kind kind : preferred) {
+      for (Restriction restriction : restrictions) {
+        if (restriction.column() == column && restriction.kind() == kind) {
+          return restriction;
+        }
+      }
+    }
+    return null;
+  }
+}

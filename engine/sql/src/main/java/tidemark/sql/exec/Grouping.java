@@ -1,0 +1,122 @@
+package tidemark.sql.exec;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.exec.Aggregate.Accumulator;
+
+/**
+ * The ways to turn rows into groups. Each gives one row a group, with its aggregates in their slots
+ * and the columns of its first row in theirs, so that later expressions need no rewriting.
+ */
+public final class Grouping {
+  private static final int ACCUMULATOR_BYTES = 64;
+
+  private record Group(@Nullable Object[] firstRow, Accumulator[] accumulators) {}
+
+  private Grouping() {}
+
+  /** All the rows as one group, even if there are none. */
+  public static Source whole(Source rows, List<Aggregate> aggregates) {
+    return (run, sink) -> {
+      Run.Memory memory = run.memory();
+      Accumulator[] accumulators = Aggregate.start(aggregates);
+      rows.forEach(run, () -> add(accumulators, run, memory));
+      memory.release();
+      return finish(accumulators, run, sink);
+    };
+  }
+
+  /** Groups by a hash table, and gives the groups in the order of their first rows. */
+  public static Source hashed(
+      Source rows, List<Expr> by, List<Aggregate> aggregates, SavedSlots carried) {
+    Expr[] keys = by.toArray(Expr[]::new);
+    return (run, sink) -> {
+      Run.Memory memory = run.memory();
+      Map<Object, Group> groups = new LinkedHashMap<>();
+      Function<Object, Group> newGroup =
+          _ -> {
+            @Nullable Object[] firstRow = carried.save(run);
+            memory.hold(
+                2 * Run.Memory.sizeOf(firstRow) + (long) ACCUMULATOR_BYTES * aggregates.size());
+            return new Group(firstRow, Aggregate.start(aggregates));
+          };
+      rows.forEach(
+          run,
+          () ->
+              add(
+                  groups.computeIfAbsent(HashKeys.of(keys, run), newGroup).accumulators,
+                  run,
+                  memory));
+      boolean wanted = true;
+      for (Iterator<Group> rest = groups.values().iterator(); wanted && rest.hasNext(); ) {
+        Group group = rest.next();
+        carried.restore(group.firstRow, run);
+        wanted = finish(group.accumulators, run, sink);
+      }
+      memory.release();
+      return wanted;
+    };
+  }
+
+  /**
+   * One group for each row of the table that drives a join. It needs no hash table and no copies,
+   * and can stop early.
+   *
+   * @param joined what is joined to the driver, in order
+   */
+  public static Source perDriverRow(
+      Source driver, List<Source> joined, List<Aggregate> aggregates) {
+    return (run, sink) -> {
+      Run.Memory joinMemory = run.memory();
+      Run.Memory groupMemory = run.memory();
+      Accumulator[] accumulators = Aggregate.start(aggregates);
+      boolean[] hasRows = {false};
+      Source.Sink innermost =
+          () -> {
+            hasRows[0] = true;
+            return add(accumulators, run, groupMemory);
+          };
+      Source.Sink group = nest(joined, innermost, run, joinMemory);
+      boolean finished =
+          driver.forEach(
+              run,
+              () -> {
+                hasRows[0] = false;
+                group.accept();
+                groupMemory.release();
+                return !hasRows[0] || finish(accumulators, run, sink);
+              });
+      joinMemory.release();
+      return finished;
+    };
+  }
+
+  private static Source.Sink nest(
+      List<Source> joined, Source.Sink innermost, Run run, Run.Memory memory) {
+    Source.Sink sink = innermost;
+    for (Source source : joined.reversed()) {
+      Source inner = source.forRepeatedUse(memory);
+      Source.Sink next = sink;
+      sink = () -> inner.forEach(run, next);
+    }
+    return sink;
+  }
+
+  private static boolean add(Accumulator[] accumulators, Run run, Run.Memory memory) {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.add(run, memory);
+    }
+    return true;
+  }
+
+  private static boolean finish(Accumulator[] accumulators, Run run, Source.Sink sink) {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.finish(run);
+    }
+    return sink.accept();
+  }
+}

@@ -1,0 +1,56 @@
+package tidemark.sql.exec;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.sql.Call;
+import tidemark.sql.ScanFilters;
+
+/**
+ * What every plan has, whatever it does.
+ *
+ * @param scans what each table scan depends on, by its number
+ */
+public record Program(List<SqlType> parameterTypes, int slotCount, List<Dependency> scans) {
+  /**
+   * The rows and columns of its ranges that a scan depends on.
+   *
+   * @param conditions those that use nothing but the scan's own row and the call
+   * @param loader decodes the columns of the conditions
+   */
+  public record Dependency(long columns, Expr[] conditions, RowLoader loader) {
+    public static final Dependency EVERYTHING =
+        new Dependency(Rows.ALL_COLUMNS, new Expr[0], RowLoader.NONE);
+  }
+
+  public ScanFilters filters(Call call) {
+    return new ScanFilters() {
+      private @Nullable Run run;
+
+      @Override
+      public long columns(int scan) {
+        return scans.get(scan).columns;
+      }
+
+      @Override
+      public boolean mayKeep(int scan, byte[] row, int offset, int length) {
+        Dependency dependency = scans.get(scan);
+        if (dependency.conditions.length == 0) {
+          return true;
+        }
+        try {
+          if (run == null) {
+            run = new Run(Program.this, call);
+          }
+          dependency.loader.load(row, offset, length, run.slots);
+          return Expr.allHold(dependency.conditions, run);
+        } catch (SqlException _) {
+          // The row would make the statement fail, which is a change in its result.
+          return true;
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,14 @@
+package tidemark.sql.exec;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.RowSource;
+import tidemark.sql.catalog.Table;
+
+/** A transaction's view of the tables. Its scans see the changes made so far. */
+public interface Workspace extends RowSource {
+  /** Inserts, updates or deletes one row. An update keeps the primary key. */
+  void change(Table table, byte @Nullable [] oldRow, byte @Nullable [] newRow);
+
+  /** The next value of an identity column. Values are never handed out twice. */
+  long nextValue(int sequenceId);
+}

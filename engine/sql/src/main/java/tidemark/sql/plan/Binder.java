@@ -1,0 +1,344 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Casts;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
+import tidemark.sql.Comparison;
+import tidemark.sql.Errors;
+import tidemark.sql.catalog.DeclaredType;
+import tidemark.sql.exec.Aggregate;
+import tidemark.sql.exec.Condition;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Operation.Binary;
+import tidemark.sql.exec.Operation.Unary;
+import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.Selection;
+import tidemark.sql.syntax.Literals;
+import tidemark.sql.syntax.Node;
+import tidemark.sql.syntax.Node.Subquery.Use;
+
+/** Resolves the names and types of the expressions of one clause. */
+final class Binder {
+  private final Compilation compilation;
+  private final Coercion coercion;
+  private final Scope scope;
+  private final String clause;
+  private final @Nullable List<Aggregate> aggregates;
+
+  /**
+   * Makes a binder.
+   *
+   * @param aggregates takes the aggregates that are met; null if the clause may have none
+   */
+  Binder(
+      Compilation compilation, Scope scope, String clause, @Nullable List<Aggregate> aggregates) {
+    this.compilation = compilation;
+    this.coercion = compilation.coercion;
+    this.scope = scope;
+    this.clause = clause;
+    this.aggregates = aggregates;
+  }
+
+  Binder(Compilation compilation, Scope scope, String clause) {
+    this(compilation, scope, clause, null);
+  }
+
+  Expr bind(Node node) {
+    compilation.countExpression();
+    return compilation.hoist(resolve(node));
+  }
+
+  List<Expr> bindAll(List<Node> nodes) {
+    List<Expr> bound = new ArrayList<>(nodes.size());
+    for (Node node : nodes) {
+      bound.add(bind(node));
+    }
+    return bound;
+  }
+
+  /** The parts of the clause's condition that must all hold. None if there is no condition. */
+  List<Expr> conjuncts(@Nullable Node condition) {
+    List<Expr> conjuncts = new ArrayList<>();
+    if (condition != null) {
+      addConjuncts(condition(condition, clause), conjuncts);
+    }
+    return conjuncts;
+  }
+
+  Expr condition(Node node, String construct) {
+    return coercion.argument(bind(node), SqlType.BOOLEAN, construct);
+  }
+
+  Expr compare(Comparison comparison, Expr left, Expr right) {
+    SqlType type = Coercion.operandType(left.type(), comparison.symbol(), right.type());
+    return new Condition.Compare(comparison, comparable(left, type), comparable(right, type));
+  }
+
+  private Expr comparable(Expr value, SqlType type) {
+    if (!value.type().isTemporal() || value.type() == type) {
+      return coercion.implicit(value, type);
+    }
+    compilation.usesTimeZone |= type == SqlType.TIMESTAMPTZ;
+    return compilation.hoist(new Scalar.ComparedTime(value, type));
+  }
+
+  /** As in PostgreSQL, an operator that is given a constant null computes nothing from the row. */
+  private static Expr strict(Expr operation) {
+    List<Expr> operands = operation.operands();
+    boolean mayFail =
+        operands.stream()
+            .anyMatch(
+                each -> !(each instanceof Expr.Slot) && each.depends(Expr.ON_ROW | Expr.ON_TABLES));
+    return mayFail && operands.stream().anyMatch(Binder::isNull)
+        ? new Scalar.KnownNull(operation)
+        : operation;
+  }
+
+  private static boolean isNull(Expr value) {
+    return switch (value) {
+      case Expr.Constant constant -> constant.value() == null;
+      case Expr.Once once -> isNull(once.operand());
+      case Scalar.Cast cast -> isNull(cast.operand());
+      default -> value instanceof Scalar.KnownNull;
+    };
+  }
+
+  private static void addConjuncts(Expr condition, List<Expr> conjuncts) {
+    if (condition instanceof Condition.Junction junction && junction.and()) {
+      junction.operands().forEach(operand -> addConjuncts(operand, conjuncts));
+    } else {
+      conjuncts.add(condition);
+    }
+  }
+
+  private Expr resolve(Node tree) {
+    return switch (tree) {
+      case Node.Literal(Object value) ->
+          new Expr.Constant(value, value == null ? SqlType.UNKNOWN : Literals.typeOf(value));
+      case Node.Parameter(int index) -> compilation.parameter(index);
+      case Node.ColumnName name -> scope.resolve(name);
+      case Node.Star _ -> throw Errors.unsupported("* as the argument of anything but count");
+      case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
+      case Node.Signed node -> signed(node);
+      case Node.Infix node -> strict(infix(node));
+      case Node.Compare node ->
+          strict(compare(node.comparison(), bind(node.left()), bind(node.right())));
+      case Node.Quantified node -> quantified(node);
+      case Node.InList node -> inList(node);
+      case Node.Junction node -> junction(node);
+      case Node.Not node -> new Condition.Not(condition(node.operand(), "NOT"));
+      case Node.IsNull node -> new Condition.Is(bind(node.operand()), null);
+      case Node.IsTruth node -> new Condition.Is(condition(node.operand(), "IS"), node.truth());
+      case Node.IsDistinct node -> {
+        List<Expr> sides =
+            compare(Comparison.EQUAL, bind(node.left()), bind(node.right())).operands();
+        yield new Condition.IsDistinct(sides.getFirst(), sides.getLast());
+      }
+      case Node.Match node -> match(node);
+      case Node.Cast node -> cast(node);
+      case Node.FunctionCall node -> call(node);
+      case Node.Case node -> choice(node);
+      case Node.ArrayOf node -> array(bindAll(node.elements()));
+      case Node.Interval _ ->
+          throw Errors.unsupported("an interval that is not added to or taken from a time");
+      case Node.Subquery node -> subquery(node);
+    };
+  }
+
+  private Operators operators() {
+    return new Operators(compilation);
+  }
+
+  private Expr signed(Node.Signed node) {
+    Expr value = operators().signed(node.negative(), bind(node.operand()));
+    // A plus sign changes no value, but +a is not a where expressions must match.
+    return node.negative() ? value : new Scalar.Cast(value, value.type(), TypeModifier.NONE, false);
+  }
+
+  private Expr infix(Node.Infix node) {
+    String operator = node.operator();
+    if (node.right() instanceof Node.Interval interval
+        && (operator.equals("+") || operator.equals("-"))) {
+      return operators().shift(bind(node.left()), operator.equals("-"), interval);
+    }
+    if (node.left() instanceof Node.Interval interval && operator.equals("+")) {
+      return operators().shift(bind(node.right()), false, interval);
+    }
+    return operators().infix(bind(node.left()), operator, bind(node.right()));
+  }
+
+  private Expr junction(Node.Junction node) {
+    List<Expr> operands = new ArrayList<>();
+    for (Node operand : node.operands()) {
+      operands.add(condition(operand, node.and() ? "AND" : "OR"));
+    }
+    return new Condition.Junction(node.and(), operands);
+  }
+
+  private Expr inList(Node.InList node) {
+    Expr operand = bind(node.operand());
+    List<Expr> items = bindAll(node.items());
+    SqlType type = operand.type();
+    boolean sameForAllRows = items.size() > 1;
+    for (Expr item : items) {
+      type = type == null ? null : Casts.commonType(type, item.type());
+      sameForAllRows &= !item.depends(Expr.ON_ROW);
+    }
+    if (type == null || type.isArray() || !sameForAllRows) {
+      List<Expr> comparisons = new ArrayList<>();
+      for (Expr item : items) {
+        comparisons.add(compare(Comparison.EQUAL, bind(node.operand()), item));
+      }
+      return items.size() == 1
+          ? comparisons.getFirst()
+          : new Condition.Junction(false, comparisons);
+    }
+    SqlType common = type == SqlType.UNKNOWN ? SqlType.TEXT : type;
+    Expr array = new Scalar.ArrayOf(common.array(), coercion.implicit(items, common));
+    return new Condition.In(coercion.implicit(operand, common), set(array));
+  }
+
+  private Expr quantified(Node.Quantified node) {
+    Expr left = bind(node.left());
+    Expr right = bind(node.right());
+    if (right.type() != SqlType.UNKNOWN && !right.type().isArray()) {
+      throw new SqlException("42809", "op ANY/ALL (array) requires array on right side");
+    }
+    SqlType element = right.type().isArray() ? right.type().element() : SqlType.UNKNOWN;
+    SqlType type = Coercion.operandType(left.type(), node.comparison().symbol(), element);
+
+    Expr operand = coercion.implicit(left, type);
+    Expr set = set(coercion.implicit(right, type.array()));
+    if (node.comparison() != (node.all() ? Comparison.NOT_EQUAL : Comparison.EQUAL)) {
+      return new Condition.Quantified(node.comparison(), node.all(), operand, set);
+    }
+    Expr in = new Condition.In(operand, set);
+    return node.all() ? new Condition.Not(in) : in;
+  }
+
+  private Expr set(Expr array) {
+    return compilation.hoist(Unary.TO_SET.of(array.type(), array));
+  }
+
+  private Expr match(Node.Match node) {
+    Expr text = bind(node.text());
+    Expr pattern = bind(node.pattern());
+    Expr escape = bind(Objects.requireNonNullElse(node.escape(), new Node.Literal("\\")));
+    for (Expr operand : List.of(text, pattern, escape)) {
+      if (!Casts.isImplicit(operand.type(), SqlType.TEXT)) {
+        throw Coercion.noOperator(text.type(), node.ignoreCase() ? "~~*" : "~~", pattern.type());
+      }
+    }
+    Function<Expr, Expr> prepare =
+        operand -> {
+          Expr typed = coercion.resolved(operand);
+          return node.ignoreCase() ? Unary.LOWER.of(SqlType.TEXT, typed) : typed;
+        };
+    Expr compiled =
+        Binary.COMPILE_LIKE.of(
+            SqlType.TEXT,
+            prepare.apply(coercion.implicit(pattern, SqlType.TEXT)),
+            prepare.apply(coercion.implicit(escape, SqlType.TEXT)));
+    return new Condition.Match(prepare.apply(text), compilation.hoist(compiled));
+  }
+
+  private Expr cast(Node.Cast node) {
+    SqlType type = node.type().type();
+    if (!(node.operand() instanceof Node.ArrayOf(List<Node> elements)) || !type.isArray()) {
+      return coercion.explicit(bind(node.operand()), node.type());
+    }
+    DeclaredType element = DeclaredType.of(type.element());
+    return new Scalar.ArrayOf(
+        type, bindAll(elements).stream().map(each -> coercion.explicit(each, element)).toList());
+  }
+
+  private Expr array(List<Expr> elements) {
+    if (elements.isEmpty()) {
+      throw new SqlException("42P18", "cannot determine type of empty array");
+    }
+    SqlType type = Coercion.resultType(elements, "ARRAY");
+    return new Scalar.ArrayOf(type.array(), coercion.implicit(elements, type));
+  }
+
+  private Expr choice(Node.Case node) {
+    List<Expr> conditions = new ArrayList<>();
+    List<Expr> results = new ArrayList<>();
+    for (Node when : node.conditions()) {
+      conditions.add(
+          node.operand() == null
+              ? condition(when, "CASE/WHEN")
+              : compare(Comparison.EQUAL, coercion.resolved(bind(node.operand())), bind(when)));
+      results.add(bind(node.results().get(results.size())));
+    }
+    // PostgreSQL looks at ELSE first when it chooses the type.
+    results.addFirst(bind(Objects.requireNonNullElse(node.otherwise(), new Node.Literal(null))));
+    SqlType type = Coercion.resultType(results, "CASE");
+    List<Expr> operands = new ArrayList<>();
+    for (int i = 0; i < conditions.size(); i++) {
+      operands.add(conditions.get(i));
+      operands.add(coercion.implicit(results.get(i + 1), type));
+    }
+    operands.add(coercion.implicit(results.getFirst(), type));
+    return new Scalar.Case(type, operands);
+  }
+
+  private Expr call(Node.FunctionCall node) {
+    Aggregate.Kind kind = Aggregate.Kind.named(node.name());
+    if (kind == null) {
+      Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve();
+      if (node.distinct()) {
+        throw Errors.of("42809", "DISTINCT specified, but %s is not an aggregate", node.name());
+      }
+      return call;
+    }
+    boolean countsRows =
+        kind == Aggregate.Kind.COUNT && node.arguments().equals(List.of(new Node.Star(null)));
+    List<Expr> arguments =
+        new Binder(compilation, scope, "another aggregate's argument")
+            .bindAll(countsRows ? List.of(new Node.Literal(true)) : node.arguments());
+    BitSet slots = Expr.slotsOf(arguments);
+    if (!slots.isEmpty() && slots.stream().allMatch(slot -> scope.ownerOf(slot) == null)) {
+      throw Errors.unsupported("an aggregate of an enclosing query's columns");
+    }
+    if (aggregates == null) {
+      throw Errors.of("42803", "aggregate functions are not allowed in %s", clause);
+    }
+    Expr argument = new Functions(compilation, node.name(), arguments).aggregated(kind);
+    for (Aggregate earlier : aggregates) {
+      if (earlier.kind() == kind
+          && earlier.distinct() == node.distinct()
+          && earlier.argument().equals(argument)) {
+        return earlier.result();
+      }
+    }
+    Expr.Slot result = new Expr.Slot(compilation.newSlots(1), kind.resultType(argument.type()));
+    aggregates.add(new Aggregate(kind, node.distinct(), argument, result));
+    Errors.checkListLength(aggregates.size());
+    return result;
+  }
+
+  private Expr subquery(Node.Subquery node) {
+    int openRelations = compilation.openRelations;
+    Scope inner = new Scope(scope);
+    Selection selection = new SelectPlanner(compilation, inner, node.select()).plan(List.of());
+    compilation.openRelations = openRelations;
+    SqlType type = SqlType.BOOLEAN;
+    if (node.use() == Use.EXISTS) {
+      selection = selection.forExistence();
+    } else {
+      if (selection.columns().size() > 1) {
+        throw Errors.syntax("subquery must return only one column");
+      }
+      SqlType column = selection.columns().getFirst().type();
+      type = node.use() == Use.ROWS ? column.array() : column;
+    }
+    return new Scalar.Subquery(selection, node.use(), type, inner.outerReferences());
+  }
+}

@@ -1,0 +1,117 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.sql.Errors;
+import tidemark.sql.Limits;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Program;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.TableScan;
+
+/** What is gathered while one statement is planned: its parameters, slots, scans and traits. */
+public final class Compilation {
+  /** A construct such as {@code BETWEEN} repeats its operand, so nesting can multiply the work. */
+  private static final int MAX_EXPRESSIONS = 2 * Limits.STATEMENT_TOKENS;
+
+  final Catalog catalog;
+  final Coercion coercion = new Coercion(this);
+  boolean usesTimeZone;
+  boolean isVolatile;
+  boolean usesSession;
+
+  /** The relations whose scans may be open around the expression that is being bound. */
+  int openRelations;
+
+  private final List<SqlType> parameterTypes;
+  private final BitSet usedParameters = new BitSet();
+  private final Map<Expr, Expr> hoisted = new HashMap<>();
+  private final List<Program.Dependency> dependencies = new ArrayList<>();
+  private final List<TableScan> scans = new ArrayList<>();
+  private int slotCount;
+  private int expressionCount;
+
+  Compilation(Catalog catalog, List<SqlType> declaredTypes) {
+    this.catalog = catalog;
+    this.parameterTypes = new ArrayList<>(declaredTypes);
+  }
+
+  Expr parameter(int index) {
+    while (parameterTypes.size() <= index) {
+      parameterTypes.add(SqlType.UNKNOWN);
+    }
+    usedParameters.set(index);
+    return new Expr.Argument(index, parameterTypes.get(index));
+  }
+
+  Expr inferParameter(int index, SqlType type) {
+    SqlType earlier = parameterTypes.set(index, type);
+    if (earlier != SqlType.UNKNOWN && earlier != type) {
+      throw Errors.of("42P08", "inconsistent types deduced for parameter $%d", index + 1);
+    }
+    return new Expr.Argument(index, type);
+  }
+
+  public int newSlots(int count) {
+    slotCount += count;
+    return slotCount - count;
+  }
+
+  Relation relation(Table table, String alias) {
+    List<ResultColumn> columns = table.columns().stream().map(ResultColumn::of).toList();
+    return new Relation(alias, newSlots(columns.size() + 1), columns, table, null);
+  }
+
+  /** Numbers a scan. */
+  int addDependency(Program.Dependency dependency) {
+    dependencies.add(dependency);
+    return dependencies.size() - 1;
+  }
+
+  void addScan(TableScan scan) {
+    scans.add(scan);
+  }
+
+  /** Subqueries' scans first, then each query's in the order in which it joins them. */
+  List<TableScan> scans() {
+    return scans;
+  }
+
+  void countExpression() {
+    if (++expressionCount > MAX_EXPRESSIONS) {
+      throw new SqlException("54001", "statement is too complex");
+    }
+  }
+
+  /** Arranges that an expression which is the same for every row is evaluated once. */
+  Expr hoist(Expr expression) {
+    boolean isLeaf = expression.operands().isEmpty() && !(expression instanceof Scalar.Subquery);
+    if (isLeaf
+        || expression instanceof Expr.Once
+        || expression.depends(Expr.ON_ROW | Expr.ON_CHANCE)) {
+      return expression;
+    }
+    return hoisted.computeIfAbsent(expression, _ -> new Expr.Once(newSlots(1), expression));
+  }
+
+  Program finish() {
+    for (int i = 0; i < parameterTypes.size(); i++) {
+      if (parameterTypes.get(i) == SqlType.UNKNOWN) {
+        if (!usedParameters.get(i)) {
+          throw Errors.of("42P18", "could not determine data type of parameter $%d", i + 1);
+        }
+        parameterTypes.set(i, SqlType.TEXT);
+      }
+    }
+    return new Program(List.copyOf(parameterTypes), slotCount, List.copyOf(dependencies));
+  }
+}

@@ -1,0 +1,219 @@
+package tidemark.sql.plan;
+
+import static tidemark.core.SqlType.BOOLEAN;
+import static tidemark.core.SqlType.DOUBLE;
+import static tidemark.core.SqlType.INTEGER;
+import static tidemark.core.SqlType.NUMERIC;
+import static tidemark.core.SqlType.TEXT;
+import static tidemark.core.SqlType.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import tidemark.core.Casts;
+import tidemark.core.Comparisons;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.sql.Comparison;
+import tidemark.sql.Errors;
+import tidemark.sql.SessionFunctions.Name;
+import tidemark.sql.catalog.DeclaredType;
+import tidemark.sql.exec.Aggregate;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Operation.Binary;
+import tidemark.sql.exec.Operation.Unary;
+import tidemark.sql.exec.Scalar;
+
+/** Resolves one call of a function, by its name and the types of its arguments. */
+final class Functions {
+  private final Compilation compilation;
+  private final Coercion coercion;
+  private final String name;
+  private final List<Expr> arguments;
+
+  Functions(Compilation compilation, String name, List<Expr> arguments) {
+    this.compilation = compilation;
+    this.coercion = compilation.coercion;
+    this.name = name;
+    this.arguments = arguments;
+  }
+
+  Expr resolve() {
+    return switch (name) {
+      case "coalesce" -> {
+        SqlType type = commonType();
+        yield new Scalar.Coalesce(type, coercion.implicit(arguments, type));
+      }
+      case "greatest" -> extreme(Comparison.GREATER);
+      case "least" -> extreme(Comparison.LESS);
+      case "nullif" -> nullIf();
+      case "lower" -> Unary.LOWER.of(TEXT, only(TEXT));
+      case "upper" -> Unary.UPPER.of(TEXT, only(TEXT));
+      case "length", "char_length", "character_length" -> length();
+      case "abs" -> {
+        SqlType type = firstType().isNumber() ? firstType() : DOUBLE;
+        yield Unary.ABS.of(type, only(type));
+      }
+      case "round" -> arguments.size() == 2 ? roundToScale() : toWhole(Unary.ROUND);
+      case "floor" -> toWhole(Unary.FLOOR);
+      case "ceil", "ceiling" -> toWhole(Unary.CEILING);
+      case "now", "current_timestamp", "transaction_timestamp" -> now(SqlType.TIMESTAMPTZ);
+      case "localtimestamp" -> now(SqlType.TIMESTAMP);
+      case "current_date" -> now(SqlType.DATE);
+      case "gen_random_uuid" -> {
+        taking();
+        compilation.isVolatile = true;
+        yield new Scalar.RandomUuid();
+      }
+      case "current_setting" ->
+          session(
+              Name.CURRENT_SETTING, arguments.size() == 2 ? taking(TEXT, BOOLEAN) : taking(TEXT));
+      case "set_config" -> session(Name.SET_CONFIG, taking(TEXT, TEXT, BOOLEAN));
+      case "tidemark.use_token" -> session(Name.USE_TOKEN, List.of(tokenText()));
+      case "version" -> session(Name.VERSION, taking());
+      case "current_schema" -> session(Name.CURRENT_SCHEMA, taking());
+      case "current_database", "current_catalog" -> session(Name.CURRENT_DATABASE, taking());
+      case "current_user", "session_user", "current_role", "user" ->
+          session(Name.CURRENT_USER, taking());
+      case "pg_backend_pid" -> session(Name.PG_BACKEND_PID, taking());
+      default -> throw Errors.unsupported("function " + name);
+    };
+  }
+
+  /** The argument of an aggregate, in the type that it is aggregated in. */
+  Expr aggregated(Aggregate.Kind kind) {
+    if (kind == Aggregate.Kind.COUNT && arguments.isEmpty()) {
+      throw Errors.of("42809", "count(*) must be used to call a parameterless aggregate function");
+    }
+    SqlType type = firstType();
+    boolean adds = kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG;
+    if (adds && type == UNKNOWN && arguments.size() == 1) {
+      throw Errors.of("42725", "function %s(unknown) is not unique", name);
+    }
+    boolean accepted =
+        adds
+            ? type.isNumber()
+            : kind == Aggregate.Kind.COUNT || (type != BOOLEAN && type != SqlType.UUID);
+    if (!accepted) {
+      throw noSuchFunction();
+    }
+    arguments.forEach(Coercion::requireComparable);
+    return only(type == UNKNOWN || type == SqlType.NAME ? TEXT : type);
+  }
+
+  /** The arguments of {@code generate_series}: its start, stop and step, all of one type. */
+  List<Expr> series() {
+    SqlType type = INTEGER;
+    for (Expr argument : arguments) {
+      if (!argument.type().isInteger() && argument.type() != UNKNOWN) {
+        throw Errors.unsupported("generate_series of type " + argument.type().sqlName());
+      }
+      type = argument.type() == SqlType.BIGINT ? SqlType.BIGINT : type;
+    }
+    List<Expr> bounds = arguments.size() == 2 ? taking(type, type) : taking(type, type, type);
+    Expr step = bounds.size() == 3 ? bounds.getLast() : new Expr.Constant(1L, type);
+    return List.of(coercion.explicit(bounds.get(0), DeclaredType.of(type)), bounds.get(1), step);
+  }
+
+  private Expr extreme(Comparison beats) {
+    SqlType type = commonType();
+    arguments.forEach(Coercion::requireComparable);
+    return new Scalar.Extreme(beats, type, coercion.implicit(arguments, type));
+  }
+
+  private Expr nullIf() {
+    if (arguments.size() != 2) {
+      throw Errors.syntax("NULLIF takes two arguments");
+    }
+    SqlType first = firstType();
+    SqlType type = Coercion.operandType(first, "=", arguments.getLast().type());
+    if (first.isTemporal() && first != type) {
+      throw Errors.unsupported("NULLIF of two different date and time types");
+    }
+    if (type == SqlType.BPCHAR
+        || (first != type && (first.isParameterText() || type == SqlType.NAME))) {
+      throw Errors.unsupported("NULLIF of type character or name");
+    }
+    List<Expr> sides = coercion.implicit(arguments, type);
+    boolean keepsType = first.isInteger() && type.isInteger();
+    return new Scalar.NullIf(keepsType ? first : type, sides.getFirst(), sides.getLast());
+  }
+
+  private Expr length() {
+    if (name.equals("length") && arguments.size() == 2 && firstType() == UNKNOWN) {
+      throw Errors.unsupported("the length of bytes in an encoding");
+    }
+    return Unary.LENGTH.of(INTEGER, only(TEXT));
+  }
+
+  private Expr roundToScale() {
+    List<Expr> typed = taking(NUMERIC, INTEGER);
+    return Binary.ROUND.of(NUMERIC, typed.getFirst(), typed.getLast());
+  }
+
+  private Expr toWhole(Unary function) {
+    SqlType type = firstType() == NUMERIC ? NUMERIC : DOUBLE;
+    return function.of(type, only(type));
+  }
+
+  private Expr now(SqlType type) {
+    taking();
+    compilation.isVolatile = true;
+    return coercion.explicit(new Scalar.Now(), DeclaredType.of(type));
+  }
+
+  /** A token is a number, so a driver may well send it as one. */
+  private Expr tokenText() {
+    return firstType().isInteger()
+        ? coercion.explicit(only(SqlType.BIGINT), DeclaredType.of(TEXT))
+        : only(TEXT);
+  }
+
+  private Expr session(Name function, List<Expr> typed) {
+    compilation.usesSession = true;
+    compilation.isVolatile = true;
+    SqlType type =
+        switch (function) {
+          case PG_BACKEND_PID -> INTEGER;
+          case CURRENT_SCHEMA, CURRENT_DATABASE, CURRENT_USER -> SqlType.NAME;
+          default -> TEXT;
+        };
+    return new Scalar.SessionCall(function, type, typed);
+  }
+
+  private SqlType commonType() {
+    if (arguments.isEmpty()) {
+      throw Errors.syntaxNear("syntax error", ")");
+    }
+    return Coercion.resultType(arguments, Comparisons.upper(name));
+  }
+
+  private SqlType firstType() {
+    return arguments.isEmpty() ? UNKNOWN : arguments.getFirst().type();
+  }
+
+  private Expr only(SqlType type) {
+    return taking(type).getFirst();
+  }
+
+  /** The arguments, converted to a signature that they must fit. */
+  private List<Expr> taking(SqlType... signature) {
+    if (arguments.size() != signature.length) {
+      throw noSuchFunction();
+    }
+    List<Expr> typed = new ArrayList<>();
+    for (int i = 0; i < signature.length; i++) {
+      if (!Casts.isImplicit(arguments.get(i).type(), signature[i])) {
+        throw noSuchFunction();
+      }
+      typed.add(coercion.implicit(arguments.get(i), signature[i]));
+    }
+    return typed;
+  }
+
+  private SqlException noSuchFunction() {
+    String types =
+        arguments.stream().map(each -> each.type().sqlName()).collect(Collectors.joining(", "));
+    return Errors.of("42883", "function %s(%s) does not exist", name, types);
+  }
+}

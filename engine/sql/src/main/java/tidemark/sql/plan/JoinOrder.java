@@ -1,0 +1,268 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.Comparison;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.exec.Access;
+import tidemark.sql.exec.Access.ColumnOrder;
+import tidemark.sql.exec.Condition;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.Restriction;
+import tidemark.sql.exec.SortKey;
+
+/**
+ * Chooses the order of a query's relations and the way into each. It tries several relations as the
+ * driver, adds the cheapest next one until none is left, and takes the cheapest of those orders.
+ * Its guesses depend on the catalog alone.
+ */
+final class JoinOrder {
+  private static final int DRIVERS_TRIED = 6;
+  private static final double UNINDEXED_ROWS = 100;
+  private static final double ROWS_PER_HASH_KEY = 10;
+  private static final double KEPT_BY_CONDITION = 0.5;
+
+  /** The share of its rows that a scan is guessed to read, if its order lets a LIMIT stop it. */
+  private static final double READ_BEFORE_LIMIT = 0.01;
+
+  /** A tie goes to the plan that needs no sort. */
+  private static final double WITHOUT_SORT = 0.9;
+
+  /**
+   * A relation of the query.
+   *
+   * @param leftOn the conditions of its {@code LEFT JOIN}, or null if its join is an inner one
+   */
+  record Input(Relation relation, @Nullable List<Expr> leftOn) {}
+
+  /** A term of the {@code ORDER BY}. */
+  record Term(Expr value, SortKey key) {}
+
+  /**
+   * How one relation is joined to those before it.
+   *
+   * @param conditions what its rows must meet to be joined
+   * @param afterNulls what is tested once a left join has supplied its nulls
+   * @param access null if it is not a table
+   * @param hashed whether it is read once and hashed, because no index serves the join
+   * @param ordered whether, as the driver, it gives the order that is wanted
+   */
+  record Step(
+      Input input,
+      List<Expr> conditions,
+      List<Expr> afterNulls,
+      @Nullable Access access,
+      boolean hashed,
+      boolean ordered,
+      boolean descending,
+      double cost,
+      double rowsOut) {}
+
+  private final List<Input> inputs;
+  private final List<Expr> where;
+  private final List<Term> order;
+  private final boolean stopsEarly;
+  private final IdentityHashMap<Expr, Long> usedInputs = new IdentityHashMap<>();
+  private final List<List<Restriction>> restrictions = new ArrayList<>();
+
+  /**
+   * Sets the problem.
+   *
+   * @param where the conditions of {@code WHERE} and of the inner joins
+   * @param stopsEarly whether rows in the wanted order would let a LIMIT end the query
+   */
+  JoinOrder(List<Input> inputs, List<Expr> where, List<Term> order, boolean stopsEarly) {
+    this.inputs = inputs;
+    this.where = where;
+    this.order = order;
+    this.stopsEarly = stopsEarly;
+    for (Input input : inputs) {
+      List<Restriction> found = new ArrayList<>();
+      for (Expr condition : Objects.requireNonNullElse(input.leftOn, where)) {
+        found.addAll(Restriction.of(condition, input.relation));
+      }
+      restrictions.add(found);
+    }
+  }
+
+  List<Step> choose() {
+    List<Step> best = List.of();
+    double bestCost = 0;
+    List<Integer> drivers =
+        IntStream.range(0, inputs.size())
+            .filter(i -> inputs.get(i).leftOn == null)
+            .boxed()
+            .sorted(Comparator.comparingDouble(i -> step(i, 0, 1).cost))
+            .limit(DRIVERS_TRIED)
+            .toList();
+    for (int driver : drivers) {
+      List<Step> steps = orderFrom(driver);
+      double cost = steps.stream().mapToDouble(Step::cost).sum() * share(steps.getFirst().ordered);
+      if (best.isEmpty() || cost < bestCost) {
+        best = steps;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  /** The inputs whose columns an expression uses, a bit each. */
+  long inputsOf(Expr expression) {
+    return usedInputs.computeIfAbsent(
+        expression,
+        _ -> {
+          BitSet slots = Expr.slotsOf(List.of(expression));
+          long used = 0;
+          for (int i = 0; i < inputs.size(); i++) {
+            used |= inputs.get(i).relation.columnsAmong(slots).isEmpty() ? 0 : 1L << i;
+          }
+          return used;
+        });
+  }
+
+  /** The two sides of an equality that a hash join can use, the input's own first; else none. */
+  List<Expr> hashSides(Expr condition, Input input) {
+    long own = bit(input);
+    if (condition instanceof Condition.Compare compare
+        && compare.comparison() == Comparison.EQUAL
+        && !condition.depends(Expr.ON_CHANCE)) {
+      for (List<Expr> sides : List.of(compare.operands(), compare.operands().reversed())) {
+        long other = inputsOf(sides.getLast());
+        if (inputsOf(sides.getFirst()) == own && other != 0 && (other & own) == 0) {
+          return sides;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Whether a condition can be tested on an input's row before it is joined. */
+  boolean isLocal(Expr condition, Input input) {
+    return (inputsOf(condition) & ~bit(input)) == 0;
+  }
+
+  private long bit(Input input) {
+    int position = 0;
+    while (inputs.get(position).relation.firstSlot() != input.relation.firstSlot()) {
+      position++;
+    }
+    return 1L << position;
+  }
+
+  private List<Step> orderFrom(int driver) {
+    List<Step> steps = new ArrayList<>(List.of(step(driver, 0, 1)));
+    long placed = 1L << driver;
+    while (steps.size() < inputs.size()) {
+      Step best = null;
+      for (int next = 0; next < inputs.size(); next++) {
+        if ((placed >> next & 1) == 0 && isReady(next, placed)) {
+          Step step = step(next, placed, steps.getLast().rowsOut);
+          best = best == null || step.cost < best.cost ? step : best;
+        }
+      }
+      steps.add(Objects.requireNonNull(best));
+      placed |= bit(best.input);
+    }
+    return steps;
+  }
+
+  /** A left join must follow all that its condition uses. */
+  private boolean isReady(int input, long placed) {
+    List<Expr> on = inputs.get(input).leftOn;
+    return on == null || on.stream().allMatch(each -> isCovered(each, placed | 1L << input));
+  }
+
+  private boolean isCovered(Expr expression, long available) {
+    return (inputsOf(expression) & ~available) == 0;
+  }
+
+  private Step step(int position, long placed, double rowsIn) {
+    Input input = inputs.get(position);
+    long now = placed | 1L << position;
+    List<Expr> newlyCovered =
+        where.stream()
+            .filter(each -> isCovered(each, now) && (placed == 0 || !isCovered(each, placed)))
+            .toList();
+    List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
+    List<Expr> afterNulls = input.leftOn == null ? List.of() : newlyCovered;
+    List<ColumnOrder> wanted = placed == 0 ? columnOrder(input.relation) : List.of();
+    Access access = bestAccess(position, placed, wanted);
+    double rows = access == null ? UNINDEXED_ROWS : access.rows();
+    List<Restriction> used = access == null ? List.of() : access.restrictions();
+    boolean hashed = placed != 0 && used.stream().allMatch(each -> inputsOf(each.value()) == 0);
+    double matches = rows;
+    if (hashed && conditions.stream().anyMatch(each -> !hashSides(each, input).isEmpty())) {
+      matches = Math.min(rows, ROWS_PER_HASH_KEY);
+    }
+    double cost = (hashed ? rows : 0) + rowsIn * matches;
+    double kept = conditions.size() > used.size() ? KEPT_BY_CONDITION : 1;
+    boolean forwards = gives(access, wanted, false);
+    boolean backwards = !forwards && gives(access, wanted, true);
+    return new Step(
+        input,
+        conditions,
+        afterNulls,
+        access,
+        hashed,
+        forwards || backwards,
+        backwards,
+        cost,
+        Math.max(1, rowsIn * matches * kept));
+  }
+
+  private @Nullable Access bestAccess(int position, long placed, List<ColumnOrder> wanted) {
+    Table table = inputs.get(position).relation.table();
+    if (table == null) {
+      return null;
+    }
+    List<Restriction> usable =
+        restrictions.get(position).stream()
+            .filter(each -> isCovered(each.condition(), placed | 1L << position))
+            .toList();
+    Access best = null;
+    double bestCost = 0;
+    for (Index index : table.indexes()) {
+      Access access = new Access(table, index, usable);
+      boolean ordered = gives(access, wanted, false) || gives(access, wanted, true);
+      double cost = Math.max(1, access.rows() * share(ordered));
+      if (best == null || cost < bestCost || (cost == bestCost && access.rows() < best.rows())) {
+        best = access;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private double share(boolean ordered) {
+    if (!ordered) {
+      return 1;
+    }
+    return stopsEarly ? READ_BEFORE_LIMIT : WITHOUT_SORT;
+  }
+
+  private static boolean gives(
+      @Nullable Access access, List<ColumnOrder> wanted, boolean descending) {
+    return access != null && !wanted.isEmpty() && access.gives(wanted, descending);
+  }
+
+  /** The wanted order as columns of one relation, or nothing if it is not just that. */
+  private List<ColumnOrder> columnOrder(Relation relation) {
+    List<ColumnOrder> columns = new ArrayList<>();
+    for (Term term : order) {
+      if (!(term.value instanceof Expr.Slot slot) || !relation.hasSlot(slot.index())) {
+        return List.of();
+      }
+      int column = slot.index() - relation.firstSlot();
+      columns.add(new ColumnOrder(column, term.key.descending(), term.key.nullsFirst()));
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,194 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.exec.Access;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.HashedRows;
+import tidemark.sql.exec.Program;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.Restriction;
+import tidemark.sql.exec.RowLoader;
+import tidemark.sql.exec.SavedSlots;
+import tidemark.sql.exec.Source;
+import tidemark.sql.exec.TableScan;
+import tidemark.sql.plan.JoinOrder.Step;
+
+/** Builds the sources of a chosen join order, and says what each of their scans depends on. */
+final class JoinPlan {
+  private final Compilation compilation;
+  private final JoinOrder order;
+  private final List<Step> steps;
+  private final List<Source> sources = new ArrayList<>();
+
+  /** The slots that must be filled for a row that a scan keeps. */
+  private final BitSet needed;
+
+  /** Those, and the slots of conditions that ranges settle or that discard rows. */
+  private final BitSet used;
+
+  /**
+   * Plans a join.
+   *
+   * @param outputs the slots that the rest of the statement reads
+   * @param summed further slots, which need no decoding where {@link #underCursor} finds them
+   */
+  JoinPlan(Compilation compilation, JoinOrder order, BitSet outputs, BitSet summed) {
+    this.compilation = compilation;
+    this.order = order;
+    steps = order.choose();
+    needed = (BitSet) outputs.clone();
+    used = (BitSet) outputs.clone();
+    for (Step step : steps) {
+      BitSet tested = Expr.slotsOf(step.conditions());
+      used.or(tested);
+      if (!step.hashed()) {
+        tested.andNot(step.input().relation().slots());
+      }
+      needed.or(tested);
+      needed.or(Expr.slotsOf(step.afterNulls()));
+    }
+    summed.stream().filter(slot -> underCursor(slot) == null).forEach(needed::set);
+    used.or(summed);
+    used.or(needed);
+    for (int i = 0; i < steps.size(); i++) {
+      Step next = i + 1 < steps.size() ? steps.get(i + 1) : null;
+      sources.add(build(steps.get(i), next == null || next.hashed() ? null : next.access()));
+    }
+  }
+
+  Relation driver() {
+    return steps.getFirst().input().relation();
+  }
+
+  /** The table of a slot, if its scan's cursor is on the current row of every joined row. */
+  @Nullable Relation underCursor(int slot) {
+    for (Step step : steps) {
+      if (step.input().relation().hasSlot(slot)
+          && step.access() != null
+          && !step.hashed()
+          && step.input().leftOn() == null) {
+        return step.input().relation();
+      }
+    }
+    return null;
+  }
+
+  /** Whether the rows come in the order that was wanted. */
+  boolean isOrdered() {
+    return steps.getFirst().ordered();
+  }
+
+  /** The driver's rows, then what is joined to them. */
+  List<Source> sources() {
+    return sources;
+  }
+
+  Source joined() {
+    return joinedTo(sources.getFirst());
+  }
+
+  /** The join, with other rows in place of the driver's. */
+  Source joinedTo(Source driving) {
+    Source joined = driving;
+    for (int i = 1; i < sources.size(); i++) {
+      joined = joined.join(sources.get(i));
+    }
+    return joined;
+  }
+
+  /**
+   * Whether a table drives it with several rows, and the statement reads nothing else but ranges
+   * for one of those rows at a time.
+   */
+  boolean readsAllPerDrivingRow() {
+    return sources.getFirst() instanceof TableScan driver
+        && !(driver.access().isLookUp() && driver.access().hasOneRange())
+        && compilation.scans().size() == steps.size()
+        && steps.stream().allMatch(step -> step.access() != null && !step.hashed());
+  }
+
+  private Source build(Step step, @Nullable Access next) {
+    Source source = step.hashed() ? hashed(step) : read(step, step.conditions(), next);
+    if (step.input().leftOn() != null) {
+      source = source.orNulls(step.input().relation());
+    }
+    return source.filtered(step.afterNulls());
+  }
+
+  private Source hashed(Step step) {
+    List<Expr> local = new ArrayList<>();
+    List<Expr> keys = new ArrayList<>();
+    List<Expr> probes = new ArrayList<>();
+    List<Expr> rest = new ArrayList<>();
+    for (Expr condition : step.conditions()) {
+      List<Expr> sides = order.hashSides(condition, step.input());
+      if (!sides.isEmpty()) {
+        keys.add(sides.getFirst());
+        probes.add(sides.getLast());
+      } else {
+        (order.isLocal(condition, step.input()) ? local : rest).add(condition);
+      }
+    }
+    BitSet carried = step.input().relation().slots();
+    carried.and(needed);
+    return new HashedRows(
+        read(step, local, null),
+        keys.toArray(Expr[]::new),
+        probes.toArray(Expr[]::new),
+        rest.toArray(Expr[]::new),
+        SavedSlots.of(carried));
+  }
+
+  private Source read(Step step, List<Expr> conditions, @Nullable Access next) {
+    Relation relation = step.input().relation();
+    Access access = step.access();
+    if (access == null) {
+      return Objects.requireNonNull(relation.source()).needing(used).filtered(conditions);
+    }
+    List<Expr> unsettled = new ArrayList<>(rangesFirst(conditions, access));
+    access.restrictions().stream()
+        .filter(Restriction::exact)
+        .forEach(settled -> unsettled.remove(settled.condition()));
+    int number = compilation.addDependency(dependency(relation, access, conditions));
+    TableScan scan =
+        new TableScan(number, relation, access, step.descending(), unsettled, needed, next);
+    compilation.addScan(scan);
+    return scan;
+  }
+
+  /**
+   * The conditions in the order in which a scan in effect applies them. Testing a row outside its
+   * ranges in this order cannot raise an error that the scan would not.
+   */
+  static List<Expr> rangesFirst(List<Expr> conditions, Access access) {
+    Set<Expr> ordered = new LinkedHashSet<>();
+    access.restrictions().forEach(restriction -> ordered.add(restriction.condition()));
+    ordered.addAll(conditions);
+    return List.copyOf(ordered);
+  }
+
+  private Program.Dependency dependency(Relation relation, Access access, List<Expr> conditions) {
+    List<Expr> own = new ArrayList<>();
+    for (Expr condition : rangesFirst(conditions, access)) {
+      BitSet foreign = Expr.slotsOf(List.of(condition));
+      foreign.andNot(relation.slots());
+      if (foreign.isEmpty() && !condition.depends(Expr.ON_TABLES | Expr.ON_CHANCE)) {
+        own.add(condition);
+      }
+    }
+    // The key's columns count even if nothing reads them, since they decide the order of the rows.
+    BitSet columns = relation.columnsAmong(used);
+    access.keyColumns().forEach(columns::set);
+    return new Program.Dependency(
+        columns.stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b),
+        own.toArray(Expr[]::new),
+        RowLoader.of(relation, Expr.slotsOf(own)));
+  }
+}

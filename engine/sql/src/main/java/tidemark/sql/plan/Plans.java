@@ -1,0 +1,79 @@
+package tidemark.sql.plan;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
+import tidemark.sql.Errors;
+import tidemark.sql.Names;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.syntax.Command;
+import tidemark.sql.syntax.Parser;
+import tidemark.sql.syntax.Statement;
+
+/** The plans of one catalog. It is bounded, and safe for any thread. */
+public final class Plans {
+  private static final int CACHED_CHARS = 1 << 20;
+
+  private final Catalog catalog;
+  private final LoadingCache<Shape, Plan> cache;
+
+  public Plans(Catalog catalog) {
+    this.catalog = catalog;
+    this.cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHED_CHARS)
+            .weigher((Shape shape, Plan plan) -> shape.weight())
+            .build(shape -> compileAsSigned(shape, catalog));
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /**
+   * The plan of a shape, the same object for as long as it stays cached. Throws {@link
+   * Signature#mismatch} if the shape was signed under a catalog that reads it otherwise.
+   */
+  public Plan plan(Shape shape) {
+    return cache.get(shape);
+  }
+
+  /** The shape whose plan inserts one line of a load, with a parameter for each field. */
+  public static Shape shapeOf(Statement.CopyIn copy) {
+    String columns = copy.columns().isEmpty() ? "" : " (" + Names.quoteAll(copy.columns()) + ")";
+    return new Shape("COPY " + Names.quote(copy.table()) + columns + " FROM STDIN", List.of());
+  }
+
+  private static Plan compileAsSigned(Shape shape, Catalog catalog) {
+    Plan plan = compile(shape.unsigned(), catalog);
+    if (shape.signature() != Signature.NONE && shape.signature() != Signature.of(plan)) {
+      throw Signature.mismatch(catalog);
+    }
+    return plan;
+  }
+
+  private static Plan compile(Shape shape, Catalog catalog) {
+    Parser.Syntax syntax = Parser.parse(shape);
+    if (syntax.statement() instanceof Statement.CopyIn copy) {
+      return compile(copy.insert(catalog), catalog);
+    }
+    if (!(syntax.statement() instanceof Statement.Plannable statement)
+        || syntax.command() == null) {
+      throw Errors.unsupported("this statement outside a client's session");
+    }
+    Compilation compilation = new Compilation(catalog, shape.parameterTypes());
+    Plan plan =
+        switch (syntax.command()) {
+          case Command.Select select -> new QueryPlan(compilation, select, statement.kind());
+          case Command.Insert insert -> new InsertPlan(compilation, insert);
+          case Command.Modify modify -> new ModifyPlan(compilation, modify);
+          case Command.Ddl ddl -> new DefinitionPlan(ddl, shape.parameterTypes());
+        };
+    if (compilation.usesSession && statement.kind() != Statement.Kind.TABLELESS_SELECT) {
+      throw Errors.unsupported("a session function in a statement that names a table");
+    }
+    return plan;
+  }
+}

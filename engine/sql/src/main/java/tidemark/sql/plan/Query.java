@@ -1,0 +1,41 @@
+package tidemark.sql.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.RowSource;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.SessionFunctions;
+import tidemark.sql.patch.Ranker;
+
+/** A {@code SELECT}. */
+public non-sealed interface Query extends Plan {
+  /** Runs the query, and adds each range that it reads to {@code scanned}. */
+  ResultRows execute(Call call, RowSource source, List<Scanned> scanned);
+
+  /** Runs a query that reads no table, which alone may call the session's functions. */
+  ResultRows executeInSession(Call call, SessionFunctions session);
+
+  /** Another way to run it, whose results can be patched. Null unless that is possible and pays. */
+  @Nullable Ranker ranker();
+
+  ScanFilters filters(Call call);
+
+  /** The range that the call reads first, or null if it reads none. */
+  @Nullable KeyRange firstRange(Call call);
+
+  /** Whether it reads any table. */
+  boolean readsTables();
+
+  /** Whether the result depends on the time or on chance, and so may never be stored or shared. */
+  boolean isVolatile();
+
+  /** Whether the result's values, as opposed to their text, depend on the time zone. */
+  boolean usesTimeZone();
+
+  /** Whether it has {@code FOR UPDATE}, which makes its transaction one that writes. */
+  boolean locksRows();
+}

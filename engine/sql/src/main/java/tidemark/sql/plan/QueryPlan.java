@@ -1,0 +1,121 @@
+package tidemark.sql.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.sql.Call;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
+import tidemark.sql.RowSource;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.SessionFunctions;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Program;
+import tidemark.sql.exec.ResultWriter;
+import tidemark.sql.exec.Run;
+import tidemark.sql.exec.Selection;
+import tidemark.sql.exec.TableScan;
+import tidemark.sql.patch.Ranker;
+import tidemark.sql.syntax.Command;
+import tidemark.sql.syntax.Statement;
+
+/** A planned {@code SELECT} statement. */
+final class QueryPlan implements Query {
+  private final Selection selection;
+  private final Program program;
+  private final Statement.Kind kind;
+  private final boolean isVolatile;
+  private final boolean usesTimeZone;
+  private final @Nullable Ranker ranker;
+
+  /** The first scan whose ranges follow from the call alone. */
+  private final @Nullable TableScan leadingScan;
+
+  QueryPlan(Compilation compilation, Command.Select select, Statement.Kind kind) {
+    this.kind = kind;
+    SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
+    selection = planner.plan(List.of());
+    program = compilation.finish();
+    isVolatile = compilation.isVolatile;
+    usesTimeZone = compilation.usesTimeZone;
+    ranker = isVolatile ? null : planner.ranker(program);
+    leadingScan =
+        compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
+  }
+
+  @Override
+  public List<SqlType> parameterTypes() {
+    return program.parameterTypes();
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return selection.columns();
+  }
+
+  @Override
+  public ResultRows execute(Call call, RowSource source, List<Scanned> scanned) {
+    return execute(new Run(program, call, source, scanned));
+  }
+
+  @Override
+  public ResultRows executeInSession(Call call, SessionFunctions session) {
+    Run run = new Run(program, call);
+    run.useSession(session);
+    return execute(run);
+  }
+
+  @Override
+  public @Nullable Ranker ranker() {
+    return ranker;
+  }
+
+  @Override
+  public ScanFilters filters(Call call) {
+    return program.filters(call);
+  }
+
+  @Override
+  public @Nullable KeyRange firstRange(Call call) {
+    try {
+      return leadingScan == null ? null : leadingScan.firstRange(new Run(program, call));
+    } catch (SqlException _) {
+      // Running the query raises the same error, before it reads anything.
+      return null;
+    }
+  }
+
+  @Override
+  public boolean readsTables() {
+    return kind != Statement.Kind.TABLELESS_SELECT;
+  }
+
+  @Override
+  public boolean isVolatile() {
+    return isVolatile;
+  }
+
+  @Override
+  public boolean usesTimeZone() {
+    return usesTimeZone;
+  }
+
+  @Override
+  public boolean locksRows() {
+    return kind == Statement.Kind.SELECT_FOR_UPDATE;
+  }
+
+  private ResultRows execute(Run run) {
+    ResultWriter result = new ResultWriter(selection.columns().size());
+    selection.forEach(run, result);
+    return result.finish();
+  }
+
+  private static boolean isBoundByCall(TableScan scan) {
+    return scan.access().restrictions().stream()
+        .noneMatch(restriction -> restriction.value().depends(Expr.ON_ROW | Expr.ON_TABLES));
+  }
+}

@@ -1,0 +1,207 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.TypeModifier;
+import tidemark.sql.Errors;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.syntax.Node;
+
+/** The columns that an expression can name. */
+final class Scope {
+  /** A column under the name by which it can be used alone. */
+  record Field(String name, Expr value) {}
+
+  static final Set<String> SYSTEM_COLUMNS =
+      Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
+
+  /** PostgreSQL's own functions that take a whole row. */
+  private static final Pattern ROW_FUNCTIONS =
+      Pattern.compile(
+          "count|min|max|any_value|concat|\\w*(json|record|_agg)\\w*|(pg|num|quote)_\\w+");
+
+  private final @Nullable Scope outer;
+  private final Set<Expr> outerReferences;
+  private final List<Relation> relations = new ArrayList<>();
+  private final List<Field> fields = new ArrayList<>();
+
+  /** Relations that PostgreSQL has here and Tidemark lacks. */
+  private Set<String> lacking = Set.of();
+
+  /** A scope for a statement, or with an outer one, for a subquery. */
+  Scope(@Nullable Scope outer) {
+    this(outer, new LinkedHashSet<>());
+  }
+
+  private Scope(@Nullable Scope outer, Set<Expr> outerReferences) {
+    this.outer = outer;
+    this.outerReferences = outerReferences;
+  }
+
+  static Scope of(Relation... relations) {
+    Scope scope = new Scope(null);
+    for (Relation relation : relations) {
+      scope.add(relation);
+    }
+    return scope;
+  }
+
+  static Scope forReturning(Relation target) {
+    Scope scope = of(target);
+    scope.lacking = Set.of("old", "new");
+    return scope;
+  }
+
+  /** An empty scope of the same query, which sees the enclosing queries but not this scope. */
+  Scope sibling() {
+    return new Scope(outer, outerReferences);
+  }
+
+  void add(Relation relation) {
+    addRelation(relation);
+    fields.addAll(fieldsOf(relation));
+  }
+
+  void addAll(Scope other) {
+    other.relations.forEach(this::addRelation);
+    fields.addAll(other.fields);
+  }
+
+  /** Puts the columns of a {@code USING} clause first, in place of those that they merge. */
+  void merge(List<Field> merged) {
+    for (Field field : merged) {
+      fields.removeIf(existing -> existing.name.equals(field.name));
+    }
+    fields.addAll(0, merged);
+  }
+
+  List<Relation> relations() {
+    return relations;
+  }
+
+  /** The columns of enclosing queries that have been named so far. */
+  List<Expr> outerReferences() {
+    return List.copyOf(outerReferences);
+  }
+
+  /** The relation that has a slot, or null if the slot is not this scope's. */
+  @Nullable Relation ownerOf(int slot) {
+    return relations.stream().filter(relation -> relation.hasSlot(slot)).findFirst().orElse(null);
+  }
+
+  /** The modifier of the column that has a slot, here or in an enclosing query. */
+  TypeModifier modifierOf(int slot) {
+    Relation owner = ownerOf(slot);
+    if (owner != null) {
+      return owner.columns().get(slot - owner.firstSlot()).modifier();
+    }
+    return outer == null ? TypeModifier.NONE : outer.modifierOf(slot);
+  }
+
+  boolean hasColumn(String name) {
+    return fields.stream().anyMatch(field -> field.name.equals(name));
+  }
+
+  List<Field> expand(Node.Star star) {
+    if (star.relation() == null) {
+      if (relations.isEmpty()) {
+        throw Errors.syntax("SELECT * with no tables specified is not valid");
+      }
+      return fields;
+    }
+    Relation relation = find(star.relation());
+    if (relation != null) {
+      return fieldsOf(relation);
+    }
+    if (outer == null) {
+      throw missingRelation(star.relation());
+    }
+    List<Field> found = outer.expand(star);
+    found.forEach(field -> outerReferences.add(field.value));
+    return found;
+  }
+
+  Expr resolve(Node.ColumnName name) {
+    Expr column = lookUp(name);
+    if (column != null) {
+      return column;
+    }
+    if (name.relation() != null) {
+      throw missingRelation(name.relation());
+    }
+    if (canName(name.column())) {
+      throw Errors.unsupported("a whole row as a value");
+    }
+    throw Errors.of("42703", "column \"%s\" does not exist", name.column());
+  }
+
+  /** Searches from this scope outwards. */
+  private @Nullable Expr lookUp(Node.ColumnName name) {
+    String qualifier = name.relation();
+    Relation relation = qualifier == null ? null : find(qualifier);
+    if (qualifier == null || relation != null) {
+      List<Field> candidates = relation != null ? fieldsOf(relation) : fields;
+      List<Field> found = candidates.stream().filter(f -> f.name.equals(name.column())).toList();
+      if (found.size() > 1) {
+        throw Errors.of("42702", "column reference \"%s\" is ambiguous", name.column());
+      }
+      if (found.size() == 1) {
+        return found.getFirst().value;
+      }
+      if (SYSTEM_COLUMNS.contains(name.column()) && !relations.isEmpty()) {
+        throw Errors.unsupported("system column " + name.column());
+      }
+    }
+    if (relation != null) {
+      // PostgreSQL reads t.f as f(t) if t has no such column.
+      if (ROW_FUNCTIONS.matcher(name.column()).matches()) {
+        throw Errors.unsupported("a function written as a column");
+      }
+      throw Errors.of("42703", "column %s.%s does not exist", relation.alias(), name.column());
+    }
+    Expr column = outer == null ? null : outer.lookUp(name);
+    if (column != null) {
+      outerReferences.add(column);
+    }
+    return column;
+  }
+
+  private boolean canName(String alias) {
+    return find(alias) != null
+        || lacking.contains(alias)
+        || (outer != null && outer.canName(alias));
+  }
+
+  private void addRelation(Relation relation) {
+    if (find(relation.alias()) != null) {
+      throw Errors.of("42712", "table name \"%s\" specified more than once", relation.alias());
+    }
+    relations.add(relation);
+  }
+
+  private @Nullable Relation find(String alias) {
+    return relations.stream().filter(each -> each.alias().equals(alias)).findFirst().orElse(null);
+  }
+
+  private static List<Field> fieldsOf(Relation relation) {
+    List<Field> own = new ArrayList<>();
+    for (ResultColumn column : relation.columns()) {
+      own.add(new Field(column.name(), relation.slot(own.size())));
+    }
+    return own;
+  }
+
+  private SqlException missingRelation(String alias) {
+    if (canName(alias)) {
+      return Errors.unsupported(alias + " in RETURNING");
+    }
+    return Errors.of("42P01", "missing FROM-clause entry for table \"%s\"", alias);
+  }
+}

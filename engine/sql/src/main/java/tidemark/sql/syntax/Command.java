@@ -1,0 +1,117 @@
+package tidemark.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Column;
+
+/** A statement that is planned, as it was written. */
+public sealed interface Command {
+  record Select(
+      boolean distinct,
+      List<Item> items,
+      List<From> from,
+      @Nullable Node where,
+      List<Node> groupBy,
+      @Nullable Node having,
+      List<Sort> orderBy,
+      @Nullable Node limit,
+      @Nullable Node offset,
+      boolean locking)
+      implements Command {}
+
+  /** An entry of a select list or of {@code RETURNING}. */
+  record Item(Node node, @Nullable String alias) {}
+
+  record Sort(Node node, boolean descending, boolean nullsFirst) {}
+
+  /** How a relation is joined to those before it. */
+  enum Join {
+    /** It is the first, or follows a comma. */
+    NONE,
+    INNER,
+    LEFT
+  }
+
+  /** A relation of a {@code FROM} clause. Joins nest only to the left, so they make a list. */
+  record From(
+      Origin origin,
+      String alias,
+      List<String> columnAliases,
+      Join join,
+      @Nullable Node on,
+      List<String> using) {}
+
+  /** Where a relation's rows come from. */
+  sealed interface Origin {}
+
+  record NamedTable(String name) implements Origin {}
+
+  record DerivedTable(Select select) implements Origin {}
+
+  record GenerateSeries(List<Node> arguments) implements Origin {}
+
+  /** It has either rows or a query. {@code DEFAULT VALUES} is one empty row. */
+  record Insert(
+      String table,
+      String alias,
+      List<String> columns,
+      boolean overriding,
+      List<List<Node>> rows,
+      @Nullable Select query,
+      @Nullable OnConflict onConflict,
+      List<Item> returning)
+      implements Command {}
+
+  /** It has no assignments for {@code DO NOTHING}. */
+  record OnConflict(
+      List<String> columns,
+      @Nullable String constraint,
+      List<Assignment> assignments,
+      @Nullable Node where) {}
+
+  record Assignment(String column, Node value) {}
+
+  /** An {@code UPDATE}, or with no assignments, a {@code DELETE}. */
+  record Modify(
+      String table,
+      String alias,
+      List<Assignment> assignments,
+      @Nullable Node where,
+      List<Item> returning)
+      implements Command {}
+
+  /** A command that changes the catalog. */
+  sealed interface Ddl extends Command {}
+
+  record CreateTable(String table, boolean ifNotExists, List<Element> elements) implements Ddl {}
+
+  record AlterTable(
+      String table, boolean ifExists, List<DropConstraint> drops, List<Element> additions)
+      implements Ddl {}
+
+  record DropConstraint(String name, boolean ifExists) {}
+
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      String table,
+      List<String> columns,
+      boolean unique)
+      implements Ddl {}
+
+  record Drop(boolean indexes, List<String> names, boolean ifExists) implements Ddl {}
+
+  record Truncate(List<String> tables, boolean restartIdentity) implements Ddl {}
+
+  /** A part of a table's definition. */
+  sealed interface Element {}
+
+  /** A column, which has no default or sequence yet, with what is written beside it. */
+  record NewColumn(
+      Column column, @Nullable String defaultSql, boolean ifNotExists, List<Element> constraints)
+      implements Element {}
+
+  record NewKey(@Nullable String name, boolean primary, List<String> columns) implements Element {}
+
+  record NewCheck(@Nullable String name, String sql) implements Element {}
+}

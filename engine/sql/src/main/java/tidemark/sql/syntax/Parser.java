@@ -1,0 +1,118 @@
+package tidemark.sql.syntax;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.Errors;
+import tidemark.sql.Limits;
+import tidemark.sql.Shape;
+import tidemark.sql.grammar.SqlGrammar;
+
+/** Runs the grammar, once for each shape. What it gives depends on the text alone. */
+public final class Parser {
+  private static final int CACHED_CHARS = 1 << 20;
+
+  /** The grammar passes through up to this many rules for each level of nesting. */
+  private static final int RULES_PER_LEVEL = 12;
+
+  private static final LoadingCache<Shape, Syntax> CACHE =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHED_CHARS)
+          .weigher((Shape shape, Syntax syntax) -> shape.weight())
+          .build(Parser::parseAfresh);
+
+  /** A statement, with its tree if it is one that is planned. */
+  public record Syntax(Statement statement, @Nullable Command command, Spelling spelling) {}
+
+  private Parser() {}
+
+  public static Syntax parse(Shape shape) {
+    return CACHE.get(shape);
+  }
+
+  /**
+   * Parses what a client sent.
+   *
+   * @param lifted whether its parameters stand for literals
+   */
+  public static Statement admit(Shape shape, boolean lifted) {
+    Syntax syntax = parse(shape);
+    syntax.spelling.require(lifted);
+    return syntax.statement;
+  }
+
+  /** Parses the text of a default or of a check. */
+  public static Node parseExpression(String sql) {
+    return new NodeBuilder(true).expression(run(sql, SqlGrammar::expression));
+  }
+
+  private static Syntax parseAfresh(Shape shape) {
+    SqlGrammar.StatementContext statement = run(shape.sql(), SqlGrammar::root).statement();
+    return new StatementBuilder(shape, new Spelling(statement, shape)).build(statement);
+  }
+
+  private static <T> T run(String sql, Function<SqlGrammar, T> rule) {
+    List<Token> tokens = Tokens.of(sql);
+    SqlGrammar grammar = new DepthLimitedGrammar(tokens);
+    grammar.removeErrorListeners();
+    grammar.setErrorHandler(new BailErrorStrategy());
+    grammar.getInterpreter().setPredictionMode(PredictionMode.SLL);
+    try {
+      return rule.apply(grammar);
+    } catch (ParseCancellationException e) {
+      RecognitionException cause = (RecognitionException) Objects.requireNonNull(e.getCause());
+      throw Rejections.explain(tokens, cause.getOffendingToken());
+    }
+  }
+
+  /** Fails before the recursive descent can exhaust the stack. */
+  private static final class DepthLimitedGrammar extends SqlGrammar {
+    private int depth;
+
+    DepthLimitedGrammar(List<Token> tokens) {
+      super(new CommonTokenStream(new ListTokenSource(tokens)));
+    }
+
+    @Override
+    public void enterRule(ParserRuleContext context, int state, int rule) {
+      descend();
+      super.enterRule(context, state, rule);
+    }
+
+    @Override
+    public void exitRule() {
+      depth--;
+      super.exitRule();
+    }
+
+    @Override
+    public void enterRecursionRule(ParserRuleContext context, int state, int rule, int precedence) {
+      descend();
+      super.enterRecursionRule(context, state, rule, precedence);
+    }
+
+    @Override
+    public void unrollRecursionContexts(ParserRuleContext parent) {
+      depth--;
+      super.unrollRecursionContexts(parent);
+    }
+
+    private void descend() {
+      if (++depth > Limits.NESTING * RULES_PER_LEVEL) {
+        throw Errors.tooDeep();
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package tidemark.sql;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.core.KeyRange;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.patch.Ranker;
+import tidemark.sql.patch.Ranking;
+import tidemark.sql.plan.Mutation;
+import tidemark.sql.plan.Query;
+
+/** What must hold for every statement. {@code -Dsql.seeds=N} runs more seeds. */
+class PropertiesTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("sql.seeds", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aWriteThatChangesAResultMatchesWhatItsQueryRead(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels database = filled(seed, true);
+    int changed = 0;
+    int spared = 0;
+    for (int i = 0; i < 100; i++) {
+      String query = random.query(false);
+      Observed before = Observed.of(database, query);
+      for (int j = 0; j < 15; j++) {
+        String write = random.smallWrite();
+        boolean hit = before.isHitBy(database, write);
+        Observed after = Observed.of(database, query);
+        boolean differs = !Arrays.equals(before.rows().bytes(), after.rows().bytes());
+        assertTrue(hit || !differs, () -> query + " missed " + write);
+        changed += differs ? 1 : 0;
+        spared += hit ? 0 : 1;
+        // As in a cache, a result that is spared keeps its first ranges.
+        before = hit ? after : before;
+      }
+    }
+    assertTrue(changed > 10 && spared > 750, changed + " changed, " + spared + " spared");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPatchedRankingHasTheRowsOfAWholeRun(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels database = filled(seed, true);
+    int changed = 0;
+    for (int ranked = 0; ranked < 40; ) {
+      Call call = database.call(random.query(false));
+      Query query = (Query) database.tables.plan(call.shape());
+      if (query.ranker() != null) {
+        changed += patchThroughWrites(database, call, query, random);
+        ranked++;
+      }
+    }
+    assertTrue(changed > 10, changed + " changed");
+  }
+
+  /** Gives how many patches changed the rows. */
+  private static int patchThroughWrites(
+      Hotels database, Call call, Query query, RandomStatements random) {
+    Ranker ranker = query.ranker();
+    List<Scanned> scanned = new ArrayList<>();
+    Ranking ranking = ranker.run(call, database.tables, scanned);
+    int changed = 0;
+    for (int i = 0; i < 30 && ranking != null; i++) {
+      ResultRows rows = ranking.rows();
+      assertArrayEquals(database.tables.execute(call).bytes(), rows.bytes(), call.shape().sql());
+      Set<byte[]> touched = new TreeSet<>(Arrays::compareUnsigned);
+      for (Observed.Hit hit :
+          new Observed(call, rows, scanned, query.filters(call))
+              .hitsOf(database, random.smallWrite())) {
+        touched.add(
+            hit.range().scan() == Ranker.DRIVING_SCAN ? hit.key() : hit.range().drivingKey());
+      }
+      ranking = ranker.patch(ranking, List.copyOf(touched), call, database.tables, scanned);
+      changed += ranking == null || Arrays.equals(ranking.rows().bytes(), rows.bytes()) ? 0 : 1;
+    }
+    return changed;
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void indexesAndLiftedLiteralsChangeNoResult(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels indexed = filled(seed, true);
+    Hotels plain = filled(seed, false);
+    int withRows = 0;
+    for (int i = 0; i < 200; i++) {
+      String query = random.query(true);
+      Call unlifted = new Call(new Shape(query, List.of()), new byte[0], plain.timeZone, 0);
+      List<List<Object>> expected = plain.tables.execute(unlifted).decode();
+      assertEquals(expected, indexed.tables.execute(indexed.call(query)).decode(), query);
+      withRows += expected.isEmpty() ? 0 : 1;
+    }
+    assertTrue(withRows > 40, withRows + " had rows");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRewriteDoesToEachRowWhatItsStatementDoes(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    for (int i = 0; i < 20; i++) {
+      Hotels database = filled(seed, true);
+      Table table = database.tables.catalog().requireTable("a");
+      KeyRange all = KeyRange.all(table.primaryKey().id());
+      String write = random.bulkWrite();
+      Call call = database.call(write);
+      RowRewrite rewrite = ((Mutation) database.tables.plan(call.shape())).asRewrite(call);
+      List<byte[]> expected = new ArrayList<>();
+      for (byte[] row : database.tables.entries(all).values()) {
+        boolean selected = rewrite.selects(row, 0, row.length);
+        for (Index index : table.indexes()) {
+          KeyRange own = KeyRange.prefix(index.id(), table.key(index, row, 0, row.length));
+          assertTrue(!selected || rewrite.maySelect(own), write);
+        }
+        expected.add(selected ? rewrite.rewrite(row, 0, row.length) : row);
+      }
+      expected.removeIf(Objects::isNull);
+      database.tables.execute(call);
+      assertArrayEquals(expected.toArray(), database.tables.entries(all).values().toArray(), write);
+    }
+  }
+
+  private static Hotels filled(long seed, boolean indexed) {
+    Hotels database = new Hotels();
+    database.timeZone = "Pacific/Auckland";
+    RandomStatements schemas = new RandomStatements(~seed);
+    RandomStatements rows = new RandomStatements(seed + 1_000_003);
+    for (String table : List.of("a", "b")) {
+      database.run(schemas.schema(table, indexed));
+      for (int key = 0; key < 20; key++) {
+        if (rows.usually()) {
+          database.run(rows.insert(table, key / 4, key % 4));
+        }
+      }
+    }
+    return database;
+  }
+}

@@ -1,0 +1,43 @@
+package tidemark.origin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * What a client's session needs from its node, be that a cache or a database replica. All calls and
+ * replies are on the node's scheduler thread, and a reply may come before the call returns. Every
+ * request is answered within five seconds, unless a live home is still running it. Those seconds
+ * include {@code waitedNanos}, which its statement has already spent on other requests.
+ */
+public interface Backend {
+  /** The node's newest catalog, or null if it may be behind the token. */
+  @Nullable Catalog catalogAt(long token);
+
+  /** A catalog that is as fresh as a read with this token and staleness would be. */
+  void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply);
+
+  /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
+  long nowMicros();
+
+  void read(Read read, long waitedNanos, Reply<ReadResult> reply);
+
+  /** A hint that these are about to be read, so that their waits for memory can overlap. */
+  default void expect(List<Call> reads) {}
+
+  /** Fails only with 53000 or 08007. A statement's own error is part of the outcome. */
+  void write(Write write, long waitedNanos, Reply<WriteOutcome> reply);
+
+  /** Lines that say how this node would answer a read: its ranges, partitions and what is held. */
+  List<String> explain(Call call);
+
+  /** Whether the node can answer reads now. */
+  boolean isReady();
+
+  /** What keeps the node from being ready, if that is known and an operator may have to act. */
+  default @Nullable String obstacle() {
+    return null;
+  }
+}

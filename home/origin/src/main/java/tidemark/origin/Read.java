@@ -1,0 +1,26 @@
+package tidemark.origin;
+
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.sql.Call;
+
+/**
+ * A client's read.
+ *
+ * @param token 0 for none
+ * @param pinnedTs the one snapshot that it must reflect, or 0 for any that is recent enough
+ */
+public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
+  public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
+
+  public boolean isPinnedBelow(long ts) {
+    return pinnedTs != 0 && pinnedTs < ts;
+  }
+
+  public static SqlException pinnedTooEarly() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the transaction's snapshot is older than this read may be; run the transaction again");
+  }
+}

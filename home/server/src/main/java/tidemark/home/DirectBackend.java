@@ -1,0 +1,187 @@
+package tidemark.home;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.origin.Backend;
+import tidemark.origin.Database;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.protocol.Floor;
+import tidemark.protocol.HomeClient;
+import tidemark.protocol.HomeRead;
+import tidemark.protocol.HomeRoute;
+import tidemark.protocol.ProbeClock;
+import tidemark.results.Source;
+import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * Serves a database replica's own clients. Nothing is cached: the leader runs every statement. The
+ * methods that take no reply may be called on any thread.
+ */
+final class DirectBackend implements Backend, HomeRoute {
+  /** A proof of freshness is reused for this part of a read's bound, at most. */
+  private static final int PROOF_SHARE = 2;
+
+  /** The last frame, and when it came. */
+  private record Applied(long closedTs, Catalog catalog, long nanos) {}
+
+  private final Scheduler scheduler;
+  private final Database database;
+  private final List<Peer> replicas;
+  private final HomeClient home;
+  private volatile @Nullable Applied applied;
+
+  /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
+  private volatile @Nullable Long leaderOffset;
+
+  private final ProbeClock probeClock;
+  private long proofSentNanos;
+  private @Nullable Floor proof;
+
+  DirectBackend(
+      Scheduler scheduler,
+      Network network,
+      Database database,
+      List<Peer> replicas,
+      RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.probeClock = new ProbeClock(scheduler);
+    this.database = database;
+    this.replicas = List.copyOf(replicas);
+    this.home = new HomeClient(scheduler, network, this, () -> 1, random);
+    database.follow(
+        _ -> applied = new Applied(database.closedTs(), database.catalog(), scheduler.nowNanos()));
+    scheduler.repeat(Scheduler.SECONDS, () -> askTheTime(network.self()));
+  }
+
+  /** A follower may be far behind in the log, and a write dated by that would be too old to run. */
+  private void askTheTime(Peer self) {
+    if (self.name().equals(database.leader())) {
+      leaderOffset = null;
+    } else {
+      home.time(Reply.of(ts -> leaderOffset = ts - scheduler.nowNanos() / 1_000, _ -> {}));
+    }
+  }
+
+  @Override
+  public @Nullable Catalog catalogAt(long token) {
+    Applied last = applied;
+    return last != null && token <= last.closedTs ? last.catalog : null;
+  }
+
+  @Override
+  public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
+    home.catalog(floor(token, maxStalenessNanos), deadline(waitedNanos), reply);
+  }
+
+  @Override
+  public long nowMicros() {
+    return homeMicros();
+  }
+
+  @Override
+  public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
+    if (read.isPinnedBelow(read.token())) {
+      reply.fail(Read.pinnedTooEarly());
+      return;
+    }
+    long sentNanos = probeClock.nowNanos();
+    Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
+    home.read(
+        new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
+        deadline(waitedNanos),
+        Reply.of(
+            answer -> {
+              if (!floor.proved() && sentNanos >= proofSentNanos) {
+                proofSentNanos = sentNanos;
+                proof = new Floor(answer.history(), 0, answer.floorTs(), true);
+              }
+              reply.succeed(answer.toResult(read.pinnedTs(), Source.HOME));
+            },
+            reply::fail));
+  }
+
+  private Floor floor(long token, long maxStalenessNanos) {
+    return proof != null && probeClock.nowNanos() - proofSentNanos < maxStalenessNanos / PROOF_SHARE
+        ? new Floor(proof.history(), token, Math.max(token, proof.ts()), true)
+        : new Floor(Floor.NO_HISTORY, token, token, false);
+  }
+
+  private long deadline(long waitedNanos) {
+    return scheduler.nowNanos() - waitedNanos + HomeClient.PATIENCE_NANOS;
+  }
+
+  @Override
+  public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
+    home.write(write, waitedNanos, reply);
+  }
+
+  @Override
+  public List<String> explain(Call call) {
+    return List.of("Runs on the leading database replica, uncached. Ask a cache for its ranges.");
+  }
+
+  @Override
+  public boolean isReady() {
+    return database.history() != null && silenceNanos() < Read.MAX_STALENESS_NANOS;
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    String own = database.obstacle();
+    return own != null ? own : home.obstacle();
+  }
+
+  @Override
+  public List<Peer> replicas() {
+    return replicas;
+  }
+
+  @Override
+  public Peer leader() {
+    String name = database.leader();
+    for (Peer replica : replicas) {
+      if (replica.name().equals(name)) {
+        return replica;
+      }
+    }
+    return replicas.getFirst();
+  }
+
+  @Override
+  public long roundTripNanos() {
+    return 0;
+  }
+
+  @Override
+  public long silenceNanos() {
+    Applied last = applied;
+    return last == null ? Long.MAX_VALUE : scheduler.nowNanos() - last.nanos;
+  }
+
+  /** The leader proves each of a replica's own reads. */
+  @Override
+  public boolean hasFreshProof() {
+    return true;
+  }
+
+  @Override
+  public long homeMicros() {
+    Applied last = applied;
+    if (last == null) {
+      return 0;
+    }
+    long nowNanos = scheduler.nowNanos();
+    long byLog = last.closedTs + (nowNanos - last.nanos) / 1_000;
+    Long offset = leaderOffset;
+    return offset == null ? byLog : Math.max(byLog, offset + nowNanos / 1_000);
+  }
+}

@@ -1,0 +1,334 @@
+package tidemark.home;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import tidemark.core.Allowance;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.net.LoopbackNetwork;
+import tidemark.net.Network;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+import tidemark.net.Peer;
+import tidemark.origin.Backend;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+import tidemark.origin.Layout;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.protocol.Fetched;
+import tidemark.protocol.Floor;
+import tidemark.protocol.HomeProtocol;
+import tidemark.protocol.HomeRead;
+import tidemark.protocol.Ration;
+import tidemark.protocol.SharedLayouts;
+import tidemark.results.Fill;
+import tidemark.sql.catalog.Catalog;
+
+/** Answers caches at a database replica, within each site's budget. */
+public final class HomeServer {
+  private static final int MAX_RUNNING = 100_000;
+  private static final int MAX_FETCH_RANGES = 1024;
+  private static final int MAX_FETCH_BYTES = 4 << 20;
+
+  /** Larger replies go behind other traffic. */
+  private static final int BULK_REPLY_BYTES = 16 << 10;
+
+  private record RequestId(String peer, long id) {}
+
+  private static final class SiteBudget {
+    final ReadBudget reads;
+    final Allowance fetchRanges = new Allowance();
+    final Allowance fetchBytes = new Allowance();
+    final LongAdder admitted;
+    final LongAdder fetched;
+    final LongAdder shed;
+    final LongAdder rationed;
+
+    SiteBudget(Metrics metrics, String site, int readsPerSecond) {
+      reads = new ReadBudget(readsPerSecond);
+      admitted =
+          metrics.counter("tidemark_home_requests_total", "Forwarded reads taken on", "site", site);
+      fetched =
+          metrics.counter(
+              "tidemark_home_fetches_total", "Ranges fetched for a site to hold", "site", site);
+      rationed =
+          metrics.counter(
+              "tidemark_home_rationed_total",
+              "Forwarded reads taken on while the site was refusing others",
+              "site",
+              site);
+      shed =
+          metrics.counter(
+              "tidemark_home_shed_total", "Forwarded reads refused as over budget", "site", site);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Database database;
+  private final Metrics metrics;
+  private final HomeLimits limits;
+  private final Consumer<String> onAnswered;
+  private final SharedFills fills;
+  private final SharedLayouts layouts;
+  private final Map<String, SiteBudget> budgets = new HashMap<>();
+  private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
+  private long reassuredAtTs;
+
+  /** {@code onAnswered} is told the site of each cache that is sent an answer. */
+  public HomeServer(
+      Scheduler scheduler,
+      Network network,
+      Database database,
+      Metrics metrics,
+      HomeLimits limits,
+      Consumer<String> onAnswered) {
+    this.onAnswered = onAnswered;
+    this.scheduler = scheduler;
+    this.network = new LoopbackNetwork(scheduler, network);
+    this.database = database;
+    this.metrics = metrics;
+    this.limits = limits;
+    this.fills = new SharedFills(database, limits.cacheBytes());
+    this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
+    this.network.listen(Service.HOME, this::onRequest);
+    scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
+  }
+
+  /** What this replica's own SQL port talks to. Call it once. */
+  public Backend backend(List<Peer> replicas, RandomGenerator random) {
+    return new DirectBackend(scheduler, network, database, replicas, random);
+  }
+
+  private void onRequest(Peer from, byte[] message) {
+    ByteReader in = new ByteReader(message);
+    Exchange exchange = new Exchange(from, in.int64());
+    if (running.containsKey(exchange.id)) {
+      return;
+    }
+    History history = database.history();
+    if (history == null || running.size() >= MAX_RUNNING) {
+      exchange.redirect();
+      return;
+    }
+    switch (in.int8()) {
+      case HomeProtocol.READ -> read(exchange, history, in.varLong(), HomeRead.readFrom(in));
+      case HomeProtocol.WRITE -> {
+        long issuedTs = in.varLong();
+        Write write = Write.readFrom(in);
+        database.write(write, issuedTs, exchange.start().replyWith(WriteOutcome::writeTo));
+      }
+      case HomeProtocol.CATALOG -> {
+        Floor floor = Floor.readFrom(in);
+        Reply<Catalog> reply =
+            exchange.start().replyWith((catalog, out) -> out.bytes(catalog.encode()));
+        reach(floor, history, reply, _ -> reply.succeed(database.catalog()));
+      }
+      case HomeProtocol.FETCH -> fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
+      case HomeProtocol.TIME ->
+          database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
+      case HomeProtocol.LAYOUT -> {
+        int indexId = in.varInt();
+        layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));
+      }
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  private void read(Exchange exchange, History history, long wantedPerSecond, HomeRead read) {
+    // The budget is for caches; a replica's own clients are bounded by the store's queue.
+    SiteBudget budget = read.shared() ? budget(exchange.peer) : null;
+    if (budget != null && !admit(exchange, budget, wantedPerSecond)) {
+      return;
+    }
+    Reply<HomeRead.Answer> reply =
+        exchange
+            .start()
+            .replyWith(
+                (answer, out) ->
+                    answer.writeTo(
+                        out.varLong(budget == null ? Ration.UNLIMITED : budget.reads.grant())));
+    reach(
+        read.floor(),
+        history,
+        reply,
+        floorTs -> {
+          Reply<Fill> onFill =
+              Reply.of(
+                  fill -> reply.succeed(new HomeRead.Answer(history.id(), floorTs, fill)),
+                  reply::fail);
+          if (read.shared() && read.pinnedTs() == 0) {
+            fills.read(read.call(), floorTs, onFill);
+          } else {
+            database.read(read.call(), read.pinnedTs(), onFill);
+          }
+        });
+  }
+
+  /** Goes on once this replica has closed the floor, proving freshness if the sender could not. */
+  private void reach(Floor floor, History history, Reply<?> reply, LongConsumer then) {
+    if (history.hasLost(floor.token())) {
+      reply.fail(Floor.lostToken(floor.token()));
+      return;
+    }
+    boolean sameHistory = history.id().equals(floor.history());
+    boolean proved = floor.proved() && sameHistory;
+    long ts = sameHistory ? floor.ts() : floor.token();
+    if (proved && ts <= database.closedTs()) {
+      then.accept(ts);
+      return;
+    }
+    database.prove(
+        Reply.of(
+            closedTs -> {
+              if (ts <= closedTs) {
+                then.accept(proved ? ts : closedTs);
+              } else {
+                reply.fail(
+                    new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "token " + ts + " is above any timestamp that the database has issued"));
+              }
+            },
+            reply::fail));
+  }
+
+  private void fetch(Exchange exchange, History history, int maxBytes, List<KeyRange> ranges) {
+    if (ranges.isEmpty() || ranges.size() > MAX_FETCH_RANGES) {
+      throw ByteReader.malformed();
+    }
+    // Fetches have an allowance apart: they are what ends a flood of reads, and must not cause one.
+    SiteBudget budget = budget(exchange.peer);
+    Allowance bytes = budget.fetchBytes;
+    long nowNanos = scheduler.nowNanos();
+    if (!bytes.isOpen((double) limits.fetchBytesPerSitePerSecond(), nowNanos)
+        || !budget.fetchRanges.isOpen(limits.fetchRangesPerSitePerSecond(), nowNanos)) {
+      exchange.fail(new SqlException(SqlState.OVERLOADED, "the site is fetching rows too fast"));
+      return;
+    }
+    budget.fetchRanges.take(ranges.size());
+    budget.fetched.add(ranges.size());
+    database.fetch(
+        ranges,
+        Math.clamp(maxBytes, 1, MAX_FETCH_BYTES / ranges.size()),
+        slices -> new Fetched(history.id(), slices).compress(),
+        exchange
+            .start()
+            .replyWith(
+                (packed, out) -> {
+                  bytes.take(new ByteReader(packed).varInt());
+                  out.raw(packed);
+                }));
+  }
+
+  private boolean admit(Exchange exchange, SiteBudget budget, long wantedPerSecond) {
+    if (!budget.reads.admit(exchange.peer.name(), wantedPerSecond, scheduler.nowNanos())) {
+      budget.shed.increment();
+      exchange.send(exchange.header(HomeProtocol.SHED).varLong(budget.reads.grant()));
+      return false;
+    }
+
+    budget.admitted.increment();
+    if (budget.reads.grant() != Ration.UNLIMITED) {
+      budget.rationed.increment();
+    }
+    return true;
+  }
+
+  private SiteBudget budget(Peer peer) {
+    return budgets.computeIfAbsent(
+        peer.site(), site -> new SiteBudget(metrics, site, limits.readsPerSitePerSecond()));
+  }
+
+  /** Tells those whose requests are slow that home is still at work. */
+  private void reassure() {
+    // A replica that closes no timestamps has lost its majority, and will finish nothing.
+    if (database.closedTs() == reassuredAtTs) {
+      return;
+    }
+    reassuredAtTs = database.closedTs();
+    long slowBeforeNanos = scheduler.nowNanos() - HomeProtocol.RUNNING_PERIOD_NANOS;
+    for (Exchange exchange : running.values()) {
+      if (exchange.startedNanos > slowBeforeNanos) {
+        break;
+      }
+      exchange.send(exchange.header(HomeProtocol.RUNNING));
+    }
+  }
+
+  /** One request, until it is answered. */
+  private final class Exchange {
+    final Peer peer;
+    final RequestId id;
+    long startedNanos;
+
+    Exchange(Peer peer, long id) {
+      this.peer = peer;
+      this.id = new RequestId(peer.name(), id);
+    }
+
+    Exchange start() {
+      startedNanos = scheduler.nowNanos();
+      running.put(id, this);
+      return this;
+    }
+
+    <T> Reply<T> replyWith(BiConsumer<T, ByteWriter> encoder) {
+      return Reply.of(
+          value -> {
+            running.remove(id);
+            ByteWriter out = header(HomeProtocol.DONE);
+            encoder.accept(value, out);
+            if (out.size() > Network.MAX_MESSAGE_BYTES) {
+              fail(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the answer is too large"));
+            } else {
+              send(out);
+            }
+          },
+          this::fail);
+    }
+
+    void fail(SqlException error) {
+      running.remove(id);
+      if (error.state().equals(Database.UNAVAILABLE)) {
+        redirect();
+      } else {
+        ByteWriter out = header(HomeProtocol.FAILED);
+        error.writeTo(out);
+        send(out);
+      }
+    }
+
+    void redirect() {
+      send(
+          header(HomeProtocol.ELSEWHERE)
+              .string(Objects.requireNonNullElse(database.leader(), ""))
+              .string(Objects.requireNonNullElse(database.obstacle(), "")));
+    }
+
+    ByteWriter header(int status) {
+      return new ByteWriter().int64(id.id()).int8(status);
+    }
+
+    void send(ByteWriter out) {
+      Lane lane = out.size() > BULK_REPLY_BYTES ? Lane.BULK : Lane.REQUEST;
+      onAnswered.accept(peer.site());
+      network.send(peer, Service.HOME_REPLY, lane, out.toBytes());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package tidemark.home;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.log.Frame;
+import tidemark.log.ProvenResult;
+import tidemark.origin.Database;
+import tidemark.results.Fill;
+import tidemark.results.LogView;
+import tidemark.results.ResultKey;
+import tidemark.results.ResultStore;
+import tidemark.results.Source;
+import tidemark.sql.Call;
+import tidemark.sql.plan.Query;
+
+/**
+ * Runs each query once for the whole cluster. A read takes a kept result that is still current, or
+ * waits for the run that is under way, and is checked against that run's answer.
+ */
+final class SharedFills {
+
+  private record Waiter(Call call, long floorTs, Reply<Fill> reply) {}
+
+  private final Database database;
+  private final long budgetBytes;
+  private final ResultStore results;
+  private final Map<ResultKey, List<Waiter>> running = new HashMap<>();
+  private @Nullable LogView log;
+
+  SharedFills(Database database, long budgetBytes) {
+    this.database = database;
+    this.budgetBytes = budgetBytes;
+    this.results = new ResultStore(budgetBytes / 2);
+    database.follow(this::onFrame);
+  }
+
+  private void onFrame(Frame frame) {
+    if (log == null) {
+      return;
+    }
+    if (frame.afterTs() != log.provenTs()) {
+      log = null;
+    } else if (log.apply(frame, _ -> {})) {
+      results.clear();
+    }
+  }
+
+  /** Answers at or above a floor that the database has closed. */
+  void read(Call call, long floorTs, Reply<Fill> reply) {
+    if (log == null) {
+      log = new LogView(database.closedTs(), database.catalog(), budgetBytes / 2);
+      results.clear();
+    }
+    Query query = log.query(call);
+    if (query == null || query.isVolatile()) {
+      database.read(call, 0, reply);
+      return;
+    }
+    ResultKey key = new ResultKey(query, call);
+    ProvenResult kept = results.get(key);
+    if (kept != null) {
+      kept.extend(log.changes(), Long.MAX_VALUE);
+      if (!kept.isClosed() && kept.throughTs() >= floorTs) {
+        reply.succeed(log.toFill(kept));
+        return;
+      }
+    }
+    Waiter waiter = new Waiter(call, floorTs, reply);
+    List<Waiter> waiters = running.get(key);
+    if (waiters != null) {
+      waiters.add(waiter);
+      return;
+    }
+    List<Waiter> first = new ArrayList<>(List.of(waiter));
+    running.put(key, first);
+    long startedTs = database.closedTs();
+    database.read(
+        call,
+        0,
+        Reply.of(
+            fill -> {
+              running.remove(key);
+              keep(key, query, call, fill);
+              settle(first, fill.throughTs(), to -> to.succeed(fill));
+            },
+            error -> {
+              running.remove(key);
+              settle(first, startedTs, to -> to.fail(error));
+            }));
+  }
+
+  private void keep(ResultKey key, Query query, Call call, Fill fill) {
+    ProvenResult result = log == null ? null : log.adopt(query, call, fill, Source.SITE);
+    if (result != null) {
+      results.put(key, result);
+    }
+  }
+
+  /** Gives the outcome to those whose floor it meets. The others need a later run. */
+  private void settle(List<Waiter> waiters, long outcomeTs, Consumer<Reply<Fill>> outcome) {
+    for (Waiter waiter : waiters) {
+      if (waiter.floorTs <= outcomeTs) {
+        outcome.accept(waiter.reply);
+      } else {
+        read(waiter.call, waiter.floorTs, waiter.reply);
+      }
+    }
+  }
+}

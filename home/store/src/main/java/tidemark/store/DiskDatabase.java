@@ -1,0 +1,308 @@
+package tidemark.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.NativeLibraryLoader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.origin.Database;
+import tidemark.store.commit.Replica;
+import tidemark.store.files.Backups;
+import tidemark.store.files.DataDirectory;
+import tidemark.store.raft.Backup;
+import tidemark.store.raft.RaftNode;
+import tidemark.store.raft.Seeds;
+import tidemark.store.raft.StoreSettings;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.StoreLimits;
+
+/**
+ * A replica on real threads, RocksDB and Ratis. If its disk fails it, as a full one does, it closes
+ * both and opens them again, as after a crash, until they work.
+ */
+public final class DiskDatabase implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskDatabase.class);
+  private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+  private static final Duration REOPEN_PERIOD = Duration.ofSeconds(1);
+  private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
+  private static final Duration BACKUP_PATIENCE = Duration.ofSeconds(10);
+  private static final String DISK_FULL = "the database's disk is full";
+
+  private final StoreSettings settings;
+  private final DataDirectory directory;
+  private final DiskSpace space;
+  private final Scheduler scheduler;
+  private final List<ExecutorService> pools = new ArrayList<>();
+  private final ScheduledExecutorService watchers =
+      Executors.newScheduledThreadPool(2, threads("watcher"));
+  private final Replica replica;
+  private volatile Set<String> unreachable = Set.of();
+  private volatile @Nullable RaftNode node;
+  private boolean isFull;
+  private long failedNanos;
+  private long warnedNanos = System.nanoTime();
+  private boolean isClosed;
+
+  private DiskDatabase(
+      StoreSettings settings,
+      Scheduler scheduler,
+      Metrics metrics,
+      StoreLimits limits,
+      LongSupplier usableBytes)
+      throws IOException {
+    this.settings = settings;
+    this.directory = DataDirectory.open(settings.directory());
+    // Given no directory, it leaves a copy of the library among the temporary files at each kill.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.root().toString());
+    this.scheduler = scheduler;
+    this.space = new DiskSpace(directory.root(), usableBytes);
+    int cores = Runtime.getRuntime().availableProcessors();
+    Environment environment =
+        new Environment(
+            scheduler,
+            pool("sequencer", 1),
+            pool("speculator", Math.clamp(cores / 2, 1, 4)),
+            // Pools of their own, none with every core, so that no kind of work shuts out another.
+            // Each has a few threads even so, for one slow statement not to hold up the next.
+            pool("writer", Math.max(4, cores / 2)),
+            pool("reader", Math.max(4, cores / 3)),
+            pool("copier", Math.max(2, cores / 3)),
+            pool("folder", 1),
+            () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+            System::nanoTime,
+            new SecureRandom());
+    this.replica = new Replica(settings.self(), environment, limits, metrics);
+    metrics.gauge(
+        "tidemark_db_disk_free_bytes",
+        "Room on the replica's disk.",
+        () -> (double) usableBytes.getAsLong());
+  }
+
+  /** Opens or creates the replica. It blocks, but not until there is a leader. */
+  public static DiskDatabase open(StoreSettings settings, Scheduler scheduler, Metrics metrics)
+      throws IOException {
+    return open(
+        settings,
+        scheduler,
+        metrics,
+        StoreLimits.DEFAULT,
+        settings.directory().toFile()::getUsableSpace);
+  }
+
+  static DiskDatabase open(
+      StoreSettings settings,
+      Scheduler scheduler,
+      Metrics metrics,
+      StoreLimits limits,
+      LongSupplier usableBytes)
+      throws IOException {
+    DiskDatabase database = new DiskDatabase(settings, scheduler, metrics, limits, usableBytes);
+    try {
+      database.node = database.startNode();
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
+    for (Runnable task : List.<Runnable>of(database::watchSpace, database::watchNode)) {
+      var _ =
+          database.watchers.scheduleWithFixedDelay(
+              task, 0, WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    return database;
+  }
+
+  public Database database() {
+    return replica;
+  }
+
+  /** Injects a fault: refuses whatever these replicas send, until the next call. */
+  public void setUnreachable(Set<String> replicas) {
+    unreachable = Set.copyOf(replicas);
+  }
+
+  /**
+   * Sets the data aside for a backup, and goes on serving. It fails if this replica does not soon
+   * have every commit up to {@code neededTs}.
+   */
+  public Backup backup(long neededTs) throws IOException {
+    try {
+      long deadline = System.nanoTime() + BACKUP_PATIENCE.toNanos();
+      while (closedTs() < neededTs) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException("this replica is behind the others: back up one of them");
+        }
+        LockSupport.parkNanos(10 * Scheduler.MILLIS);
+      }
+      return Backup.take(running(), directory, neededTs);
+    } catch (UncheckedIOException | SqlException e) {
+      throw new IOException("the backup failed: " + e.getMessage(), e);
+    }
+  }
+
+  private long closedTs() {
+    return CompletableFuture.supplyAsync(replica::closedTs, scheduler).join();
+  }
+
+  /**
+   * Makes a replica's directory from a backup. The other replicas are restored from the same one,
+   * or empty. When they start they begin a new history, above both {@code aboveTs} and the time
+   * then.
+   */
+  public static void restore(Path backup, Path directory, long aboveTs) throws IOException {
+    try {
+      Backups.restore(backup, directory, aboveTs);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * Makes a stopped replica's directory the start of a new cluster, with a new history as after a
+   * restore.
+   *
+   * @return the timestamp up to which it holds every commit
+   */
+  public static long rebuild(Path directory, long aboveTs) throws IOException {
+    try {
+      return Seeds.rebuild(new DataDirectory(directory.toAbsolutePath()), aboveTs);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Takes a snapshot now, and so shortens the Raft log. */
+  synchronized void snapshot() throws IOException {
+    running().snapshot();
+  }
+
+  private RaftNode startNode() throws IOException {
+    return RaftNode.start(settings, directory, replica, name -> unreachable.contains(name));
+  }
+
+  private RaftNode running() throws IOException {
+    RaftNode current = node;
+    if (current == null) {
+      throw new IOException("the database is not open");
+    }
+    return current;
+  }
+
+  private void watchSpace() {
+    boolean wasFull = isFull;
+    try {
+      isFull = space.check();
+    } catch (IOException e) {
+      LOG.warn("Cannot keep the ballast file: {}", e.toString());
+    }
+    if (isFull != wasFull) {
+      LOG.warn(isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes");
+      replica.refuseWrites(isFull ? DISK_FULL : null);
+      if (isFull) {
+        handOver();
+      }
+    }
+  }
+
+  private void handOver() {
+    RaftNode current = node;
+    if (current != null) {
+      current.handOver();
+    }
+  }
+
+  private void warnOf(@Nullable String trouble) {
+    if (trouble == null) {
+      warnedNanos = System.nanoTime();
+    } else if (System.nanoTime() - warnedNanos > WARNING_PERIOD.toNanos()) {
+      warnedNanos = System.nanoTime();
+      LOG.warn(trouble);
+    }
+  }
+
+  private synchronized void watchNode() {
+    RaftNode current = node;
+    try {
+      if (current != null) {
+        current.maintain();
+        replica.setObstacle(current.obstacle());
+        warnOf(current.trouble());
+      } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
+        node = startNode();
+        LOG.info("The database is open again");
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.error("The database has failed, and will be opened again", e);
+      closeNode();
+      failedNanos = System.nanoTime();
+    }
+  }
+
+  private void closeNode() {
+    RaftNode current = node;
+    node = null;
+    try {
+      if (current != null) {
+        current.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The database did not close cleanly", e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    watchers.shutdown();
+    handOver();
+    closeNode();
+    pools.forEach(ExecutorService::shutdown);
+  }
+
+  /**
+   * The queue is bounded by what {@link Replica} admits. Tasks that come after closing are dropped.
+   */
+  private Executor pool(String name, int size) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            threads(name),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pools.add(pool);
+    return pool;
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform()
+        .name("db-" + name + "-", 1)
+        .daemon()
+        .uncaughtExceptionHandler((thread, e) -> LOG.error("{} failed", thread.getName(), e))
+        .factory();
+  }
+}

@@ -1,0 +1,44 @@
+package tidemark.store.commit;
+
+import java.util.concurrent.Executor;
+import tidemark.core.Reply;
+import tidemark.store.rows.StoreErrors;
+
+/** Bounds the requests of one kind that are under way. It belongs to the scheduler's thread. */
+final class Admission {
+  private final String what;
+  private final int maxCount;
+  private final long maxBytes;
+  private int count;
+  private long bytes;
+
+  Admission(String what, int maxCount, long maxBytes) {
+    this.what = what;
+    this.maxCount = maxCount;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Counts a request in, or fails it with 53000. */
+  boolean admit(long size, Reply<?> reply) {
+    if (count >= maxCount || bytes + size > maxBytes) {
+      reply.fail(StoreErrors.overloaded(what));
+      return false;
+    }
+    count++;
+    bytes += size;
+    return true;
+  }
+
+  /** A reply that another thread gives. It counts the request out on the scheduler's. */
+  <T> Reply<T> leaving(long size, Executor scheduler, Reply<T> reply) {
+    return Reply.of(
+        value -> scheduler.execute(() -> leave(size, reply).succeed(value)),
+        error -> scheduler.execute(() -> leave(size, reply).fail(error)));
+  }
+
+  private <T> Reply<T> leave(long size, Reply<T> reply) {
+    count--;
+    bytes -= size;
+    return reply;
+  }
+}

@@ -1,0 +1,358 @@
+package tidemark.store.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Gathering;
+import tidemark.core.KeyRange;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.log.Frame;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+import tidemark.origin.Layout;
+import tidemark.origin.Slice;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.results.Fill;
+import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.StoreErrors;
+import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
+import tidemark.store.state.Applier;
+import tidemark.store.state.KeptLog;
+import tidemark.store.state.Layouts;
+import tidemark.store.state.LogEntry;
+import tidemark.store.state.LogEntry.Batch;
+import tidemark.store.state.Outcomes;
+import tidemark.store.state.PastViews;
+import tidemark.store.state.Queries;
+import tidemark.store.state.ReplicatedLog;
+import tidemark.store.txn.Request;
+
+/**
+ * One replica of the database, over any storage and any replicated log.
+ *
+ * <pre>
+ * scheduler --write--&gt; sequencer --batch--&gt; log --entry--&gt; applier --&gt; storage
+ *     ^                    ^  |                              |
+ *     |                    workers                           |
+ *     +----- frame and view, then the sequencer's replies ---+
+ * </pre>
+ *
+ * <p>The methods of {@link Database} belong to the scheduler's thread. The others belong to the
+ * log's owner, which must not let {@link #load}, {@link #apply} and {@link #unload} overlap.
+ */
+public final class Replica implements Database {
+  private static final long TICK_NANOS = 5 * Scheduler.MILLIS;
+
+  private final String name;
+  private final Environment environment;
+  private final Scheduler scheduler;
+  private final StoreLimits limits;
+  private final Sequencer sequencer;
+  private final Executor toSequencer;
+  private final Executor fromSequencer;
+  private final LongAdder commits;
+  private final LongAdder reads;
+  private final Admission writeQueue = new Admission("writes waiting", 65_536, 256 << 20);
+  private final Admission proofQueue = new Admission("proofs waiting", 65_536, 0);
+  private final Admission readQueue = new Admission("reads waiting", 8_192, 0);
+  private final Admission copyQueue = new Admission("fetches waiting", 1_024, 0);
+  private final Admission logQueue = new Admission("log reads waiting", 256, 0);
+  private final List<LogListener> listeners = new ArrayList<>();
+  private final PastViews pastViews = new PastViews();
+  private final AtomicBoolean isTickQueued = new AtomicBoolean();
+  private @Nullable Applier applier;
+  private volatile @Nullable String leader;
+  private volatile @Nullable String obstacle;
+
+  /** Null until the replica has caught up. */
+  private @Nullable View view;
+
+  private long closedTs;
+  private Catalog catalog = Catalog.EMPTY;
+
+  public Replica(String name, Environment environment, StoreLimits limits, Metrics metrics) {
+    this.name = name;
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
+    this.limits = limits;
+    this.sequencer = new Sequencer(environment, limits, metrics);
+    this.toSequencer = new Gathering(scheduler, sequencer::execute);
+    this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
+    this.commits =
+        metrics.counter("tidemark_db_commits_total", "Commits that this replica applied.");
+    this.reads = metrics.counter("tidemark_db_reads_total", "Queries run and ranges fetched.");
+    metrics.gauge(
+        "tidemark_db_leader", "1 while this replica leads.", () -> name.equals(leader) ? 1 : 0);
+    metrics.gauge("tidemark_db_closed_timestamp", "How far the log is applied.", () -> closedTs);
+    metrics.gauge(
+        "tidemark_db_unfolded_runs",
+        "Parts of bulk commits that are still being moved into storage.",
+        () -> view == null ? 0 : view.runs().size());
+    scheduler.execute(() -> scheduler.repeat(TICK_NANOS, this::tick));
+  }
+
+  /**
+   * Starts, or starts afresh, from what the storage holds.
+   *
+   * @return the index of the last entry that it reflects, or -1
+   */
+  public long load(Storage storage, ReplicatedLog log) {
+    Applier loaded = new Applier(storage, environment.folder(), limits);
+    applier = loaded;
+    View start = loaded.view();
+    try {
+      Outcomes outcomes = KeptLog.outcomes(start);
+
+      scheduler.execute(this::withdraw);
+      sequencer.execute(() -> sequencer.onLoad(log, outcomes));
+    } finally {
+      start.release();
+    }
+    return loaded.index();
+  }
+
+  /** Stops answering until the next {@link #load}. */
+  public void unload() {
+    applier = null;
+    scheduler.execute(this::withdraw);
+    sequencer.execute(sequencer::onUnload);
+  }
+
+  /**
+   * Applies the next durable entry. One that the storage already reflects is skipped.
+   *
+   * @param isCaughtUp false while the replica is known to be replaying old entries
+   */
+  public void apply(long index, byte[] bytes, boolean isCaughtUp) {
+    Applier current = Objects.requireNonNull(applier);
+    if (index <= current.index()) {
+      return;
+    }
+    LogEntry entry = LogEntry.decode(bytes);
+    if (!current.apply(index, entry)) {
+      sequencer.execute(() -> sequencer.onVoid(entry));
+      return;
+    }
+    View applied = current.view();
+    if (entry instanceof Batch batch) {
+      commits.add(batch.commits());
+      View published = applied.retain();
+      scheduler.execute(() -> publish(batch.frame(), published, batch.isLandmark(), isCaughtUp));
+    }
+    sequencer.execute(
+        () -> {
+          try {
+            sequencer.onApplied(entry, applied);
+          } finally {
+            applied.release();
+          }
+        });
+  }
+
+  /** Any thread may call it. */
+  public void onLeader(@Nullable String newLeader) {
+    leader = newLeader;
+    sequencer.execute(() -> sequencer.onLeader(name.equals(leader)));
+  }
+
+  /**
+   * Fails new writes with 53000 and this reason, until called with null. Any thread may call it.
+   */
+  public void refuseWrites(@Nullable String reason) {
+    SqlException error = reason == null ? null : new SqlException(SqlState.OVERLOADED, reason);
+    sequencer.execute(() -> sequencer.refuseWrites(error));
+  }
+
+  /** Sets what {@link #obstacle} gives. Any thread may call it. */
+  public void setObstacle(@Nullable String reason) {
+    obstacle = reason;
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  private void tick() {
+    if (isTickQueued.compareAndSet(false, true)) {
+      sequencer.execute(
+          () -> {
+            isTickQueued.set(false);
+            sequencer.onTick();
+          });
+    }
+  }
+
+  private void publish(Frame frame, View newest, boolean isLandmark, boolean isCaughtUp) {
+    View previous = view;
+    if (previous == null && (!isCaughtUp || newest.closedTs() <= closedTs)) {
+      newest.release();
+      return;
+    }
+    pastViews.add(previous, newest, isLandmark);
+    view = newest;
+    closedTs = newest.closedTs();
+    catalog = newest.plans().catalog();
+    if (previous != null) {
+      previous.release();
+    }
+    for (int i = 0, count = listeners.size(); i < count; i++) {
+      listeners.get(i).onFrame(frame);
+    }
+  }
+
+  private void withdraw() {
+    pastViews.clear();
+    if (view != null) {
+      view.release();
+      view = null;
+    }
+  }
+
+  @Override
+  public @Nullable History history() {
+    return view == null ? null : view.history();
+  }
+
+  @Override
+  public @Nullable String leader() {
+    return leader;
+  }
+
+  @Override
+  public long closedTs() {
+    return closedTs;
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public void follow(LogListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void prove(Reply<Long> reply) {
+    if (view == null) {
+      reply.fail(recovering());
+    } else if (proofQueue.admit(0, reply)) {
+      Reply<Long> back = proofQueue.leaving(0, scheduler, reply);
+      sequencer.execute(() -> sequencer.prove(back));
+    }
+  }
+
+  @Override
+  public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
+    long bytes = Request.bytes(write);
+    if (writeQueue.admit(bytes, reply)) {
+      Reply<WriteOutcome> back = writeQueue.leaving(bytes, fromSequencer, reply);
+      toSequencer.execute(() -> sequencer.write(write, issuedTs, back));
+    }
+  }
+
+  @Override
+  public void read(Call call, long pinnedTs, Reply<Fill> reply) {
+    LongSupplier nanos = environment.nanos();
+    if (view == null || pinnedTs > closedTs) {
+      reply.fail(recovering());
+      return;
+    }
+    if (pinnedTs == 0) {
+      onView(
+          readQueue, environment.readers(), 1, newest -> Queries.read(call, newest, nanos), reply);
+      return;
+    }
+    View older = pastViews.floor(pinnedTs);
+    if (older == null) {
+      reply.fail(Queries.forgottenSnapshot());
+      return;
+    }
+    older.retain();
+    onView(
+        readQueue,
+        environment.readers(),
+        1,
+        newest -> Queries.readPinned(call, pinnedTs, older, newest, nanos),
+        Reply.of(
+            fill -> {
+              older.release();
+              reply.succeed(fill);
+            },
+            error -> {
+              older.release();
+              reply.fail(error);
+            }));
+  }
+
+  @Override
+  public void fetch(
+      List<KeyRange> ranges,
+      int maxBytes,
+      Function<List<Slice>, byte[]> encode,
+      Reply<byte[]> reply) {
+    onView(
+        copyQueue,
+        environment.copiers(),
+        ranges.size(),
+        newest -> encode.apply(Queries.fetch(newest, ranges, maxBytes)),
+        reply);
+  }
+
+  @Override
+  public void layout(int indexId, Reply<Layout> reply) {
+    onView(copyQueue, environment.copiers(), 0, newest -> Layouts.of(newest, indexId), reply);
+  }
+
+  @Override
+  public void readLog(long afterTs, int maxBytes, Reply<Frame> reply) {
+    onView(
+        logQueue,
+        environment.readers(),
+        0,
+        newest -> Queries.readLog(newest, afterTs, maxBytes),
+        reply);
+  }
+
+  private <T> void onView(
+      Admission queue, Executor workers, int readCount, Function<View, T> work, Reply<T> reply) {
+    if (view == null) {
+      reply.fail(recovering());
+    } else if (queue.admit(0, reply)) {
+      reads.add(readCount);
+      View held = view.retain();
+      Reply<T> back = queue.leaving(0, scheduler, reply);
+      workers.execute(
+          () -> {
+            try {
+              back.succeed(work.apply(held));
+            } catch (RuntimeException | StackOverflowError e) {
+              back.fail(StoreErrors.of(e));
+            } finally {
+              held.release();
+            }
+          });
+    }
+  }
+
+  private static SqlException recovering() {
+    return StoreErrors.unavailable("this database replica is catching up");
+  }
+}

@@ -1,0 +1,84 @@
+package tidemark.store.commit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tidemark.store.txn.Changes;
+import tidemark.store.txn.Commit;
+import tidemark.store.txn.ReadIndex;
+import tidemark.store.txn.Transaction;
+
+/**
+ * Lets a large transaction that has lost a conflict win its next run: commits that would spoil what
+ * it read last time wait until it has finished. One transaction holds it at a time, and the holder
+ * waits for nobody, so there is no deadlock.
+ */
+final class Reservation {
+  private static final int MAX_WAITING = 16_384;
+
+  /** After this many lost runs, what it reads is plainly not steady, and every commit waits. */
+  private static final int MAX_LOSSES = 4;
+
+  private final Executor sequencer;
+  private final List<ReadIndex> reserved = new ArrayList<>();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private @Nullable Job holder;
+  private int losses;
+
+  Reservation(Executor sequencer) {
+    this.sequencer = sequencer;
+  }
+
+  /**
+   * Adds to what a job has reserved, and then runs the task, which may mean waiting for its turn.
+   *
+   * @param reads null to hold off only bulk commits and schema changes
+   */
+  void reserve(Job job, @Nullable ReadIndex reads, Runnable then) {
+    if (job.isOver()) {
+      return;
+    }
+    if (holder != null && !holder.equals(job)) {
+      waiting.add(() -> reserve(job, reads, then));
+      return;
+    }
+    holder = job;
+    losses++;
+    if (reads != null) {
+      reserved.add(reads);
+    }
+    then.run();
+  }
+
+  /** Whether this transaction must wait before it commits. A small one has no job. */
+  boolean blocks(@Nullable Job job, Transaction transaction) {
+    if (holder == null || holder.equals(job)) {
+      return false;
+    }
+    Changes changes = transaction.changes();
+    if (losses >= MAX_LOSSES || changes.isBulk() || changes.newCatalog() != null) {
+      return true;
+    }
+    Commit commit = new Commit().followedBy(transaction, 0);
+    return reserved.stream().anyMatch(reads -> reads.conflictsWith(commit));
+  }
+
+  boolean isFull() {
+    return waiting.size() >= MAX_WAITING;
+  }
+
+  void await(Runnable task) {
+    waiting.add(task);
+  }
+
+  void release(Job job) {
+    if (job.equals(holder)) {
+      holder = null;
+      losses = 0;
+      reserved.clear();
+      waiting.forEach(sequencer::execute);
+      waiting.clear();
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package tidemark.store.commit;
+
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.StoreErrors;
+import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
+import tidemark.store.state.LogEntry;
+import tidemark.store.state.LogEntry.Batch;
+import tidemark.store.state.LogEntry.Opening;
+import tidemark.store.state.Outcomes;
+import tidemark.store.state.ReplicatedLog;
+import tidemark.store.txn.Request;
+
+/**
+ * Follows the log on the sequencer's thread, and holds a {@link Tenure} while this replica leads.
+ *
+ * <p>A tenure starts by appending an opening with a random id. When that has been applied, so has
+ * every entry that will ever count before it, and the tenure builds on exactly that state. At the
+ * first doubt about any entry the tenure ends and another opens, which voids whatever the first
+ * still has on its way. So safety rests only on the log being the same everywhere.
+ */
+final class Sequencer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
+  private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
+
+  /** Recording a refusal takes room too, of which a full disk has only what the ballast left. */
+  private static final int MAX_RECORDED_REFUSALS = 100_000;
+
+  private static final long MAX_OUTCOME_BYTES = 256 << 20;
+
+  private final Executor thread;
+  private final Environment environment;
+  private final StoreLimits limits;
+  private final LongAdder retries;
+  private Outcomes outcomes = new Outcomes();
+  private @Nullable ReplicatedLog log;
+  private @Nullable Tenure tenure;
+  private boolean isLeader;
+
+  /** The tenure that is open or opening; {@link Progress#NO_HISTORY} if there is none. */
+  private long tenureId;
+
+  private long openedNanos;
+  private @Nullable SqlException refusal;
+  private int recordedRefusals;
+
+  Sequencer(Environment given, StoreLimits limits, Metrics metrics) {
+    this.thread = given.sequencer();
+    this.environment = given.withSequencer(this::execute);
+    this.limits = limits;
+    this.retries =
+        metrics.counter(
+            "tidemark_db_retries_total", "Large transactions run again after losing a conflict.");
+  }
+
+  /**
+   * Runs a task on the sequencer's thread. If it throws, nothing that the tenure holds is trusted.
+   */
+  void execute(Runnable task) {
+    thread.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            endTenure();
+            throw e;
+          }
+        });
+  }
+
+  void onLoad(ReplicatedLog newLog, Outcomes recorded) {
+    endTenure();
+    log = newLog;
+    outcomes = recorded;
+  }
+
+  void onUnload() {
+    endTenure();
+    log = null;
+    isLeader = false;
+  }
+
+  void onLeader(boolean isSelf) {
+    isLeader = isSelf;
+    if (!isSelf) {
+      endTenure();
+    }
+    maybeOpen();
+  }
+
+  /** While there is a refusal, new writes get it. Only as a recorded outcome does it settle one. */
+  void refuseWrites(@Nullable SqlException error) {
+    refusal = error;
+    recordedRefusals = 0;
+  }
+
+  void onApplied(LogEntry entry, View view) {
+    if (entry instanceof Batch batch) {
+      outcomes.addAll(batch.outcomes(), view.closedTs());
+      outcomes.expire(view.closedTs());
+    }
+    if (entry.tenure() != tenureId) {
+      // Entries from before the opening are to be expected; one from after it means another leader.
+      if (tenure != null) {
+        endTenure();
+      }
+    } else if (tenure != null) {
+      tenure.pipeline().onApplied(view);
+    } else {
+      long id = tenureId;
+      Pipeline pipeline =
+          new Pipeline(
+              id,
+              view,
+              environment,
+              bytes -> append(id, bytes),
+              Objects.requireNonNull(log)::isBacklogged);
+      tenure = new Tenure(pipeline, environment, limits, retries);
+      LOG.info("Leading the database from timestamp {}", view.closedTs());
+      tenure.onTick(environment.nanos().getAsLong());
+    }
+  }
+
+  void onVoid(LogEntry entry) {
+    onDoubt(entry.tenure());
+  }
+
+  void onTick() {
+    long nowNanos = environment.nanos().getAsLong();
+    long waitedNanos =
+        tenure == null ? nowNanos - openedNanos : tenure.pipeline().stalledNanos(nowNanos);
+    if (waitedNanos > STALL_NANOS) {
+      if (tenure != null) {
+        LOG.warn(
+            "A batch of commits is not durable and applied after {} s: starting afresh",
+            STALL_NANOS / Scheduler.SECONDS);
+      }
+      endTenure();
+    }
+    if (tenure == null) {
+      maybeOpen();
+    } else {
+      tenure.onTick(nowNanos);
+    }
+  }
+
+  void prove(Reply<Long> reply) {
+    if (tenure == null) {
+      reply.fail(StoreErrors.notLeading());
+    } else {
+      tenure.prove(reply);
+    }
+  }
+
+  void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
+    if (tenure == null) {
+      reply.fail(refusal == null ? StoreErrors.notLeading() : unavailable(refusal));
+      return;
+    }
+    Request request = new Request(write, issuedTs);
+    if (tenure.join(request, reply)) {
+      return;
+    }
+    WriteOutcome recorded;
+    try {
+      recorded = outcomes.find(write, issuedTs);
+    } catch (SqlException e) {
+      reply.fail(e);
+      return;
+    }
+    if (recorded != null) {
+      reply.succeed(recorded);
+    } else if (refusal != null && recordedRefusals >= MAX_RECORDED_REFUSALS) {
+      reply.fail(refusal);
+    } else if (outcomes.bytes() > MAX_OUTCOME_BYTES) {
+      reply.fail(StoreErrors.overloaded("results of recent writes to remember"));
+    } else {
+      recordedRefusals += refusal == null ? 0 : 1;
+      tenure.submit(request, refusal, reply);
+    }
+  }
+
+  private static SqlException unavailable(SqlException cause) {
+    return StoreErrors.unavailable(cause.getMessage());
+  }
+
+  private void maybeOpen() {
+    if (isLeader && log != null && tenureId == Progress.NO_HISTORY) {
+      RandomGenerator random = environment.random();
+      tenureId = random.nextLong() | 1;
+      openedNanos = environment.nanos().getAsLong();
+      long startTs = environment.wallMicros().getAsLong();
+      UUID historyId = new UUID(random.nextLong(), random.nextLong());
+      append(tenureId, new Opening(tenureId, historyId, startTs).encode());
+    }
+  }
+
+  private void append(long id, byte[] entry) {
+    Objects.requireNonNull(log).append(entry, () -> execute(() -> onDoubt(id)));
+  }
+
+  private void onDoubt(long id) {
+    if (id == tenureId) {
+      endTenure();
+    }
+  }
+
+  private void endTenure() {
+    tenureId = Progress.NO_HISTORY;
+    if (tenure != null) {
+      LOG.info("No longer leading the database");
+      tenure.end(StoreErrors.unavailable("the database's leader has changed"));
+      tenure = null;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package tidemark.store.files;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.OptionalLong;
+import tidemark.core.Scheduler;
+
+/**
+ * The last entry that this replica has applied, in a file beside its Raft log. An entry is synced
+ * before it is applied and never cut afterwards, so a log that ends below the mark is damaged.
+ *
+ * <p>It errs low: it survives a kill exactly, and a power loss as it was about a second before.
+ */
+public final class AppliedMark implements AutoCloseable {
+  /** The index and its complement, so that a spoilt file is not believed. */
+  private static final int BYTES = 2 * Long.BYTES;
+
+  private static final long SYNC_PERIOD_NANOS = Scheduler.SECONDS;
+
+  private final FileChannel file;
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
+  private long index = Long.MIN_VALUE;
+  private long syncedNanos = System.nanoTime();
+
+  public AppliedMark(DataDirectory directory) throws IOException {
+    long found = read(directory).orElse(-1);
+    file = FileChannel.open(path(directory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      raise(found);
+      file.force(false);
+      DataDirectory.sync(directory.group());
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  static Path path(DataDirectory directory) {
+    return directory.group().resolve("applied");
+  }
+
+  /** Empty in a folder that only 0.1.0 has used. */
+  public static OptionalLong read(DataDirectory directory) throws IOException {
+    if (Files.notExists(path(directory))) {
+      return OptionalLong.empty();
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path(directory)));
+    return bytes.limit() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES)
+        ? OptionalLong.of(bytes.getLong(0))
+        : OptionalLong.empty();
+  }
+
+  public void raise(long applied) throws IOException {
+    if (applied > index) {
+      file.write(buffer.clear().putLong(applied).putLong(~applied).flip(), 0);
+      index = applied;
+    }
+  }
+
+  /** For one thread, which need not be the one that raises it. */
+  public void syncIfDue() throws IOException {
+    if (System.nanoTime() - syncedNanos > SYNC_PERIOD_NANOS) {
+      syncedNanos = System.nanoTime();
+      file.force(false);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

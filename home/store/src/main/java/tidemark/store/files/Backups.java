@@ -1,0 +1,88 @@
+package tidemark.store.files;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import tidemark.store.rocks.RocksStorage;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.Storage.Space;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.state.Meta;
+
+/** A backup is a directory with a checkpoint of the state and, written last, a FORMAT file. */
+public final class Backups {
+  public static final long CACHE_BYTES = 8 << 20;
+
+  /**
+   * The place in the Raft log at which a restored state stands. It is a snapshot there, and not the
+   * start of the log, so that a replica with an empty disk is sent it.
+   */
+  public static final TermIndex RESTORED = TermIndex.valueOf(1, 1_000);
+
+  private Backups() {}
+
+  public static void restore(Path backup, Path target, long aboveTs) throws IOException {
+    DataDirectory.checkFormat(backup);
+    if (Files.exists(new DataDirectory(backup).raft())
+        || !Files.isDirectory(backup.resolve("state"))) {
+      throw new IOException(backup + " is a replica's own directory, not a backup");
+    }
+    requireEmpty(target);
+    DataDirectory directory = new DataDirectory(target);
+    Path draft = directory.scratch("restore");
+    copy(backup.resolve("state"), draft);
+    try (RocksStorage storage = new RocksStorage(draft, CACHE_BYTES)) {
+      beginNewHistory(storage, aboveTs);
+      storage.flush();
+      Path checkpoint = directory.scratch("snapshot");
+      storage.checkpoint(checkpoint);
+      DataDirectory.move(checkpoint, directory.restored());
+    }
+    FileUtils.deleteFully(draft);
+    DataDirectory.writeFormat(target);
+  }
+
+  /**
+   * Turns a copy of a replica's storage into the start of a new history, whose log goes on after
+   * the index that {@code Replica.load} will give.
+   */
+  public static void beginNewHistory(Storage storage, long aboveTs) {
+    Storage.Snapshot stored = storage.snapshot();
+    Progress old = Meta.progress(stored);
+    stored.release();
+    try (Storage.Edits edits = storage.edit()) {
+      edits.deleteRange(Space.FRAMES, new byte[1], StorageKeys.LAST);
+
+      Meta.putRestoredAboveTs(edits, aboveTs);
+      Meta.put(
+          edits,
+          new Progress(
+              RESTORED.getIndex(),
+              Progress.NO_HISTORY,
+              old.closedTs(),
+              old.lastCommitTs(),
+              old.closedTs(),
+              old.logBytes(),
+              old.lastRunId(),
+              old.unfoldedRuns()));
+      edits.commit();
+    }
+  }
+
+  private static void requireEmpty(Path directory) throws IOException {
+    if (!DataDirectory.list(OwnerOnly.folderUnlessPresent(directory)).isEmpty()) {
+      throw new IOException(directory + " is not empty");
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    OwnerOnly.folder(to);
+    for (Path file : DataDirectory.list(from)) {
+      DataDirectory.sync(Files.copy(file, to.resolve(file.getFileName())));
+    }
+    DataDirectory.sync(to);
+  }
+}

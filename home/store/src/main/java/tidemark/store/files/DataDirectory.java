@@ -1,0 +1,213 @@
+package tidemark.store.files;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * The files of one replica.
+ *
+ * <pre>
+ * FORMAT                          the version of everything here
+ * CLUSTER                         which cluster it belongs to
+ * JOINING                         there until a replica that began empty has caught up
+ * PASS                            left by the last orderly stop
+ * restored/                       a seed, which takes the place of all data at the next start
+ * state/                          RocksDB
+ * raft/GROUP/current/             the Raft log
+ * raft/GROUP/applied              how far the log is known to be whole
+ * raft/GROUP/sm/TERM_INDEX/       a checkpoint of the state, which lets the log before it go
+ * scratch/                        checkpoints in the making
+ * </pre>
+ */
+public record DataDirectory(Path root) {
+  public static final UUID GROUP = UUID.fromString("74696465-6d61-726b-0000-000000000001");
+
+  private static final String FORMAT = "tidemark database 1";
+
+  /** Makes the directory, or checks that this program can read it. */
+  public static DataDirectory open(Path root) throws IOException {
+    DataDirectory directory = new DataDirectory(root.toAbsolutePath());
+    if (Files.exists(root.resolve("FORMAT"))
+        || Files.exists(directory.raft())
+        || Files.exists(directory.restored())) {
+      checkFormat(root);
+      directory.checkLog();
+    } else {
+      OwnerOnly.folderUnlessPresent(root);
+      sync(Files.writeString(directory.joining(), ""));
+      writeFormat(root);
+    }
+    return directory;
+  }
+
+  /** Without its log a replica has forgotten what it acknowledged, whatever else is left. */
+  private void checkLog() throws IOException {
+    if (Files.exists(raft()) || Files.exists(restored())) {
+      return;
+    }
+    if (Files.exists(state())) {
+      throw new IOException(
+          root + " has tables but no Raft log. If it is a backup, use `tidemark restore`");
+    }
+    replace(joining(), "");
+  }
+
+  public static void writeFormat(Path directory) throws IOException {
+    replace(directory.resolve("FORMAT"), FORMAT + "\n");
+  }
+
+  /** Writes a file durably, and wholly or not at all. */
+  public static void replace(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    sync(Files.writeString(draft, text));
+    move(draft, file);
+  }
+
+  public static void checkFormat(Path directory) throws IOException {
+    Path file = directory.resolve("FORMAT");
+    if (!Files.isRegularFile(file)) {
+      throw new IOException(directory + " has no FORMAT file: it is no whole database or backup");
+    }
+    String found = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+    if (!found.equals(FORMAT)) {
+      throw new IOException(
+          "%s is in the format \"%s\", and this version of Tidemark reads only \"%s\""
+              .formatted(directory, found, FORMAT));
+    }
+  }
+
+  public boolean isJoining() {
+    return Files.exists(joining());
+  }
+
+  public void endJoining() throws IOException {
+    Files.delete(joining());
+    sync(root);
+  }
+
+  private Path joining() {
+    return root.resolve("JOINING");
+  }
+
+  public Path identity() {
+    return root.resolve("CLUSTER");
+  }
+
+  public Path pass() {
+    return root.resolve("PASS");
+  }
+
+  /** Deletes what the seed in {@link #restored} takes the place of. */
+  public void clearForSeed() throws IOException {
+    for (Path path : List.of(state(), raft(), identity(), joining(), pass())) {
+      FileUtils.deleteFully(path);
+    }
+    sync(root);
+  }
+
+  public Path restored() {
+    return root.resolve("restored");
+  }
+
+  public Path state() {
+    return root.resolve("state");
+  }
+
+  public Path raft() {
+    return root.resolve("raft");
+  }
+
+  /** A path in the scratch directory at which there is nothing. */
+  public Path scratch(String name) throws IOException {
+    Path path = OwnerOnly.folder(root.resolve("scratch")).resolve(name);
+    FileUtils.deleteFully(path);
+    return path;
+  }
+
+  public void clearScratch() throws IOException {
+    FileUtils.deleteFully(root.resolve("scratch"));
+  }
+
+  public Path snapshot(TermIndex last) {
+    return snapshots().resolve(last.getTerm() + "_" + last.getIndex());
+  }
+
+  public Path group() {
+    return raft().resolve(GROUP.toString());
+  }
+
+  public Path log() {
+    return group().resolve("current");
+  }
+
+  private Path snapshots() {
+    return group().resolve("sm");
+  }
+
+  /** Oldest first. */
+  public List<TermIndex> listSnapshots() throws IOException {
+    return list(Files.createDirectories(snapshots())).stream()
+        .map(path -> path.getFileName().toString().split("_", -1))
+        .map(parts -> TermIndex.valueOf(Long.parseLong(parts[0]), Long.parseLong(parts[1])))
+        .sorted()
+        .toList();
+  }
+
+  /** Puts a snapshot's contents in place of the state, which must be closed. */
+  public void replaceState(TermIndex snapshot) throws IOException {
+    Path draft = scratch("state");
+    copyCheckpoint(snapshot(snapshot), draft);
+    Path old = scratch("old-state");
+    move(state(), old);
+    move(draft, state());
+    FileUtils.deleteFully(old);
+  }
+
+  /** Makes a copy that RocksDB may change. The two share the files that it never rewrites. */
+  public static void copyCheckpoint(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (Path file : list(from)) {
+      // Ratis does not sync the snapshots that it receives.
+      sync(file);
+      Path copy = to.resolve(file.getFileName());
+      if (file.toString().endsWith(".sst")) {
+        Files.createLink(copy, file);
+      } else {
+        sync(Files.copy(file, copy));
+      }
+    }
+    sync(from);
+    sync(to);
+  }
+
+  /** The files in a directory, less the digests that Ratis leaves beside those that it receives. */
+  public static List<Path> list(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> !file.toString().endsWith(".md5")).sorted().toList();
+    }
+  }
+
+  /** Renames, durably. */
+  public static void move(Path from, Path to) throws IOException {
+    Path parent = Files.createDirectories(Objects.requireNonNull(to.toAbsolutePath().getParent()));
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent);
+  }
+
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

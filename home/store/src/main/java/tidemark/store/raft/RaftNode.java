@@ -1,0 +1,337 @@
+package tidemark.store.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.TimeoutIOException;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.store.commit.Replica;
+import tidemark.store.files.DataDirectory;
+import tidemark.store.recovery.Identity;
+import tidemark.store.recovery.Question;
+import tidemark.store.recovery.Reach;
+import tidemark.store.recovery.Recovery;
+import tidemark.store.state.ReplicatedLog;
+
+/** One run of a Ratis server, from its start until it is closed or fails. */
+public final class RaftNode implements ReplicatedLog, AutoCloseable {
+  private static final RaftGroupId GROUP = RaftGroupId.valueOf(DataDirectory.GROUP);
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 2_000;
+
+  /** A follower that is silent for longer is not waited for while it catches up. */
+  private static final long ABSENT_MILLIS = 10_000;
+
+  /** An entry carries up to a megabyte of bulk rows. */
+  private static final int BACKLOG_ENTRIES = 200;
+
+  private static final long HAND_OVER_MILLIS = 500;
+  private static final long SILENT_MILLIS = 2_000;
+  private static final Duration ROLL_CALL_PERIOD = Duration.ofMillis(25);
+  private static final Duration SLOW_ROLL_CALL_PERIOD = Duration.ofMillis(200);
+  private static final int QUICK_ROLL_CALLS = 200;
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private final RollCall rollCall;
+  private final Recovery recovery;
+  private final Thread caller =
+      Thread.ofPlatform().name("db-roll-call").daemon().unstarted(this::callRoll);
+  private volatile @Nullable Exception rollCallFailure;
+  private final RaftMachine machine;
+  private final RaftServer server;
+  private final LogSegments segments;
+
+  private RaftNode(
+      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
+      throws IOException {
+    Identity identity = Seeds.prepare(directory, settings.names());
+    segments = new LogSegments(directory.log());
+    recovery = new Recovery(directory, identity, settings.self(), settings.names(), this::ask);
+    machine =
+        new RaftMachine(
+            directory, settings.blockCacheBytes(), replica, this, recovery::catchesUpAt);
+    List<RaftPeer> peers =
+        settings.members().stream()
+            .map(
+                member ->
+                    RaftPeer.newBuilder().setId(member.name()).setAddress(member.address()).build())
+            .toList();
+    Parameters parameters =
+        RaftConfiguration.parameters(
+            settings,
+            new ReplicaFilter(isCutOff, recovery::admits, machine::appliedIndex),
+            RollCall.service(settings.self(), this::answer));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.self()))
+            .setGroup(RaftGroup.valueOf(GROUP, peers))
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RaftConfiguration.properties(settings, directory))
+            .setParameters(parameters)
+            .build();
+    rollCall = new RollCall(settings, GrpcConfigKeys.TLS.conf(parameters));
+  }
+
+  public static RaftNode start(
+      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
+      throws IOException {
+    // Or else a port that is taken would end the process, with no word to the caller.
+    ExitUtils.disableSystemExit();
+    RaftNode node = new RaftNode(settings, directory, replica, isCutOff);
+    try {
+      node.server.start();
+      // Only now, with the folder and the port its own, is it sure that its last run has ended.
+      node.caller.start();
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+      throw new IOException(
+          "cannot start the database at %s in %s: %s"
+              .formatted(settings.address(), directory.root(), cause.getMessage()),
+          e);
+    }
+    return node;
+  }
+
+  @Override
+  public void append(byte[] entry, Runnable onDoubt) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(GROUP)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The server would hand the request to a pool, and so lose the order. Its division does not.
+      var _ =
+          ((RaftClientAsynchronousProtocol) server.getDivision(GROUP))
+              .submitClientRequestAsync(request)
+              .whenComplete(
+                  (reply, error) -> {
+                    if (error != null || !reply.isSuccess()) {
+                      onDoubt.run();
+                    }
+                  });
+    } catch (IOException | RuntimeException e) {
+      onDoubt.run();
+    }
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    try {
+      OptionalLong furthest =
+          server.getDivision(GROUP).getCommitInfos().stream()
+              .filter(info -> !info.getServer().getId().equals(server.getId().toByteString()))
+              .mapToLong(CommitInfoProto::getCommitIndex)
+              .max();
+      return furthest.isPresent()
+          && furthest.getAsLong() < machine.appliedIndex() - BACKLOG_ENTRIES;
+    } catch (IOException closed) {
+      return false;
+    }
+  }
+
+  private Question.Answer ask(Question question) throws IOException {
+    return rollCall.ask(question);
+  }
+
+  private Question.Answer answer(Question question) throws IOException {
+    return recovery.answer(question, reach().orElseThrow(() -> new IOException("it is busy")));
+  }
+
+  private void callRoll() {
+    try {
+      for (long round = 0; !recovery.isCaughtUp(); round++) {
+        Optional<Reach> own = reach();
+        if (own.isPresent()) {
+          recovery.callRoll(own.get());
+        }
+        Thread.sleep(round < QUICK_ROLL_CALLS ? ROLL_CALL_PERIOD : SLOW_ROLL_CALL_PERIOD);
+      }
+    } catch (InterruptedException e) {
+      // The node is closing.
+    } catch (IOException | RuntimeException e) {
+      rollCallFailure = e;
+    }
+  }
+
+  /** Empty while a snapshot takes the place of the log, when neither tells. */
+  private Optional<Reach> reach() throws IOException {
+    RaftServer.Division division = server.getDivision(GROUP);
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (machine.getLifeCycleState() != LifeCycle.State.RUNNING) {
+      return Optional.empty();
+    }
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    long term = division.getInfo().getCurrentTerm();
+    return Optional.of(
+        new Reach(term, last == null ? Reach.NO_ENTRY : last)
+            .max(snapshot == null ? Reach.NOTHING : new Reach(term, snapshot.getTermIndex())));
+  }
+
+  /** Why this replica takes no part in the group yet; null if it does. */
+  public @Nullable String obstacle() {
+    return recovery.trouble();
+  }
+
+  /** Throws if the node has failed. Takes a snapshot, and so shortens the log, when one is due. */
+  public void maintain() throws IOException {
+    Throwable failure = rollCallFailure != null ? rollCallFailure : machine.failure();
+    if (failure != null) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+    DivisionInfo info = server.getDivision(GROUP).getInfo();
+    if (!info.isAlive()) {
+      throw new IOException("the Raft server has stopped");
+    }
+    segments.releaseDeleted();
+    machine.tendFiles();
+    if (machine.hasPreparedSnapshot() || machine.isSnapshotDue(worstFollower(info))) {
+      snapshot();
+    }
+  }
+
+  /** Passes the lead, if this replica has it, to the follower that it heard from last. */
+  public void handOver() {
+    try {
+      Optional<ServerRpcProto> successor =
+          followers().stream()
+              .min(Comparator.comparingLong(ServerRpcProto::getLastRpcElapsedTimeMs));
+      if (successor.isPresent()) {
+        RaftPeerId id = RaftPeerId.valueOf(successor.get().getId().getId());
+        server.transferLeadership(
+            new TransferLeadershipRequest(
+                client, server.getId(), GROUP, calls.incrementAndGet(), id, HAND_OVER_MILLIS));
+      }
+    } catch (IOException e) {
+      LOG.info("Could not hand over the lead: {}", e.toString());
+    }
+  }
+
+  /** What an operator should know about this replica's place in the group; null if all is well. */
+  public @Nullable String trouble() throws IOException {
+    String obstacle = obstacle();
+    if (obstacle != null) {
+      return obstacle;
+    }
+    if (server.getDivision(GROUP).getInfo().getLeaderId() == null) {
+      return "The database has no leader. A majority of its replicas must be up and have caught"
+          + " up, reach each other's Raft ports and accept each other's certificates";
+    }
+    List<String> silent =
+        followers().stream()
+            .filter(follower -> follower.getLastRpcElapsedTimeMs() > SILENT_MILLIS)
+            .map(
+                follower ->
+                    follower.getId().getId().toStringUtf8()
+                        + " at "
+                        + follower.getId().getAddress())
+            .toList();
+    return silent.isEmpty() ? null : "No answer from the database replicas " + silent;
+  }
+
+  /** Empty unless this replica leads. */
+  private List<ServerRpcProto> followers() throws IOException {
+    return server
+        .getDivision(GROUP)
+        .getInfo()
+        .getRoleInfoProto()
+        .getLeaderInfo()
+        .getFollowerInfoList();
+  }
+
+  private LogGrowth.Follower worstFollower(DivisionInfo info) throws IOException {
+    long[] matched = info.getFollowerMatchIndices();
+    List<ServerRpcProto> followers = followers();
+    LogGrowth.Follower worst = LogGrowth.Follower.CURRENT;
+    // Ratis lists both in one order. Their lengths differ only as the lead is won or lost.
+    for (int i = 0; matched != null && i < Math.min(matched.length, followers.size()); i++) {
+      if (matched[i] < info.getLastAppliedIndex() - RaftConfiguration.KEPT_ENTRIES) {
+        if (followers.get(i).getLastRpcElapsedTimeMs() < ABSENT_MILLIS) {
+          return LogGrowth.Follower.CATCHING_UP;
+        }
+        worst = LogGrowth.Follower.ABSENT;
+      }
+    }
+    return worst;
+  }
+
+  /** If the replica is too busy to finish it, or is being sent one, it is left for later. */
+  public void snapshot() throws IOException {
+    if (!machine.prepareSnapshot()) {
+      return;
+    }
+    segments.hold();
+    try {
+      server.snapshotManagement(
+          SnapshotManagementRequest.newCreate(
+              client, server.getId(), GROUP, calls.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS, 1));
+    } catch (TimeoutIOException e) {
+      LOG.info("This replica is far behind in applying the log, so its snapshot waits");
+      return;
+    }
+    machine.deleteOldSnapshots();
+  }
+
+  void checkpoint(Path target) throws IOException {
+    machine.checkpoint(target);
+  }
+
+  /** Waits, so that nothing writes to the folder once it is closed. */
+  private void endRollCall() {
+    caller.interrupt();
+    Uninterruptibles.joinUninterruptibly(caller);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (segments;
+        rollCall) {
+      endRollCall();
+      server.close();
+      if (machine.failure() == null) {
+        recovery.leave();
+      }
+    } finally {
+      machine.close();
+    }
+  }
+}

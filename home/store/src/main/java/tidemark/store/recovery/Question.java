@@ -1,0 +1,38 @@
+package tidemark.store.recovery;
+
+import java.util.UUID;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+
+/**
+ * Asks another replica where it stands. It names both ends, so that a wrong address cannot make one
+ * replica count for two.
+ *
+ * @param run tells the asker's present run from its others
+ * @param pass the one in the asker's folder or, if it is leaving, a new one for the other to keep
+ */
+public record Question(String from, String to, UUID run, UUID pass, boolean isLeaving) {
+
+  /** {@code vouches} says that the asker's folder is the one with which it last stopped. */
+  public record Answer(Standing standing, boolean vouches) {
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter();
+      standing.writeTo(out);
+      return out.bool(vouches).toBytes();
+    }
+
+    public static Answer decode(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Answer(Standing.readFrom(in), in.bool());
+    }
+  }
+
+  public byte[] encode() {
+    return new ByteWriter().string(from).string(to).uuid(run).uuid(pass).bool(isLeaving).toBytes();
+  }
+
+  public static Question decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Question(in.string(), in.string(), in.uuid(), in.uuid(), in.bool());
+  }
+}

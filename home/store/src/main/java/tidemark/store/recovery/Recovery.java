@@ -1,0 +1,222 @@
+package tidemark.store.recovery;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.store.files.DataDirectory;
+import tidemark.store.recovery.Question.Answer;
+
+/**
+ * Raft trusts a replica's disk to remember its votes and acknowledgements, but a replica that has
+ * just started cannot tell its own disk from an older copy. So it takes no part until all the
+ * others have said how far they have got. From then on it acts as if it had got that far too: it
+ * follows no leader of an earlier term, and neither gives nor gets a vote in those terms or for a
+ * shorter log.
+ *
+ * <p>After an orderly stop, one other replica's answer can be enough: see {@link Passes}.
+ */
+public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /** Puts a question to the replica that it names. */
+  public interface Answerer {
+    /** Blocks for a bounded time. */
+    Answer ask(Question question) throws IOException;
+  }
+
+  private final DataDirectory directory;
+  private final String self;
+  private final List<String> members;
+  private final Answerer others;
+  private final Passes passes = new Passes();
+  private final UUID run = UUID.randomUUID();
+  private volatile Identity identity;
+  private boolean isJoining;
+  private volatile @Nullable Reach promised;
+  private volatile String obstacle = "it has not yet heard from the other replicas";
+  private volatile boolean isCaughtUp;
+
+  /** The members' names are sorted. */
+  public Recovery(
+      DataDirectory directory,
+      Identity identity,
+      String self,
+      List<String> members,
+      Answerer others)
+      throws IOException {
+    this.directory = directory;
+    this.identity = identity;
+    this.self = self;
+    this.members = members;
+    this.others = others;
+    this.isJoining = directory.isJoining();
+    if (members.size() == 1) {
+      // It elects itself at once, and has nobody to ask.
+      callRoll(Reach.NOTHING);
+    }
+  }
+
+  private synchronized Standing standing(Reach reach) {
+    return new Standing(identity, members, isJoining, reach, promised);
+  }
+
+  public synchronized Answer answer(Question question, Reach own) {
+    return new Answer(standing(own), members.contains(question.from()) && passes.answer(question));
+  }
+
+  private Answer ask(String name) throws IOException {
+    // Read only now, because mending the log withdraws the pass.
+    return others.ask(new Question(self, name, run, Passes.read(directory), false));
+  }
+
+  /** Asks the others where they stand. It is to be repeated until {@link #isCaughtUp}. */
+  public void callRoll(Reach own) throws IOException {
+    SortedMap<String, Standing> present = new TreeMap<>(Map.of(self, standing(own)));
+    SortedMap<String, String> absent = new TreeMap<>();
+    for (String name : otherNames()) {
+      try {
+        Answer answer = ask(name);
+        present.put(name, answer.standing());
+        if (answer.vouches()) {
+          limit(answer.standing().reach());
+        }
+      } catch (IOException e) {
+        absent.put(name, String.valueOf(e.getMessage()));
+      }
+    }
+    conclude(new Roll(self, present, absent));
+  }
+
+  private synchronized void conclude(Roll roll) throws IOException {
+    String found = roll.obstacle();
+    if (found == null) {
+      found = settle(roll);
+    }
+    if (found == null) {
+      limit(roll.othersReach());
+    } else if (promised == null && !found.equals(obstacle)) {
+      obstacle = found;
+      LOG.info(trouble());
+    }
+  }
+
+  /**
+   * Each bound is enough alone, so the least counts. An earlier one may name an entry that was
+   * never stored, and a later one moves ahead while others commit.
+   */
+  private synchronized void limit(Reach bound) {
+    Reach earlier = promised;
+    promised = earlier == null ? bound : earlier.min(bound);
+  }
+
+  /** Leaves a pass with one other replica, if it can. Its Raft server must have stopped. */
+  public void leave() {
+    for (String name : isCaughtUp ? otherNames() : List.<String>of()) {
+      // A new one for each, since one that seems to have failed may have got it.
+      String text = UUID.randomUUID() + "\n";
+      try {
+        others.ask(new Question(self, name, run, Passes.of(text), true));
+        DataDirectory.replace(directory.pass(), text);
+        return;
+      } catch (IOException e) {
+        LOG.debug("Could not leave a pass with {}", name, e);
+      }
+    }
+  }
+
+  private List<String> otherNames() {
+    return members.stream().filter(name -> !name.equals(self)).toList();
+  }
+
+  /** Records the cluster's id. Gives what is still missing before all have done so. */
+  private @Nullable String settle(Roll roll) throws IOException {
+    if (roll.isNew()) {
+      endJoining();
+    }
+    if (identity.cluster() == null && (roll.cluster().isPresent() || self.equals(members.get(0)))) {
+      Identity agreed =
+          new Identity(roll.origin(), roll.cluster().orElseGet(UUID::randomUUID), members);
+      agreed.write(directory);
+      identity = agreed;
+      LOG.info("This replica belongs to the cluster {}", agreed.cluster());
+    }
+    List<String> unsettled = roll.unsettled().stream().filter(name -> !name.equals(self)).toList();
+    return unsettled.isEmpty()
+        ? null
+        : "%s must first hear from every other replica".formatted(String.join(", ", unsettled));
+  }
+
+  /** Why this replica takes no part, in words for an operator; null if it does. */
+  public @Nullable String trouble() {
+    return promised != null ? null : "The database replica %s waits: %s".formatted(self, obstacle);
+  }
+
+  /** Whether a Raft message from this replica may be let in. For a vote, it blocks. */
+  public boolean admits(String sender, Object message) {
+    Reach bound = promised;
+    if (bound == null || !members.contains(sender)) {
+      return false;
+    }
+    return switch (message) {
+      case AppendEntriesRequestProto append -> append.getLeaderTerm() >= bound.term();
+      case InstallSnapshotRequestProto snapshot -> snapshot.getLeaderTerm() >= bound.term();
+      case RequestVoteRequestProto vote -> keeps(bound, vote) && mayStand(sender, vote);
+      default -> true;
+    };
+  }
+
+  /** A candidate votes for itself, and Ratis has no sure way to stop it. So its voters check. */
+  private boolean mayStand(String name, RequestVoteRequestProto vote) {
+    try {
+      Standing candidate = ask(name).standing();
+      return Objects.equals(candidate.identity().cluster(), identity.cluster())
+          && candidate.promised() != null
+          && keeps(candidate.promised(), vote);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A pre-vote binds nobody, and its reply is how a candidate learns of a later term. */
+  private static boolean keeps(Reach promised, RequestVoteRequestProto vote) {
+    return (vote.getPreVote() || vote.getCandidateTerm() > promised.term())
+        && promised.isCoveredBy(TermIndex.valueOf(vote.getCandidateLastEntry()));
+  }
+
+  /** Says whether, with this committed entry, it again holds all that it can have acknowledged. */
+  public synchronized boolean catchesUpAt(TermIndex entry) {
+    Reach bound = promised;
+    if (bound != null && bound.isCoveredBy(entry)) {
+      try {
+        endJoining();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      isCaughtUp = true;
+    }
+    return isCaughtUp;
+  }
+
+  public boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  private void endJoining() throws IOException {
+    if (isJoining) {
+      directory.endJoining();
+      isJoining = false;
+    }
+  }
+}

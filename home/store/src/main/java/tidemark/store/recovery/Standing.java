@@ -1,0 +1,56 @@
+package tidemark.store.recovery;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.store.files.Backups;
+
+/**
+ * What a replica tells the others about itself.
+ *
+ * @param listed the names of the replicas that it was started with, sorted
+ * @param isJoining whether it began with an empty disk, and has not caught up since
+ * @param promised the most that it can have voted for or acknowledged before it started; null until
+ *     it knows
+ */
+record Standing(
+    Identity identity,
+    List<String> listed,
+    boolean isJoining,
+    Reach reach,
+    @Nullable Reach promised) {
+
+  /** Whether it holds nothing, and belongs to no cluster. */
+  boolean isBlank() {
+    return identity.cluster() == null && !reach.hasEntries();
+  }
+
+  boolean holdsOnlySeed() {
+    return identity.isSeeded() && reach.last().equals(Backups.RESTORED);
+  }
+
+  /** Whether a leader has written to its log. */
+  boolean hasRun() {
+    return reach.hasEntries() && !holdsOnlySeed();
+  }
+
+  void writeTo(ByteWriter out) {
+    identity.writeTo(out);
+    out.list(listed, (name, to) -> to.string(name)).bool(isJoining);
+    reach.writeTo(out);
+    out.bool(promised != null);
+    if (promised != null) {
+      promised.writeTo(out);
+    }
+  }
+
+  static Standing readFrom(ByteReader in) {
+    return new Standing(
+        Identity.readFrom(in),
+        in.list(ByteReader::string),
+        in.bool(),
+        Reach.readFrom(in),
+        in.bool() ? Reach.readFrom(in) : null);
+  }
+}

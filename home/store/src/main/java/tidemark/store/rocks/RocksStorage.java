@@ -1,0 +1,327 @@
+package tidemark.store.rocks;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.store.files.OwnerOnly;
+import tidemark.store.rows.Cursor;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.StoreErrors;
+
+/**
+ * Storage in RocksDB, a column family to each space. It has no write-ahead log: the families are
+ * flushed together, so a crash leaves a prefix of the edits.
+ *
+ * <p>A native call on a closed database would crash the process, so each one is counted in and out,
+ * and closing turns the rest away with 57P03.
+ */
+public final class RocksStorage implements Storage, AutoCloseable {
+  private static final long ROWS_MEMTABLE_BYTES = 64 << 20;
+
+  private final ArrayDeque<AbstractNativeReference> natives = new ArrayDeque<>();
+  private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
+  private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger users = new AtomicInteger();
+  private final RocksDB db;
+  private final WriteOptions unlogged;
+  private volatile boolean isClosing;
+
+  public RocksStorage(Path directory, long cacheBytes) throws IOException {
+    OwnerOnly.folder(directory);
+    RocksDB.loadLibrary();
+    Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (Space space : Space.values()) {
+      byte[] name =
+          space == Space.ROWS
+              ? RocksDB.DEFAULT_COLUMN_FAMILY
+              : space.name().getBytes(StandardCharsets.UTF_8);
+      descriptors.add(new ColumnFamilyDescriptor(name, options(space, cache)));
+    }
+    DBOptions options =
+        own(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+            // Writing files out steadily keeps them from holding up the Raft log's fsync.
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setMaxLogFileSize(4 << 20)
+            .setKeepLogFileNum(3);
+    // Insert hints must stay off: they corrupt the memtable when a batch also deletes a range.
+    unlogged = own(new WriteOptions()).setDisableWAL(true);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      db = own(RocksDB.open(options, directory.toString(), descriptors, handles));
+    } catch (RocksDBException e) {
+      natives.forEach(AbstractNativeReference::close);
+      throw new IOException("cannot open " + directory + ": " + e.getMessage(), e);
+    }
+    Iterator<ColumnFamilyHandle> handle = handles.iterator();
+    for (Space space : Space.values()) {
+      families.put(space, own(handle.next()));
+    }
+  }
+
+  private ColumnFamilyOptions options(Space space, Cache cache) {
+    BlockBasedTableConfig table = new BlockBasedTableConfig().setBlockCache(cache);
+    ColumnFamilyOptions options =
+        own(new ColumnFamilyOptions())
+            .setWriteBufferSize(ROWS_MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(4)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION);
+    switch (space) {
+      case ROWS -> {
+        table.setFilterPolicy(own(new BloomFilter(10)));
+        table.setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+        // Each scan seeks in every file of level 0, so they are kept few.
+        options.setLevel0FileNumCompactionTrigger(2);
+        options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.05);
+      }
+      // These are written in key order, so their files move down a level without being rewritten.
+      case FRAMES, OUTCOMES -> options.setLevel0FileNumCompactionTrigger(1);
+      case STAGED ->
+          options
+              .setLevel0FileNumCompactionTrigger(2)
+              .setCompressionType(CompressionType.NO_COMPRESSION);
+      case SAMPLES, META -> {}
+    }
+    return options.setTableFormatConfig(table);
+  }
+
+  private <T extends AbstractNativeReference> T own(T reference) {
+    natives.push(reference);
+    return reference;
+  }
+
+  @Override
+  public Edits edit() {
+    enter();
+    return new RocksEdits();
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    enter();
+    try {
+      RocksSnapshot snapshot = new RocksSnapshot();
+      snapshots.add(snapshot);
+      return snapshot;
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  public void trim(Space space, byte[] belowKey) {
+    enter();
+    try {
+      check(() -> db.deleteFilesInRanges(family(space), List.of(new byte[1], belowKey), false));
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  public void awaitRoom() {
+    enter();
+    try {
+      while (RocksPressure.isHigh(db, families.values())) {
+        LockSupport.parkNanos(10 * Scheduler.MILLIS);
+        checkOpen();
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    } finally {
+      leave();
+    }
+  }
+
+  /** Makes a new directory that holds every edit so far, of hard links where it can. */
+  public void checkpoint(Path directory) throws IOException {
+    enter();
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      check(() -> checkpoint.createCheckpoint(directory.toString()));
+      OwnerOnly.folder(directory);
+    } finally {
+      leave();
+    }
+  }
+
+  /** Puts every edit so far on disk. */
+  public void flush() {
+    enter();
+    try (FlushOptions options = new FlushOptions()) {
+      check(() -> db.flush(options, List.copyOf(families.values())));
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosing = true;
+    while (users.get() > 0) {
+      LockSupport.parkNanos(Scheduler.MILLIS);
+    }
+    snapshots.forEach(RocksSnapshot::free);
+    natives.forEach(AbstractNativeReference::close);
+  }
+
+  private ColumnFamilyHandle family(Space space) {
+    return Objects.requireNonNull(families.get(space));
+  }
+
+  private boolean tryEnter() {
+    users.incrementAndGet();
+    if (isClosing) {
+      leave();
+      return false;
+    }
+    return true;
+  }
+
+  private void enter() {
+    if (!tryEnter()) {
+      throw closed();
+    }
+  }
+
+  void checkOpen() {
+    if (isClosing) {
+      throw closed();
+    }
+  }
+
+  void leave() {
+    users.decrementAndGet();
+  }
+
+  private static SqlException closed() {
+    return StoreErrors.unavailable("this database replica is restarting");
+  }
+
+  interface NativeCall {
+    void run() throws RocksDBException;
+  }
+
+  static void check(NativeCall call) {
+    try {
+      call.run();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  private static UncheckedIOException failure(RocksDBException e) {
+    return new UncheckedIOException(new IOException("storage failed: " + e.getMessage(), e));
+  }
+
+  private final class RocksEdits implements Edits {
+    private final WriteBatch batch = new WriteBatch();
+
+    @Override
+    public void put(Space space, byte[] key, byte[] value) {
+      check(() -> batch.put(family(space), key, value));
+    }
+
+    @Override
+    public void delete(Space space, byte[] key) {
+      check(() -> batch.delete(family(space), key));
+    }
+
+    @Override
+    public void deleteRange(Space space, byte[] low, byte[] high) {
+      check(() -> batch.deleteRange(family(space), low, high));
+    }
+
+    @Override
+    public void commit() {
+      check(() -> db.write(unlogged, batch));
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+      leave();
+    }
+  }
+
+  private final class RocksSnapshot implements Snapshot {
+    private final org.rocksdb.Snapshot snapshot = db.getSnapshot();
+    private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+      enter();
+      try {
+        return db.get(family(space), options, key);
+      } catch (RocksDBException e) {
+        throw failure(e);
+      } finally {
+        leave();
+      }
+    }
+
+    @Override
+    public Cursor scan(Space space, byte[] low, byte[] high, boolean descending) {
+      enter();
+      return new RocksCursor(
+          options,
+          bounded -> db.newIterator(family(space), bounded),
+          low,
+          high,
+          descending,
+          RocksStorage.this);
+    }
+
+    @Override
+    public void release() {
+      if (tryEnter()) {
+        free();
+        leave();
+      }
+    }
+
+    void free() {
+      if (snapshots.remove(this)) {
+        options.close();
+        db.releaseSnapshot(snapshot);
+      }
+    }
+  }
+}

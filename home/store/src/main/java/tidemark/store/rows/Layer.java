@@ -1,0 +1,19 @@
+package tidemark.store.rows;
+
+import org.jspecify.annotations.Nullable;
+
+/** Rows by their stored keys. Layers stack, and the topmost that knows a key decides it. */
+public interface Layer {
+  /** Stands for a deleted row. No real row is empty. */
+  byte[] DELETED = {};
+
+  /** Null if this layer says nothing of the key. */
+  byte @Nullable [] get(byte[] key);
+
+  /** Null if it is plain that this layer, which is not the storage, has nothing in the range. */
+  @Nullable Cursor scan(byte[] low, byte[] high, boolean descending);
+
+  static boolean isDeleted(byte[] row) {
+    return row.length == 0;
+  }
+}

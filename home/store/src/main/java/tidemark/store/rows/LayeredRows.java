@@ -1,0 +1,129 @@
+package tidemark.store.rows;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.sql.RowCursor;
+import tidemark.sql.RowSource;
+import tidemark.sql.WholeRowCursor;
+
+/**
+ * The tables as a stack of layers shows them. The storage is at the bottom. Its cursors are costly
+ * to open, so they are used again until this is closed.
+ */
+public final class LayeredRows implements RowSource, AutoCloseable {
+  private static final int MAX_IDLE = 8;
+
+  private final List<Layer> layers;
+  private final Runnable onRow;
+  private final Runnable onCheckpoint;
+  private final List<Cursor> opened = new ArrayList<>();
+  private final ArrayDeque<Cursor> idle = new ArrayDeque<>();
+
+  public LayeredRows(List<Layer> layers) {
+    this(layers, () -> {}, () -> {});
+  }
+
+  /**
+   * Either task may throw to stop the statement.
+   *
+   * @param layers topmost first
+   * @param onRow is told of each row looked for
+   */
+  public LayeredRows(List<Layer> layers, Runnable onRow, Runnable onCheckpoint) {
+    this.onCheckpoint = onCheckpoint;
+    this.layers = layers;
+    this.onRow = onRow;
+  }
+
+  /** The stored keys and the rows of a range. */
+  public Cursor entries(KeyRange range, boolean descending) {
+    List<Cursor> cursors = new ArrayList<>(layers.size());
+    if (Arrays.compareUnsigned(range.low(), range.high()) < 0) {
+      byte[] low = StorageKeys.of(range.indexId(), range.low());
+      byte[] high = StorageKeys.of(range.indexId(), range.high());
+      for (Layer layer : layers.subList(0, layers.size() - 1)) {
+        Cursor cursor = layer.scan(low, high, descending);
+        if (cursor != null) {
+          cursors.add(cursor);
+        }
+      }
+      Cursor bottom = scanBottom(low, high, descending);
+      if (bottom != null) {
+        cursors.add(bottom);
+      }
+    }
+    return new MergedCursor(cursors, descending, this::retire);
+  }
+
+  private @Nullable Cursor scanBottom(byte[] low, byte[] high, boolean descending) {
+    Cursor cursor = descending ? null : idle.poll();
+    if (cursor == null || !cursor.restart(low, high)) {
+      if (cursor != null) {
+        discard(cursor);
+      }
+      cursor = layers.getLast().scan(low, high, descending);
+      if (cursor != null) {
+        opened.add(cursor);
+      }
+    }
+    return cursor;
+  }
+
+  private void retire(Cursor storage) {
+    if (idle.size() < MAX_IDLE) {
+      idle.push(storage);
+    } else {
+      discard(storage);
+    }
+  }
+
+  private void discard(Cursor storage) {
+    opened.remove(storage);
+    storage.close();
+  }
+
+  @Override
+  public RowCursor scan(KeyRange range, boolean descending) {
+    Cursor cursor = entries(range, descending);
+    return new WholeRowCursor() {
+      @Override
+      protected byte @Nullable [] nextRow() {
+        onRow.run();
+        return cursor.next() ? cursor.value() : null;
+      }
+
+      @Override
+      public void close() {
+        cursor.close();
+      }
+    };
+  }
+
+  @Override
+  public RowCursor lookUp(KeyRange range) {
+    onRow.run();
+    byte[] key = StorageKeys.of(range.indexId(), range.low());
+    for (Layer layer : layers) {
+      byte[] row = layer.get(key);
+      if (row != null) {
+        return WholeRowCursor.of(Layer.isDeleted(row) ? null : row);
+      }
+    }
+    return WholeRowCursor.of(null);
+  }
+
+  @Override
+  public void checkpoint() {
+    onCheckpoint.run();
+  }
+
+  @Override
+  public void close() {
+    opened.forEach(Cursor::close);
+    opened.clear();
+  }
+}

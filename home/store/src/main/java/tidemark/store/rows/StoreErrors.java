@@ -1,0 +1,53 @@
+package tidemark.store.rows;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.origin.Database;
+
+/** The errors that the database itself raises. */
+public final class StoreErrors {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreErrors.class);
+
+  private StoreErrors() {}
+
+  public static SqlException unavailable(String why) {
+    return new SqlException(Database.UNAVAILABLE, why);
+  }
+
+  public static SqlException notLeading() {
+    return unavailable("this database replica is not the leader");
+  }
+
+  public static SqlException overloaded(String what) {
+    return new SqlException(SqlState.OVERLOADED, "the database has too many " + what);
+  }
+
+  public static SqlException conflict(String why) {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: " + why);
+  }
+
+  public static SqlException staleRead() {
+    return conflict("what the transaction read has changed, or is too old to check");
+  }
+
+  public static SqlException tooLarge(String what, long limitBytes) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        what + " exceeds the limit of " + (limitBytes >> 20) + " MB");
+  }
+
+  public static SqlException timedOut() {
+    return new SqlException("57014", "canceling statement due to the database's time limit");
+  }
+
+  /** What to tell the client. A bug costs one request its answer, and nobody else. */
+  public static SqlException of(Throwable failure) {
+    if (failure instanceof SqlException answer) {
+      return answer;
+    }
+    LOG.error("A request failed unexpectedly", failure);
+    return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+  }
+}

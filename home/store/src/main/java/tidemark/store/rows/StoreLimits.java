@@ -1,0 +1,25 @@
+package tidemark.store.rows;
+
+/**
+ * The sizes at which the database changes its ways. Tests shrink them to reach those ways cheaply.
+ *
+ * @param inlineRows how many rows a part may touch in the sequencer before it moves to a worker
+ * @param bulkRows how many changed rows of one table a commit lists in the log
+ * @param chunkBytes the size of the pieces in which a large commit's rows are replicated
+ * @param transactionBytes the memory that one transaction may hold; all together get half as much
+ *     again
+ * @param keptLogMicros how long frames are kept
+ * @param keptLogBytes how many bytes of frames are kept
+ */
+public record StoreLimits(
+    int inlineRows,
+    int bulkRows,
+    int chunkBytes,
+    long transactionBytes,
+    long keptLogMicros,
+    long keptLogBytes) {
+
+  public static final StoreLimits DEFAULT =
+      new StoreLimits(
+          600, 2_000, 256 << 10, Runtime.getRuntime().maxMemory() / 4, 300_000_000, 512 << 20);
+}

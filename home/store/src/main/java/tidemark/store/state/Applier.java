@@ -1,0 +1,158 @@
+package tidemark.store.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.origin.History;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Plans;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.Run;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.Storage.Space;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
+import tidemark.store.state.LogEntry.Batch;
+import tidemark.store.state.LogEntry.Opening;
+import tidemark.store.txn.Changes;
+
+/**
+ * The one door to storage: turns durable log entries into edits, alike on every replica. An entry's
+ * edits are atomic and include its index, so replay after a crash skips what is already there.
+ */
+public final class Applier {
+  private final Storage storage;
+  private final StagedRuns runs;
+  private final KeptLog keptLog;
+  private final long restoredAboveTs;
+  private Progress progress;
+  private @Nullable History history;
+  private Plans plans;
+
+  public Applier(Storage storage, Executor folder, StoreLimits limits) {
+    this.storage = storage;
+    this.runs = new StagedRuns(storage, folder);
+    this.keptLog = new KeptLog(storage, limits);
+    Storage.Snapshot stored = storage.snapshot();
+    try {
+      progress = Meta.progress(stored);
+      history = Meta.history(stored);
+      restoredAboveTs = Meta.restoredAboveTs(stored);
+      plans = new Plans(Meta.catalog(stored));
+      keptLog.recover(stored, progress);
+      runs.recover(stored, progress);
+    } finally {
+      stored.release();
+    }
+  }
+
+  public long index() {
+    return progress.index();
+  }
+
+  public View view() {
+    return new View(storage.snapshot(), progress, history, plans, runs.committed());
+  }
+
+  /** False if the entry is void. */
+  public boolean apply(long index, LogEntry entry) {
+    switch (entry) {
+      case Opening opening -> open(index, opening);
+      case Batch batch -> {
+        if (batch.tenure() != progress.tenure() || batch.frame().afterTs() != progress.closedTs()) {
+          return false;
+        }
+        commit(index, batch);
+      }
+    }
+    return true;
+  }
+
+  private void open(long index, Opening opening) {
+    boolean isNew = progress.tenure() == Progress.NO_HISTORY;
+    long ts =
+        isNew
+            ? Math.max(opening.startTs(), Math.max(progress.closedTs(), restoredAboveTs) + 1)
+            : progress.closedTs();
+    try (Storage.Edits edits = storage.edit()) {
+      if (isNew) {
+        List<History.Span> lost = new ArrayList<>();
+        if (history != null) {
+          lost.addAll(history.lost());
+          lost.add(new History.Span(progress.closedTs(), ts - 1));
+        }
+        history = new History(opening.historyId(), List.copyOf(lost));
+        Meta.put(edits, history);
+      }
+      runs.abandonAll(edits);
+      progress =
+          new Progress(
+              index,
+              opening.tenure(),
+              ts,
+              isNew ? ts : progress.lastCommitTs(),
+              isNew ? ts : progress.logStartTs(),
+              progress.logBytes(),
+              progress.lastRunId(),
+              progress.unfoldedRuns());
+      Meta.put(edits, progress);
+      edits.commit();
+    }
+  }
+
+  private void commit(long index, Batch batch) {
+    long closedTs = batch.frame().closedTs();
+    List<Run> promoted = new ArrayList<>();
+    runs.keepUp();
+    try (Storage.Edits edits = storage.edit()) {
+      if (batch.catalog().length > 0) {
+        changeCatalog(edits, batch.catalog());
+      }
+      runs.retireFolded(edits);
+      long lastRunId = progress.lastRunId();
+      for (LogEntry.Staged piece : batch.staged()) {
+        runs.stage(edits, piece);
+        lastRunId = Math.max(lastRunId, piece.runId());
+      }
+      batch.abandonedRuns().forEach(runId -> runs.abandon(edits, runId));
+      batch.committedRuns().forEach(runId -> promoted.add(runs.promote(runId)));
+      for (ByteReader in = new ByteReader(batch.writes()); in.remaining() > 0; ) {
+        byte[] key = in.bytes();
+        runs.replace(edits, key, closedTs);
+        Layouts.store(edits, key, in.bytes());
+      }
+      batch.sequences().forEach(mark -> Meta.put(edits, mark));
+      long logBytes = progress.logBytes() + batch.frame().encoded().length;
+      progress =
+          new Progress(
+              index,
+              batch.tenure(),
+              closedTs,
+              Math.max(progress.lastCommitTs(), batch.lastCommitTs()),
+              keptLog.append(edits, batch, logBytes, progress.logStartTs()),
+              logBytes,
+              lastRunId,
+              runs.committedIds());
+      Meta.put(edits, progress);
+      edits.commit();
+    } finally {
+      runs.endReplacing();
+    }
+    promoted.forEach(runs::fold);
+  }
+
+  private void changeCatalog(Storage.Edits edits, byte[] encoded) {
+    Catalog catalog = Catalog.decode(encoded);
+    for (int indexId : Changes.droppedIndexes(plans.catalog(), catalog)) {
+      // Or else the folder might write rows after their index has gone.
+      runs.foldAll();
+      edits.deleteRange(Space.ROWS, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
+      edits.deleteRange(Space.SAMPLES, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
+    }
+    Meta.putCatalog(edits, encoded);
+    plans = new Plans(catalog);
+  }
+}

@@ -1,0 +1,113 @@
+package tidemark.store.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.log.Frame;
+import tidemark.store.rows.Cursor;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.Storage.Space;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
+
+/** The frames and outcomes of recent batches, stored under their closed timestamps. */
+public final class KeptLog {
+  private static final long MARK_MICROS = 1_000_000;
+
+  /** A frame's end, and the size of the log up to there. */
+  private record Mark(long closedTs, long logBytes) {}
+
+  private final Storage storage;
+  private final StoreLimits limits;
+
+  /** The places at which the log may be cut: about one a second. */
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+  KeptLog(Storage storage, StoreLimits limits) {
+    this.storage = storage;
+    this.limits = limits;
+  }
+
+  void recover(Storage.Snapshot stored, Progress progress) {
+    for (long ts = progress.logStartTs(); ; ts = marks.getLast().closedTs + MARK_MICROS) {
+      try (Cursor cursor = after(stored, Space.FRAMES, ts)) {
+        if (!cursor.next()) {
+          return;
+        }
+        marks.add(new Mark(number(cursor.key()), number(cursor.value())));
+      }
+    }
+  }
+
+  /** Stores a batch's frame and outcomes, and gives the timestamp after which frames are kept. */
+  long append(Storage.Edits edits, LogEntry.Batch batch, long logBytes, long startTs) {
+    Frame frame = batch.frame();
+    byte[] key = StorageKeys.ofNumber(frame.closedTs());
+    ByteWriter value = new ByteWriter(frame.encoded().length + 64).int64(logBytes);
+    frame.writeTo(value);
+    edits.put(Space.FRAMES, key, value.toBytes());
+    if (batch.outcomes().length > 0) {
+      edits.put(Space.OUTCOMES, key, batch.outcomes());
+    }
+    if (marks.isEmpty() || frame.closedTs() - marks.getLast().closedTs >= MARK_MICROS) {
+      marks.add(new Mark(frame.closedTs(), logBytes));
+      storage.trim(Space.FRAMES, StorageKeys.ofNumber(startTs));
+      storage.trim(Space.OUTCOMES, StorageKeys.ofNumber(oldestOutcomeTs(frame.afterTs())));
+    }
+    long newStartTs = startTs;
+    while (marks.size() > 1
+        && (marks.getFirst().closedTs < frame.closedTs() - limits.keptLogMicros()
+            || marks.getFirst().logBytes < logBytes - limits.keptLogBytes())) {
+      newStartTs = marks.removeFirst().closedTs;
+    }
+    return newStartTs;
+  }
+
+  /** The frames after a timestamp, the first cut to start there; none if they are gone. */
+  public static List<Frame> frames(View view, long afterTs, long throughTs, int maxBytes) {
+    List<Frame> frames = new ArrayList<>();
+    long position = afterTs;
+    long bytes = 0;
+    try (Cursor cursor = after(view.stored(), Space.FRAMES, afterTs)) {
+      while (position < throughTs && (frames.isEmpty() || bytes < maxBytes) && cursor.next()) {
+        ByteReader in = new ByteReader(cursor.value());
+        in.int64();
+        Frame frame = Frame.readFrom(in);
+        if (frame.afterTs() > position) {
+          break;
+        }
+        frames.add(frame.after(position));
+        position = frame.closedTs();
+        bytes += frame.encoded().length;
+      }
+    }
+    return frames;
+  }
+
+  /** The outcomes of every write that has not expired, and some more. */
+  public static Outcomes outcomes(View view) {
+    Outcomes outcomes = new Outcomes();
+    try (Cursor cursor = after(view.stored(), Space.OUTCOMES, oldestOutcomeTs(view.closedTs()))) {
+      while (cursor.next()) {
+        outcomes.addAll(cursor.value(), number(cursor.key()));
+      }
+    }
+    return outcomes;
+  }
+
+  private static long oldestOutcomeTs(long closedTs) {
+    return Math.max(0, closedTs - Outcomes.NEEDED_MICROS);
+  }
+
+  private static Cursor after(Storage.Snapshot stored, Space space, long ts) {
+    return stored.scan(space, StorageKeys.ofNumber(ts + 1), StorageKeys.LAST, false);
+  }
+
+  private static long number(byte[] bytes) {
+    return new ByteReader(bytes).int64();
+  }
+}

@@ -1,0 +1,139 @@
+package tidemark.store.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.origin.Layout;
+import tidemark.store.rows.Cursor;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.Storage.Space;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.View;
+
+/**
+ * Divides indexes into blocks. A key's level is the number of zero bits that end its hash, and a
+ * layout splits at the first column of every key of some level or above. So splits depend on the
+ * keys alone, and stay put as others come and go. Keys of {@link #SAMPLED_LEVEL} and above are
+ * listed as they are written, which spares a large index a scan.
+ */
+public final class Layouts {
+  private static final int SAMPLED_LEVEL = 8;
+
+  /** Blocks of 2,048 rows, on average. */
+  private static final int USUAL_LEVEL = 11;
+
+  private static final int FEWEST_SPLITS = 300;
+  private static final int MOST_SPLITS = 50_000;
+
+  /** An index with fewer samples is read in full, to find the keys of lower levels. */
+  private static final int FEWEST_SAMPLES = 400;
+
+  private record Candidate(byte[] firstColumn, int level) {}
+
+  private final List<Candidate> candidates = new ArrayList<>();
+  private long bytes;
+  private int keys;
+
+  private Layouts() {}
+
+  /** Stores a row, or its deletion, and keeps the samples in step. */
+  public static void store(Storage.Edits edits, byte[] key, byte[] row) {
+    boolean sampled = level(key) >= SAMPLED_LEVEL;
+    if (Layer.isDeleted(row)) {
+      edits.delete(Space.ROWS, key);
+      if (sampled) {
+        edits.delete(Space.SAMPLES, key);
+      }
+    } else {
+      edits.put(Space.ROWS, key, row);
+      if (sampled) {
+        edits.put(Space.SAMPLES, key, new ByteWriter(10).varLong(row.length).toBytes());
+      }
+    }
+  }
+
+  public static Layout of(View view, int indexId) {
+    byte[] low = StorageKeys.startOf(indexId);
+    byte[] high = StorageKeys.endOf(indexId);
+    Layouts samples = new Layouts();
+    try (Cursor cursor = view.stored().scan(Space.SAMPLES, low, high, false)) {
+      while (cursor.next()) {
+        samples.add(cursor.key(), new ByteReader(cursor.value()).varInt());
+      }
+    }
+    if (samples.keys >= FEWEST_SAMPLES) {
+      return new Layout(indexId, samples.bytes << SAMPLED_LEVEL, samples.splits());
+    }
+    Layouts all = new Layouts();
+    try (LayeredRows rows = new LayeredRows(view.layers());
+        Cursor cursor = rows.entries(KeyRange.all(indexId), false)) {
+      while (cursor.next()) {
+        all.add(cursor.key(), cursor.value().length);
+      }
+    }
+    return new Layout(indexId, all.bytes, all.splits());
+  }
+
+  /** Divides a range at every so many samples, each of which stands for some 256 rows. */
+  public static List<KeyRange> cut(View view, KeyRange range, int samples) {
+    List<KeyRange> parts = new ArrayList<>();
+    int indexId = range.indexId();
+    byte[] low = range.low();
+    try (Cursor cursor =
+        view.stored()
+            .scan(
+                Space.SAMPLES,
+                StorageKeys.of(indexId, low),
+                StorageKeys.of(indexId, range.high()),
+                false)) {
+      for (int seen = 1; cursor.next(); seen++) {
+        if (seen % samples == 0) {
+          byte[] split = StorageKeys.indexKey(cursor.key());
+          parts.add(new KeyRange(indexId, low, split));
+          low = split;
+        }
+      }
+    }
+    parts.add(new KeyRange(indexId, low, range.high()));
+    return parts;
+  }
+
+  private static int level(byte[] key) {
+    return Long.numberOfTrailingZeros(Keys.hash(key, 0, key.length));
+  }
+
+  private void add(byte[] key, int rowLength) {
+    int start = StorageKeys.PREFIX;
+    keys++;
+    bytes += key.length - start + rowLength + 2;
+    int end = start + Keys.firstColumnLength(key, start, key.length - start);
+    Candidate candidate = new Candidate(Arrays.copyOfRange(key, start, end), level(key));
+    if (candidates.isEmpty()
+        || !Arrays.equals(candidates.getLast().firstColumn, candidate.firstColumn)) {
+      candidates.add(candidate);
+    } else if (candidate.level > candidates.getLast().level) {
+      candidates.set(candidates.size() - 1, candidate);
+    }
+  }
+
+  private List<byte[]> splits() {
+    int level = USUAL_LEVEL;
+    while (level > 0 && at(level).size() < FEWEST_SPLITS) {
+      level--;
+    }
+    while (at(level).size() > MOST_SPLITS) {
+      level++;
+    }
+    return at(level);
+  }
+
+  private List<byte[]> at(int level) {
+    return candidates.stream().filter(c -> c.level >= level).map(Candidate::firstColumn).toList();
+  }
+}

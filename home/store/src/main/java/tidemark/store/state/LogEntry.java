@@ -1,0 +1,98 @@
+package tidemark.store.state;
+
+import java.util.List;
+import java.util.UUID;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.log.Frame;
+
+/** An entry of the replicated log. */
+public sealed interface LogEntry {
+  /** Names one unbroken spell of one sequencer. */
+  long tenure();
+
+  byte[] encode();
+
+  /**
+   * Starts a tenure, after which the batches of all others are void.
+   *
+   * @param historyId names the history, if the database is new or just restored
+   * @param startTs the time, below which that history does not start
+   */
+  record Opening(long tenure, UUID historyId, long startTs) implements LogEntry {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().bool(true).int64(tenure).uuid(historyId).int64(startTs).toBytes();
+    }
+  }
+
+  /** The next chunk of a run that has not committed yet. */
+  record Staged(long runId, byte[] chunk) {}
+
+  /** The highest value that a sequence has given. */
+  record SequenceMark(int sequenceId, long value) {}
+
+  /**
+   * Commits that become durable together. It is void unless its tenure is the current one and its
+   * frame starts where the last one ended.
+   *
+   * @param commits how many it holds
+   * @param catalog the new catalog, or no bytes
+   * @param committedRuns oldest first; all lie beneath {@code writes}
+   * @param writes a {@code Chunk}
+   * @param outcomes as {@link Outcomes#append} writes them
+   * @param isLandmark whether it holds a commit that its frame does not spell out row by row
+   */
+  record Batch(
+      long tenure,
+      Frame frame,
+      int commits,
+      long lastCommitTs,
+      boolean isLandmark,
+      byte[] catalog,
+      List<Staged> staged,
+      List<Long> committedRuns,
+      List<Long> abandonedRuns,
+      byte[] writes,
+      List<SequenceMark> sequences,
+      byte[] outcomes)
+      implements LogEntry {
+
+    @Override
+    public byte[] encode() {
+      int size = frame.encoded().length + writes.length + outcomes.length + 256;
+      for (Staged piece : staged) {
+        size += piece.chunk.length;
+      }
+      ByteWriter out = new ByteWriter(size).bool(false).int64(tenure);
+      frame.writeTo(out);
+      out.varLong(commits).int64(lastCommitTs).bool(isLandmark).bytes(catalog);
+      out.list(staged, (piece, to) -> to.varLong(piece.runId).bytes(piece.chunk));
+      out.list(committedRuns, (id, to) -> to.varLong(id));
+      out.list(abandonedRuns, (id, to) -> to.varLong(id));
+      out.bytes(writes);
+      out.list(sequences, (mark, to) -> to.varLong(mark.sequenceId).varLong(mark.value));
+      return out.bytes(outcomes).toBytes();
+    }
+  }
+
+  static LogEntry decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (in.bool()) {
+      return new Opening(in.int64(), in.uuid(), in.int64());
+    }
+    return new Batch(
+        in.int64(),
+        Frame.readFrom(in),
+        in.varInt(),
+        in.int64(),
+        in.bool(),
+        in.bytes(),
+        in.list(from -> new Staged(from.varLong(), from.bytes())),
+        in.list(ByteReader::varLong),
+        in.list(ByteReader::varLong),
+        in.bytes(),
+        in.list(from -> new SequenceMark(from.varInt(), from.varLong())),
+        in.bytes());
+  }
+}

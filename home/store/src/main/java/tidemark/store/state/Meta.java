@@ -1,0 +1,76 @@
+package tidemark.store.state;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.origin.History;
+import tidemark.sql.catalog.Catalog;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.Storage.Space;
+import tidemark.store.rows.StorageKeys;
+
+/** The replica's own records in storage. */
+public final class Meta {
+  private static final byte[] PROGRESS = {'p'};
+  private static final byte[] HISTORY = {'h'};
+  private static final byte[] CATALOG = {'c'};
+  private static final byte[] RESTORED_ABOVE = {'r'};
+
+  private Meta() {}
+
+  public static Progress progress(Storage.Snapshot stored) {
+    byte[] bytes = stored.get(Space.META, PROGRESS);
+    return bytes == null ? Progress.EMPTY : Progress.decode(bytes);
+  }
+
+  public static void put(Storage.Edits edits, Progress progress) {
+    edits.put(Space.META, PROGRESS, progress.encode());
+  }
+
+  public static @Nullable History history(Storage.Snapshot stored) {
+    byte[] bytes = stored.get(Space.META, HISTORY);
+    return bytes == null ? null : History.readFrom(new ByteReader(bytes));
+  }
+
+  static void put(Storage.Edits edits, History history) {
+    ByteWriter out = new ByteWriter();
+    history.writeTo(out);
+    edits.put(Space.META, HISTORY, out.toBytes());
+  }
+
+  static Catalog catalog(Storage.Snapshot stored) {
+    byte[] bytes = stored.get(Space.META, CATALOG);
+    return bytes == null ? Catalog.EMPTY : Catalog.decode(bytes);
+  }
+
+  static void putCatalog(Storage.Edits edits, byte[] catalog) {
+    edits.put(Space.META, CATALOG, catalog);
+  }
+
+  /** The timestamp above which the last restore asked its history to start; 0 if there was none. */
+  static long restoredAboveTs(Storage.Snapshot stored) {
+    return number(stored, RESTORED_ABOVE);
+  }
+
+  public static void putRestoredAboveTs(Storage.Edits edits, long ts) {
+    edits.put(Space.META, RESTORED_ABOVE, StorageKeys.ofNumber(ts));
+  }
+
+  static long sequence(Storage.Snapshot stored, int sequenceId) {
+    return number(stored, sequenceKey(sequenceId));
+  }
+
+  static void put(Storage.Edits edits, LogEntry.SequenceMark mark) {
+    edits.put(Space.META, sequenceKey(mark.sequenceId()), StorageKeys.ofNumber(mark.value()));
+  }
+
+  private static byte[] sequenceKey(int sequenceId) {
+    return new ByteWriter(16).int8('s').varLong(sequenceId).toBytes();
+  }
+
+  private static long number(Storage.Snapshot stored, byte[] key) {
+    byte[] bytes = stored.get(Space.META, key);
+    return bytes == null ? 0 : new ByteReader(bytes).int64();
+  }
+}

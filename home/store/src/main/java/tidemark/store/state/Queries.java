@@ -1,0 +1,142 @@
+package tidemark.store.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.log.Frame;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.origin.Slice;
+import tidemark.results.Fill;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.Scanned;
+import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Query;
+import tidemark.store.rows.Cursor;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.StoreErrors;
+import tidemark.store.rows.TreeLayer;
+import tidemark.store.rows.View;
+
+/** The ways to read a view. They run on workers. */
+public final class Queries {
+  private static final long TIME_LIMIT_NANOS = 60 * Scheduler.SECONDS;
+
+  private Queries() {}
+
+  public static Query asQuery(Plan plan) {
+    if (plan instanceof Query query) {
+      return query;
+    }
+    throw new SqlException("25006", "cannot run a statement that writes as a read");
+  }
+
+  public static Fill read(Call call, View view, LongSupplier nanos) {
+    return read(call, view, view.layers(), view.progress().lastCommitTs(), view.closedTs(), nanos);
+  }
+
+  /**
+   * Reads at a past timestamp: an older snapshot, with the log up to the timestamp laid over it.
+   */
+  public static Fill readPinned(Call call, long ts, View older, View newest, LongSupplier nanos) {
+    List<Frame> frames = KeptLog.frames(newest, older.closedTs(), ts, Integer.MAX_VALUE);
+    if (older.closedTs() < ts && (frames.isEmpty() || frames.getLast().closedTs() < ts)) {
+      throw forgottenSnapshot();
+    }
+    TreeLayer later = new TreeLayer();
+    long fromTs = older.progress().lastCommitTs();
+    for (Frame frame : frames) {
+      for (LogRecord record : frame.records()) {
+        if (record.commitTs() <= ts) {
+          redo((RowChange) record, later);
+          fromTs = record.commitTs();
+        }
+      }
+    }
+    List<Layer> layers = new ArrayList<>(older.layers());
+    layers.addFirst(later);
+    return read(call, older, layers, fromTs, ts, nanos);
+  }
+
+  public static SqlException forgottenSnapshot() {
+    return StoreErrors.conflict("the transaction's snapshot is too old");
+  }
+
+  private static void redo(RowChange change, TreeLayer rows) {
+    for (RowChange.IndexKeys keys : change.keys()) {
+      if (keys.oldKey() != null) {
+        rows.put(StorageKeys.of(keys.indexId(), keys.oldKey()), Layer.DELETED);
+      }
+      if (keys.newKey() != null) {
+        rows.put(
+            StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(change.newRow()));
+      }
+    }
+  }
+
+  private static Fill read(
+      Call call, View view, List<Layer> layers, long fromTs, long throughTs, LongSupplier nanos) {
+    long deadlineNanos = nanos.getAsLong() + TIME_LIMIT_NANOS;
+
+    Runnable watch =
+        () -> {
+          if (nanos.getAsLong() > deadlineNanos) {
+            throw StoreErrors.timedOut();
+          }
+        };
+    try (LayeredRows rows = new LayeredRows(layers, () -> {}, watch)) {
+      List<Scanned> scanned = new ArrayList<>();
+      ResultRows result = asQuery(view.plans().plan(call.shape())).execute(call, rows, scanned);
+      return new Fill(result, scanned, view.plans().catalog().version(), fromTs, throughTs);
+    }
+  }
+
+  public static List<Slice> fetch(View view, List<KeyRange> ranges, int maxBytes) {
+    List<Slice> slices = new ArrayList<>();
+    ByteWriter entries = new ByteWriter();
+    try (LayeredRows rows = new LayeredRows(view.layers())) {
+      for (KeyRange range : ranges) {
+        if (view.plans().catalog().index(range.indexId()) != null) {
+          entries.clear();
+          KeyRange copied = copy(rows, range, maxBytes, entries);
+          slices.add(new Slice(copied, view.closedTs(), entries.toBytes()));
+        }
+      }
+    }
+    return slices;
+  }
+
+  /** Gives the part of the range that it copied. */
+  private static KeyRange copy(LayeredRows rows, KeyRange range, int maxBytes, ByteWriter out) {
+    try (Cursor cursor = rows.entries(range, false)) {
+      while (cursor.next()) {
+        byte[] key = cursor.key();
+        if (out.size() > 0 && out.size() >= maxBytes) {
+          return new KeyRange(range.indexId(), range.low(), StorageKeys.indexKey(key));
+        }
+        int length = key.length - StorageKeys.PREFIX;
+        out.varLong(length).raw(key, StorageKeys.PREFIX, length).bytes(cursor.value());
+      }
+    }
+    return range;
+  }
+
+  public static Frame readLog(View view, long afterTs, int maxBytes) {
+    if (afterTs >= view.progress().logStartTs()) {
+      List<Frame> frames = KeptLog.frames(view, afterTs, view.closedTs(), maxBytes);
+      if (!frames.isEmpty()) {
+        return Frame.join(frames);
+      }
+    }
+    throw new SqlException(SqlState.READ_REFUSED, "the log after " + afterTs + " is not kept");
+  }
+}

@@ -1,0 +1,75 @@
+package tidemark.store.txn;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import tidemark.core.Reply;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.sql.Call;
+
+/** One part of a transaction, from its arrival until its outcome is durable. */
+public final class Request {
+  /** What makes two attempts the same write. */
+  public record Id(UUID transaction, int part) {}
+
+  /** The values drawn from one sequence, and how many of them this run has used. */
+  private static final class Drawn {
+    long[] values = new long[1];
+    int size;
+    int used;
+  }
+
+  public final Write write;
+  public final long issuedTs;
+  public final List<Reply<WriteOutcome>> replies = new ArrayList<>(1);
+  private final Map<Integer, Drawn> drawn = new HashMap<>();
+
+  public Request(Write write, long issuedTs) {
+    this.write = write;
+    this.issuedTs = issuedTs;
+  }
+
+  public Id id() {
+    return new Id(write.transaction(), write.part());
+  }
+
+  /** Makes the next run reuse the last one's sequence values, so that a retry leaves no gap. */
+  void rewind() {
+    drawn.values().forEach(sequence -> sequence.used = 0);
+  }
+
+  long draw(int sequenceId, LongSupplier fresh) {
+    Drawn sequence = drawn.computeIfAbsent(sequenceId, _ -> new Drawn());
+    if (sequence.used == sequence.size) {
+      if (sequence.size == sequence.values.length) {
+        sequence.values = Arrays.copyOf(sequence.values, 2 * sequence.size);
+      }
+      sequence.values[sequence.size++] = fresh.getAsLong();
+    }
+    return sequence.values[sequence.used++];
+  }
+
+  /** About what a write takes in memory. */
+  public static long bytes(Write write) {
+    long bytes = 256;
+    for (Write.EarlierRead read : write.earlierReads()) {
+      bytes += bytes(read.call());
+    }
+    for (Write.Step step : write.steps()) {
+      bytes += bytes(step.call());
+      for (byte[] arguments : step.moreArguments()) {
+        bytes += arguments.length + 24;
+      }
+    }
+    return bytes;
+  }
+
+  private static long bytes(Call call) {
+    return call.shape().sql().length() + call.arguments().length + 64L;
+  }
+}

@@ -1,0 +1,312 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.NetUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+import tidemark.origin.Write;
+import tidemark.store.raft.StoreSettings;
+
+/** Real replicas whose folders are lost, put back, swapped, or given more company. */
+class ClusterIdentityTest {
+  private static final List<String> ALL = List.of("db-1", "db-2", "db-3");
+
+  /** Long enough for several elections. */
+  private static final long WATCH_NANOS = 1_500 * Scheduler.MILLIS;
+
+  @TempDir Path root;
+  private DiskCluster cluster;
+  private List<StoreSettings.Member> three;
+
+  @BeforeEach
+  void describe() throws IOException {
+    cluster = new DiskCluster(root, 3);
+    three = List.copyOf(cluster.members);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private void list(int count) {
+    cluster.members.clear();
+    cluster.members.addAll(three.subList(0, count));
+  }
+
+  private long startWithARow() throws IOException {
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id int PRIMARY KEY, v text)");
+    long label = cluster.run("INSERT INTO t VALUES (1, 'first')");
+    assertAllHave(label, "first");
+    return label;
+  }
+
+  private void assertAllHave(long label, String values) {
+    for (String name : cluster.running.keySet()) {
+      assertEquals(values, cluster.select(name, label, "SELECT v FROM t WHERE id < 10"));
+    }
+  }
+
+  private History history(String name) {
+    return cluster.ask(name, (database, reply) -> reply.succeed(database.history()));
+  }
+
+  private void assertWaiting(String reason, String... names) {
+    for (String name : names) {
+      Database database = cluster.running.get(name).database();
+      DiskCluster.eventually(() -> String.valueOf(database.obstacle()).contains(reason) ? 1 : null);
+    }
+    LockSupport.parkNanos(WATCH_NANOS);
+    for (String name : names) {
+      assertNull(history(name));
+      assertNull(cluster.running.get(name).database().leader());
+    }
+  }
+
+  private static void assertFails(String reason, Executable action) {
+    String message = assertThrows(IOException.class, action).getMessage();
+    assertTrue(message.contains(reason), message);
+  }
+
+  private Path setAside(String name) throws IOException {
+    return Files.move(cluster.directory(name), root.resolve("aside-" + name));
+  }
+
+  private void put(Path folder, String name) throws IOException {
+    FileUtils.deleteFully(cluster.directory(name));
+    Files.move(folder, cluster.directory(name));
+  }
+
+  private Path copyOf(String name) throws IOException {
+    Path from = cluster.directory(name);
+    Path to = root.resolve("copy-" + name);
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+    return to;
+  }
+
+  private List<String> allBut(String name) {
+    return ALL.stream().filter(other -> !other.equals(name)).toList();
+  }
+
+  @Test
+  void twoWipedFollowersWaitUntilAFolderIsPutBack() throws IOException {
+    long label = startWithARow();
+    String leader = cluster.leader();
+    String b = allBut(leader).getFirst();
+    String c = allBut(leader).getLast();
+    cluster.stop(b);
+    cluster.stop(c);
+    Path aside = setAside(b);
+    setAside(c);
+    cluster.start(b);
+    cluster.start(c);
+    assertWaiting("have lost their data", b, c);
+    assertThrows(SqlException.class, () -> cluster.<Long>ask(leader, Database::prove));
+    cluster.stop(b);
+    put(aside, b);
+    cluster.start(b);
+    assertAllHave(label, "first");
+  }
+
+  @Test
+  void anOldDiskAndALaggingReplicaWaitForTheThird() throws IOException {
+    startWithARow();
+    cluster.stop("db-2");
+    Path copy = copyOf("db-2");
+    cluster.start("db-2");
+    assertAllHave(cluster.run("UPDATE t SET v = 'second'"), "second");
+    cluster.stop("db-3");
+    long label = cluster.run("UPDATE t SET v = 'third'");
+    cluster.stopAll();
+    put(copy, "db-2");
+    cluster.start("db-2");
+    cluster.start("db-3");
+    assertWaiting("no answer from db-1", "db-2", "db-3");
+    cluster.start("db-1");
+    assertAllHave(label, "third");
+  }
+
+  @Test
+  void aReplicaThatHasCaughtUpGoesOnWithOneOther() throws IOException {
+    long label = startWithARow();
+    for (String name : ALL) {
+      cluster.stop(name);
+      label = cluster.run("UPDATE t SET v = $1", name);
+      cluster.start(name);
+      assertAllHave(label, name);
+    }
+  }
+
+  @Test
+  void withOneReplicaDownTheOthersRestartInTurnButNotOnACopy() throws IOException {
+    startWithARow();
+    cluster.stop("db-1");
+    cluster.stop("db-2");
+    Path copy = copyOf("db-2");
+    cluster.start("db-2");
+    assertAllHave(cluster.run("UPDATE t SET v = 'second'"), "second");
+    cluster.stop("db-3");
+    cluster.start("db-3");
+    assertAllHave(cluster.run("UPDATE t SET v = 'third'"), "third");
+    cluster.stop("db-2");
+    put(copy, "db-2");
+    cluster.start("db-2");
+    assertWaiting("no answer from db-1", "db-2");
+  }
+
+  @Test
+  void aLoneReplicaGrowsToThreeAndKeepsItsHistory() throws IOException {
+    list(1);
+    startWithARow();
+    List<Object[]> rows = IntStream.range(10, 5_010).mapToObj(i -> new Object[] {i}).toList();
+    cluster.write(Sql.whole(Sql.copy("INSERT INTO t VALUES ($1, 'bulk')", rows)));
+    cluster.running.get("db-1").snapshot();
+    long label = cluster.run("UPDATE t SET v = 'alone'");
+    History before = history("db-1");
+    cluster.stopAll();
+    // As after a crash, when the tables are behind the log.
+    FileUtils.deleteFully(cluster.directory("db-1").resolve("state"));
+    list(3);
+    cluster.start("db-2");
+    cluster.start("db-3");
+    assertWaiting("starts only when all of its replicas are up", "db-2", "db-3");
+    cluster.start("db-1");
+    assertAllHave(label, "alone");
+    cluster.stop("db-1");
+    label = cluster.run("DELETE FROM t WHERE id = 1");
+    for (String name : allBut("db-1")) {
+      assertEquals("5000", cluster.select(name, label, "SELECT count(*) FROM t WHERE v = 'alone'"));
+      assertEquals(before, history(name));
+    }
+  }
+
+  @Test
+  void growingCanBeCalledOffUntilTheOthersHaveAnswered() throws IOException {
+    list(1);
+    long label = startWithARow();
+    cluster.stopAll();
+    list(3);
+    cluster.start("db-1");
+    cluster.stopAll();
+    list(1);
+    cluster.startAll();
+    assertAllHave(label, "first");
+  }
+
+  @Test
+  void aRebuildKeepsWhatTheSurvivorHeldAndLosesTheTokensBeyond() throws IOException {
+    long kept = startWithARow();
+    History before = history("db-1");
+    Path survivor = cluster.directory("db-1");
+    assertFails("stop it first", () -> DiskDatabase.rebuild(survivor, 0));
+    cluster.stop("db-1");
+    long lost = cluster.run("INSERT INTO t VALUES (2, 'lost')");
+    cluster.stopAll();
+    list(1);
+    assertFails("belongs to a cluster of db-1, db-2, db-3", () -> cluster.start("db-1"));
+    list(3);
+    assertTrue(DiskDatabase.rebuild(survivor, lost) >= kept);
+    setAside("db-2");
+    cluster.startAll();
+    assertWaiting("different databases", "db-1", "db-2", "db-3");
+    cluster.stop("db-3");
+    setAside("db-3");
+    cluster.start("db-3");
+    assertAllHave(cluster.run("INSERT INTO t VALUES (3, 'new')"), "first;new");
+    for (String name : ALL) {
+      assertNotEquals(before.id(), history(name).id());
+      assertTrue(history(name).hasLost(lost));
+      assertFalse(history(name).hasLost(kept));
+    }
+    List<Write.Step> steps = List.of(Sql.step("DELETE FROM t"));
+    Write write = new Write(UUID.randomUUID(), 0, lost, List.of(), steps, Write.Ending.COMMIT);
+    assertEquals("22023", Sql.state(cluster.write(write)));
+
+    cluster.stopAll();
+    DiskDatabase.rebuild(survivor, 0);
+    list(1);
+    cluster.startAll();
+    assertAllHave(cluster.run("DELETE FROM t WHERE id = 1"), "new");
+  }
+
+  @Test
+  void aFolderOfAnotherClusterOrFromABackupIsKeptOut() throws IOException {
+    startWithARow();
+    cluster.stopAll();
+    Path foreign = setAside("db-3");
+    setAside("db-1");
+    setAside("db-2");
+    startWithARow();
+    Path backup = root.resolve("backup");
+    cluster.backUp(cluster.leader(), 0, backup);
+    cluster.stop("db-3");
+    put(foreign, "db-3");
+    cluster.start("db-3");
+    assertWaiting("different databases", "db-3");
+    cluster.stop("db-3");
+    setAside("db-3");
+    DiskDatabase.restore(backup, cluster.directory("db-3"), 0);
+    cluster.start("db-3");
+    assertWaiting("different databases", "db-3");
+    cluster.stop("db-3");
+    assertAllHave(cluster.run("UPDATE t SET v = 'ours'"), "ours");
+
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.directory("db-1"));
+    FileUtils.deleteFully(cluster.directory("db-2"));
+    cluster.startAll();
+    assertAllHave(cluster.run("INSERT INTO t VALUES (2, 'restored')"), "first;restored");
+  }
+
+  @Test
+  void tablesWithoutTheirLogAreRefused() throws IOException {
+    list(1);
+    startWithARow();
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.directory("db-1").resolve("raft"));
+    assertFails("no Raft log", () -> cluster.start("db-1"));
+    assertFails(
+        "no replica's data folder", () -> DiskDatabase.rebuild(cluster.directory("db-1"), 0));
+  }
+
+  @Test
+  void raftListensWhereItIsTold() throws IOException {
+    list(1);
+    cluster.bind = InetAddress.getByName("127.0.0.2");
+    cluster.startAll();
+    InetSocketAddress listed = NetUtils.createSocketAddr(three.getFirst().address());
+    new Socket(cluster.bind, listed.getPort()).close();
+    assertThrows(
+        IOException.class, () -> new Socket(listed.getAddress(), listed.getPort()).close());
+  }
+}

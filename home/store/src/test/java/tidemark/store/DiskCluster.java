@@ -1,0 +1,231 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.origin.Database;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.results.Fill;
+import tidemark.store.raft.Backup;
+import tidemark.store.raft.StoreSettings;
+import tidemark.store.rows.StoreLimits;
+
+/** Real replicas in this process, on loopback. They share one scheduler thread. */
+public final class DiskCluster implements AutoCloseable, Scheduler {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** The room on each replica's disk. By default it is too little to be worth a ballast file. */
+  volatile ToLongFunction<String> usableBytes = _ -> 200 << 20;
+
+  public final Map<String, DiskDatabase> running = new TreeMap<>();
+  final List<StoreSettings.Member> members = new ArrayList<>();
+  StoreLimits limits = StoreLimits.DEFAULT;
+  StoreSettings.Tls tls;
+  InetAddress bind = InetAddress.getLoopbackAddress();
+  long cacheBytes = 16 << 20;
+
+  /** Is called with a replica's name on the thread that applies its log, once for each batch. */
+  volatile Consumer<String> onApply = _ -> {};
+
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+  private final Path root;
+
+  public DiskCluster(Path root, int size) throws IOException {
+    this.root = root;
+    for (int i = 1; i <= size; i++) {
+      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + free.getLocalPort()));
+      }
+    }
+  }
+
+  public Path directory(String name) {
+    return root.resolve(name);
+  }
+
+  void start(String name) throws IOException {
+    StoreSettings settings =
+        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes);
+    running.put(
+        name,
+        DiskDatabase.open(
+            settings, this, watchingCommits(name), limits, () -> usableBytes.applyAsLong(name)));
+  }
+
+  private Metrics watchingCommits(String replica) {
+    return new Metrics() {
+      @Override
+      public LongAdder counter(String name, String help, String... labels) {
+        return !name.equals("tidemark_db_commits_total")
+            ? new LongAdder()
+            : new LongAdder() {
+              @Override
+              public void add(long commits) {
+                onApply.accept(replica);
+              }
+            };
+      }
+
+      @Override
+      public void gauge(String name, String help, DoubleSupplier value, String... labels) {}
+    };
+  }
+
+  public void startAll() throws IOException {
+    for (StoreSettings.Member member : members) {
+      start(member.name());
+    }
+  }
+
+  void stop(String name) {
+    running.remove(name).close();
+  }
+
+  public void stopAll() {
+    running.values().stream()
+        .map(replica -> CompletableFuture.runAsync(replica::close, Thread.ofPlatform()::start))
+        .toList()
+        .forEach(CompletableFuture::join);
+    running.clear();
+  }
+
+  /** Asks one replica once. */
+  <T> T ask(String name, BiConsumer<Database, Reply<T>> request) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    Database database = running.get(name).database();
+    execute(
+        () -> request.accept(database, Reply.of(future::complete, future::completeExceptionally)));
+    try {
+      return future.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof SqlException error ? error : e;
+    }
+  }
+
+  /** Repeats an attempt for as long as it gives null or finds a replica unavailable. */
+  static <T> T eventually(Supplier<T> attempt) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        T result = attempt.get();
+        if (result != null) {
+          return result;
+        }
+      } catch (SqlException e) {
+        if (!e.state().equals(Database.UNAVAILABLE)) {
+          throw e;
+        }
+      }
+      assertTrue(System.nanoTime() < deadline, "it never happened");
+      LockSupport.parkNanos(10 * MILLIS);
+    }
+  }
+
+  /** The name of a replica that has just proved that it leads. */
+  String leader() {
+    Iterator<String> names = Stream.generate(running::keySet).flatMap(Set::stream).iterator();
+    return eventually(
+        () -> {
+          String name = names.next();
+          this.<Long>ask(name, Database::prove);
+          return name;
+        });
+  }
+
+  String follower() {
+    String leader = leader();
+    return running.keySet().stream().filter(name -> !name.equals(leader)).findFirst().orElseThrow();
+  }
+
+  WriteOutcome write(Write write) {
+    long issuedTs = eventually(() -> this.<Long>ask(leader(), Database::prove));
+    return eventually(
+        () -> ask(leader(), (database, reply) -> database.write(write, issuedTs, reply)));
+  }
+
+  public long run(String sql, Object... arguments) {
+    WriteOutcome outcome = write(Sql.whole(Sql.step(sql, arguments)));
+    assertNull(outcome.error());
+    return outcome.label();
+  }
+
+  /** Gives the backup's timestamp. */
+  public long backUp(String name, long neededTs, Path target) throws IOException {
+    try (Backup backup = running.get(name).backup(neededTs)) {
+      ByteArrayOutputStream files = new ByteArrayOutputStream();
+      backup.writeTo(files);
+      Backup.save(new ByteArrayInputStream(files.toByteArray()), target);
+      return backup.closedTs();
+    }
+  }
+
+  /** Reads at one replica, once it has reached the timestamp. */
+  public String select(String name, long atLeastTs, String sql) {
+    Fill fill =
+        eventually(
+            () ->
+                ask(
+                    name,
+                    (database, reply) -> {
+                      if (database.closedTs() < atLeastTs) {
+                        reply.succeed(null);
+                      } else {
+                        database.read(Sql.call(sql), 0, reply);
+                      }
+                    }));
+    return Sql.text(fill.rows());
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+    thread.shutdownNow();
+  }
+}

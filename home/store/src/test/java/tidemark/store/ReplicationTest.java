@@ -1,0 +1,248 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.store.Sql.step;
+import static tidemark.store.Sql.whole;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.origin.Database;
+import tidemark.origin.History;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.store.files.DataDirectory;
+
+/** Three real replicas. */
+class ReplicationTest {
+  @TempDir Path root;
+  private DiskCluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new DiskCluster(root, 3);
+    cluster.startAll();
+    long label = cluster.run("CREATE TABLE t (id int PRIMARY KEY, pad text)");
+    cluster.running.keySet().forEach(name -> cluster.select(name, label, "SELECT 1"));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private void assertNoLeaderFor(long nanos) {
+    for (long end = System.nanoTime() + nanos; System.nanoTime() < end; ) {
+      for (String name : cluster.running.keySet()) {
+        assertThrows(SqlException.class, () -> cluster.<Long>ask(name, Database::prove));
+      }
+      LockSupport.parkNanos(20 * Scheduler.MILLIS);
+    }
+  }
+
+  @Test
+  void aNewLeaderKeepsCommitsOutcomesAndTheOrderOfTimestamps() throws IOException {
+    String first = cluster.leader();
+    long issuedTs = cluster.ask(first, Database::prove);
+    Write insert = whole(step("INSERT INTO t VALUES (1, 'a')"));
+    WriteOutcome outcome =
+        cluster.ask(first, (database, reply) -> database.write(insert, issuedTs, reply));
+    long closedTs = cluster.ask(first, Database::prove);
+    cluster.stop(first);
+    WriteOutcome repeat =
+        cluster.ask(cluster.leader(), (database, reply) -> database.write(insert, issuedTs, reply));
+    assertNull(repeat.error());
+    assertEquals(outcome.label(), repeat.label());
+    long label = cluster.run("INSERT INTO t VALUES (2, 'b')");
+    assertTrue(label > closedTs);
+    cluster.start(first);
+    assertEquals("1;2", cluster.select(first, label, "SELECT id FROM t"));
+  }
+
+  @Test
+  void aLeaderThatIsCutOffNeitherProvesNorCommits() {
+    String old = cluster.leader();
+    long issuedTs = cluster.ask(old, Database::prove);
+    cluster.running.forEach(
+        (name, replica) ->
+            replica.setUnreachable(name.equals(old) ? cluster.running.keySet() : Set.of(old)));
+    Write lost = whole(step("INSERT INTO t VALUES (1, 'lost')"));
+    assertThrows(
+        SqlException.class,
+        () ->
+            cluster.<WriteOutcome>ask(
+                old, (database, reply) -> database.write(lost, issuedTs, reply)));
+    long label = cluster.run("INSERT INTO t VALUES (2, 'kept')");
+    assertThrows(SqlException.class, () -> cluster.<Long>ask(old, Database::prove));
+    assertTrue(
+        cluster.<Long>ask(old, (database, reply) -> reply.succeed(database.closedTs())) < label);
+    cluster.running.values().forEach(replica -> replica.setUnreachable(Set.of()));
+    assertEquals("kept", cluster.select(old, label, "SELECT pad FROM t"));
+  }
+
+  @Test
+  void followersThatApplySlowlyHoldBackOnlyBulkCommitsAndDoNotFail() throws IOException {
+    String leader = cluster.leader();
+    String follower = cluster.follower();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    cluster.onApply =
+        name -> {
+          if (!name.equals(leader)) {
+            resumed.join();
+          }
+        };
+    CompletableFuture<WriteOutcome> load;
+    try {
+      for (int i = 0; i < 250; i++) {
+        cluster.<Long>ask(leader, Database::prove);
+      }
+      List<Object[]> rows = IntStream.range(0, 3_000).mapToObj(i -> new Object[] {i}).toList();
+      load =
+          CompletableFuture.supplyAsync(
+              () -> cluster.write(whole(Sql.copy("INSERT INTO t VALUES ($1, '')", rows))),
+              Thread.ofPlatform()::start);
+      cluster.running.get(follower).snapshot();
+      cluster.run("INSERT INTO t VALUES (-1, '')");
+      assertFalse(load.isDone());
+    } finally {
+      resumed.complete(null);
+    }
+    assertEquals("3001", cluster.select(follower, load.join().label(), "SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void aLeaderWhoseDiskFillsHandsOverAndWritesGoOn() {
+    String full = cluster.leader();
+    cluster.usableBytes = name -> name.equals(full) ? 0 : 200 << 20;
+    DiskCluster.eventually(() -> cluster.leader().equals(full) ? null : true);
+    assertEquals(
+        "a",
+        cluster.select(full, cluster.run("INSERT INTO t VALUES (1, 'a')"), "SELECT pad FROM t"));
+  }
+
+  @Test
+  void aWipedReplicaCatchesUpWhileNobodyWrites() throws IOException {
+    long label = cluster.run("INSERT INTO t VALUES (1, 'a')");
+    String wiped = cluster.follower();
+    cluster.select(wiped, label, "SELECT 1");
+    cluster.stop(wiped);
+    FileUtils.deleteFully(cluster.directory(wiped));
+    cluster.start(wiped);
+    assertEquals("a", cluster.select(wiped, label, "SELECT pad FROM t"));
+  }
+
+  @Test
+  void anOldDiskAndAnEmptyOneCatchUpBySnapshotOnceTheLogIsPurged() throws IOException {
+    String behind = cluster.follower();
+    cluster.stop(behind);
+    String pad = "x".repeat(10_000);
+    cluster.write(
+        whole(
+            Sql.copy(
+                "INSERT INTO t VALUES ($1, $2)",
+                IntStream.range(0, 4_000).mapToObj(i -> new Object[] {i, pad}).toList())));
+    long label = 0;
+    for (int i = 1; i <= 50; i++) {
+      label = cluster.run("INSERT INTO t VALUES ($1, '')", -i);
+    }
+    for (String name : cluster.running.keySet()) {
+      cluster.select(name, label, "SELECT 1");
+      cluster.running.get(name).snapshot();
+      Path log = cluster.directory(name).resolve("raft/" + DataDirectory.GROUP + "/current");
+      DiskCluster.eventually(
+          () ->
+              Arrays.stream(log.toFile().list()).anyMatch(file -> file.startsWith("log_0-"))
+                  ? null
+                  : true);
+    }
+    cluster.start(behind);
+    assertEquals("4050", cluster.select(behind, label, "SELECT count(*) FROM t"));
+    cluster.stop(behind);
+    FileUtils.deleteFully(cluster.directory(behind));
+    cluster.start(behind);
+    assertEquals("4050", cluster.select(behind, label, "SELECT count(*) FROM t"));
+    cluster.stopAll();
+    cluster.startAll();
+    assertEquals(
+        "4049",
+        cluster.select(
+            behind, cluster.run("DELETE FROM t WHERE id = 0"), "SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void aStaleReplicaAndAWipedOneElectNobody() throws IOException {
+    String stale = cluster.follower();
+    cluster.select(stale, cluster.run("INSERT INTO t VALUES (0, 'seen')"), "SELECT 1");
+    cluster.stop(stale);
+    long label = cluster.run("INSERT INTO t VALUES (1, 'confirmed')");
+    String wiped = cluster.follower();
+    String intact = cluster.leader();
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.directory(wiped));
+    cluster.start(stale);
+    cluster.start(wiped);
+    assertNoLeaderFor(3 * Scheduler.SECONDS);
+    cluster.start(intact);
+    for (String name : cluster.running.keySet()) {
+      assertEquals("seen;confirmed", cluster.select(name, label, "SELECT pad FROM t"));
+    }
+  }
+
+  @Test
+  void aRestoreStartsANewHistoryAndLosesTheTokensInBetween() throws IOException {
+
+    long kept = cluster.run("INSERT INTO t VALUES (1, 'kept')");
+    Path backup = root.resolve("backup");
+    assertTrue(cluster.backUp(cluster.follower(), kept, backup) >= kept);
+    long lost = cluster.run("INSERT INTO t VALUES (2, 'lost')");
+    History before =
+        cluster.ask(cluster.leader(), (database, reply) -> reply.succeed(database.history()));
+    cluster.stopAll();
+    assertThrows(
+        IOException.class, () -> DiskDatabase.restore(backup, cluster.directory("db-1"), 0));
+    long aboveTs = lost + 3_600_000_000L;
+    for (String name : List.of("db-1", "db-2", "db-3")) {
+      FileUtils.deleteFully(cluster.directory(name));
+    }
+    DiskDatabase.restore(backup, cluster.directory("db-1"), aboveTs);
+    DiskDatabase.restore(backup, cluster.directory("db-2"), aboveTs);
+    cluster.startAll();
+    long label = cluster.run("INSERT INTO t VALUES (3, 'new')");
+    assertTrue(label > aboveTs);
+    for (String name : cluster.running.keySet()) {
+      assertEquals("kept;new", cluster.select(name, label, "SELECT pad FROM t"));
+      History after = cluster.ask(name, (database, reply) -> reply.succeed(database.history()));
+      assertNotEquals(before.id(), after.id());
+      assertTrue(after.hasLost(lost) && after.hasLost(aboveTs) && !after.hasLost(kept));
+    }
+    Write write =
+        new Write(
+            UUID.randomUUID(),
+            0,
+            lost,
+            List.of(),
+            List.of(step("DELETE FROM t")),
+            Write.Ending.COMMIT);
+    assertEquals("22023", Sql.state(cluster.write(write)));
+    assertTrue(Files.exists(backup.resolve("FORMAT")));
+  }
+}

@@ -1,0 +1,318 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.origin.Write.Ending.COMMIT;
+import static tidemark.origin.Write.Ending.ROLL_BACK;
+import static tidemark.origin.Write.Ending.STAY_OPEN;
+import static tidemark.store.Sql.part;
+import static tidemark.store.Sql.state;
+import static tidemark.store.Sql.step;
+import static tidemark.store.Sql.whole;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlState;
+import tidemark.log.Frame;
+import tidemark.origin.Database;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.sql.plan.Plans;
+import tidemark.sql.plan.Signature;
+import tidemark.store.rows.StoreLimits;
+
+class TransactionsTest {
+  private final SimulatedReplicas db = new SimulatedReplicas(1, 2, StoreLimits.DEFAULT);
+  private final UUID id = new UUID(1, 1);
+
+  @BeforeEach
+  void createTable() {
+    db.run("CREATE TABLE t (id int PRIMARY KEY, n int, note text)");
+    db.run("INSERT INTO t VALUES (1, 0, 'a'), (2, 0, 'b')");
+  }
+
+  @Test
+  void aHotRowNeverConflictsAndSharesBatches() {
+    List<Frame> frames = new ArrayList<>();
+    db.database().follow(frames::add);
+    List<Answer<WriteOutcome>> answers =
+        IntStream.range(0, 1_000)
+            .mapToObj(_ -> db.send(whole(step("UPDATE t SET n = n + 1 WHERE id = 1"))))
+            .toList();
+    assertEquals(
+        1_000, answers.stream().map(answer -> db.await(answer).value.label()).distinct().count());
+    assertEquals("1000", db.select("SELECT n FROM t WHERE id = 1"));
+    assertTrue(frames.size() < 5);
+    assertEquals(1_002, db.leader.metrics.value("tidemark_db_commits_total"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3 4 3 5, 2", "3 4 2, 2", "2 3, 0"})
+  void aLoadThatFailsSaysInWhichRow(String ids, int failing) {
+    List<Object[]> rows =
+        Arrays.stream(ids.split(" ", -1)).map(key -> new Object[] {Long.valueOf(key)}).toList();
+    WriteOutcome outcome =
+        db.await(db.send(whole(Sql.copy("INSERT INTO t (id) VALUES ($1)", rows)))).value;
+    ByteWriter sent = new ByteWriter();
+    outcome.writeTo(sent);
+    WriteOutcome received = WriteOutcome.readFrom(new ByteReader(sent.toBytes()));
+    assertEquals("23505", state(received));
+    assertEquals(OptionalInt.of(failing), received.error().argumentRow());
+  }
+
+  @Test
+  void nothingShowsBeforeItIsDurable() {
+    db.isLogStuck = true;
+    long closedTs = db.database().closedTs();
+    Answer<WriteOutcome> insert = db.send(whole(step("INSERT INTO t VALUES (3, 0, 'c')")));
+    Answer<WriteOutcome> duplicate = db.send(whole(step("INSERT INTO t VALUES (3, 0, 'c')")));
+    Answer<WriteOutcome> noChange = db.send(whole(step("DELETE FROM t WHERE id = 4")));
+    Answer<Long> proof = new Answer<>();
+    db.database().prove(proof);
+    db.world.runFor(Scheduler.SECONDS);
+    assertFalse(insert.isDone() || duplicate.isDone() || noChange.isDone() || proof.isDone());
+    assertEquals("2", db.select("SELECT count(*) FROM t"));
+    assertEquals(closedTs, db.database().closedTs());
+    assertEquals(Database.UNAVAILABLE, db.await(insert).error.state());
+    assertEquals(Database.UNAVAILABLE, db.await(proof).error.state());
+  }
+
+  @Test
+  void aRepeatGetsTheFirstOutcomeAfterFailoverAndRestart() {
+    Write increment = whole(step("UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n"));
+    Write failing = whole(step("INSERT INTO t VALUES (2, 0, 'again')"));
+    long issuedTs = db.database().closedTs();
+    long label =
+        db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label();
+    assertEquals("23505", state(db.get(reply -> db.database().write(failing, issuedTs, reply))));
+    db.run("DELETE FROM t WHERE id = 2");
+    db.members.getLast().flush();
+    db.members.getLast().crash();
+    db.elect(db.members.getLast());
+    db.settle();
+    WriteOutcome repeat = db.get(reply -> db.database().write(increment, issuedTs, reply));
+    assertEquals(label, repeat.label());
+    assertEquals("1", Sql.text(repeat.results().getFirst().rows()));
+    assertEquals("23505", state(db.get(reply -> db.database().write(failing, issuedTs, reply))));
+    assertEquals("1,1", db.select("SELECT id, n FROM t"));
+  }
+
+  @Test
+  void aRepeatGetsTheFirstOutcomeAfterARestore() {
+    Write increment = whole(step("UPDATE t SET n = n + 1 WHERE id = 1"));
+    long issuedTs = db.database().closedTs();
+    long label =
+        db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label();
+    db.restoreFrom(db.leader.storage);
+    Write unrecorded = whole(step("DELETE FROM t"));
+    assertEquals(
+        "08007",
+        db.<WriteOutcome>await(reply -> db.database().write(unrecorded, issuedTs, reply))
+            .error
+            .state());
+    assertEquals(
+        label,
+        db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply)).label());
+    assertEquals("1", db.select("SELECT n FROM t WHERE id = 1"));
+  }
+
+  @Test
+  void aClockThatJumpsAYearAndBackNeitherRepeatsAWriteNorStopsExpiry() {
+    Write increment = whole(step("UPDATE t SET n = n + 1 WHERE id = 1"));
+    long issuedTs = db.database().closedTs();
+    db.<WriteOutcome>get(reply -> db.database().write(increment, issuedTs, reply));
+    db.clockErrorMicros = 365L * 86_400_000_000L;
+    db.settle();
+    db.clockErrorMicros = 0;
+    db.leader.crash();
+    db.settle();
+    Answer<WriteOutcome> repeat =
+        db.await(reply -> db.database().write(increment, issuedTs, reply));
+    assertEquals(SqlState.OUTCOME_UNKNOWN, repeat.error.state());
+    long label = db.run("UPDATE t SET n = n + 10 WHERE id = 1");
+    assertEquals("11", db.select("SELECT n FROM t WHERE id = 1"));
+    db.world.runFor(8 * Scheduler.SECONDS);
+    assertEquals(7, (db.database().closedTs() - label) / 1e6, 0.1);
+  }
+
+  @Test
+  void aTokenThatWasNeverIssuedIsRefused() {
+    long token = db.database().closedTs() + 60_000_000;
+    Write write = new Write(id, 0, token, List.of(), List.of(step("DELETE FROM t")), COMMIT);
+    assertEquals("22023", state(db.write(write)));
+    assertEquals("2", db.select("SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void writeSkewIsCaughtAndTheLabelShowsItsCause() {
+    UUID other = new UUID(2, 2);
+    db.write(
+        part(
+            id,
+            0,
+            STAY_OPEN,
+            step("SELECT sum(n) FROM t"),
+            step("UPDATE t SET n = 1 WHERE id = 1")));
+    db.write(
+        part(
+            other,
+            0,
+            STAY_OPEN,
+            step("SELECT sum(n) FROM t"),
+            step("UPDATE t SET n = 1 WHERE id = 2")));
+    long winner = db.write(part(id, 1, COMMIT)).label();
+    WriteOutcome loser = db.write(part(other, 1, COMMIT));
+    assertEquals("40001", state(loser));
+    assertTrue(loser.label() >= winner);
+  }
+
+  @Test
+  void anEarlierReadConflictsOnlyWithWhatItUsed() {
+    List<Write.EarlierRead> reads =
+        List.of(
+            new Write.EarlierRead(
+                Sql.call("SELECT note FROM t WHERE id >= 2"), db.database().closedTs()));
+    List<Write.Step> steps = List.of(step("UPDATE t SET n = 5 WHERE id = 1"));
+    db.run("UPDATE t SET n = 9 WHERE id = 2");
+    db.elect(db.members.getLast());
+    db.settle();
+    assertEquals("ok", state(db.write(new Write(id, 0, 0, reads, steps, COMMIT))));
+    db.run("INSERT INTO t VALUES (3, 0, 'phantom')");
+    assertEquals("40001", state(db.write(new Write(new UUID(2, 2), 0, 0, reads, steps, COMMIT))));
+  }
+
+  private String writeAfterReading(String query, String... meanwhile) {
+    var reads = List.of(new Write.EarlierRead(Sql.call(query), db.database().closedTs()));
+    List.of(meanwhile).forEach(db::run);
+    List<Write.Step> steps = List.of(step("UPDATE t SET n = n + 1 WHERE id = 1"));
+    return state(db.write(new Write(UUID.randomUUID(), 0, 0, reads, steps, COMMIT)));
+  }
+
+  @Test
+  void anEarlierReadOutlivesChangesToTablesThatItDoesNotName() {
+    String create = "CREATE TABLE u (id int PRIMARY KEY)";
+    String ofT = "SELECT note FROM t WHERE id = 2";
+    assertEquals("ok", writeAfterReading(ofT, create, "DROP TABLE u", create));
+    assertEquals(
+        "40001", writeAfterReading(ofT, "UPDATE t SET note = 'new'", "CREATE INDEX ON u (id)"));
+    assertEquals("40001", writeAfterReading("SELECT id FROM u", "TRUNCATE u"));
+    assertEquals("40001", writeAfterReading("SELECT id FROM u LIMIT 0", "DROP TABLE u", create));
+  }
+
+  @Test
+  void aStepThatWasBoundUnderOtherTypesDoesNotRunAndALaterPartStaysOpen() {
+    db.run("CREATE TABLE u (id int PRIMARY KEY)");
+    Shape insert = new Shape("INSERT INTO u VALUES ($1)", List.of());
+    Shape signed = insert.signedBy(new Plans(db.database().catalog()).plan(insert));
+    Write.Step stale =
+        new Write.Step(new Call(signed, Rows.encode(new Object[] {7L}), "UTC", 0), List.of());
+    db.run("DROP TABLE u");
+    db.run("CREATE TABLE u (id text PRIMARY KEY)");
+    Write.Step next = step("INSERT INTO u VALUES ('b')");
+    assertTrue(Signature.isMismatch(db.write(Sql.whole(next, stale)).error()));
+    db.write(Sql.part(id, 0, Write.Ending.STAY_OPEN, step("INSERT INTO u VALUES ('a')")));
+    assertTrue(Signature.isMismatch(db.write(Sql.part(id, 1, COMMIT, next, stale)).error()));
+    WriteOutcome end = db.write(Sql.part(id, 2, COMMIT, step("SELECT id FROM u")));
+    assertEquals(List.of(List.of("a"), List.of("b")), end.results().getFirst().rows().decode());
+  }
+
+  @Test
+  void anOpenTransactionEndsWithRollbackFailoverOrIdleness() {
+    List<Runnable> endings =
+        List.of(
+            () -> db.elect(db.members.getLast()), () -> db.world.runFor(62 * Scheduler.SECONDS));
+    for (Runnable ending : endings) {
+      UUID transaction = UUID.randomUUID();
+      db.write(part(transaction, 0, STAY_OPEN, step("DELETE FROM t")));
+      ending.run();
+      db.settle();
+      assertEquals("40001", state(db.write(part(transaction, 1, COMMIT))));
+    }
+    db.write(part(id, 0, STAY_OPEN, step("DELETE FROM t")));
+    assertEquals("ok", state(db.write(part(id, 1, ROLL_BACK))));
+    assertEquals("2", db.select("SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void tenThousandPartsCommitAmongOtherWritesAndSchemaChanges() {
+    for (int i = 0; i < 10_000; i++) {
+      assertEquals(
+          "ok",
+          state(
+              db.write(part(id, i, STAY_OPEN, step("INSERT INTO t VALUES ($1, 1, 'x')", 10 + i)))));
+      if (i % 2_500 == 3) {
+        db.run("CREATE TABLE other" + i + " (id int PRIMARY KEY)");
+        db.run("INSERT INTO t VALUES ($1, 0, 'y')", -i);
+      }
+    }
+    assertEquals("ok", state(db.write(part(id, 10_000, COMMIT))));
+    assertEquals("10000,10006", db.select("SELECT sum(n), count(*) FROM t"));
+  }
+
+  @Test
+  void aChangeToItsTableEndsAnOpenTransaction() {
+    db.write(part(id, 0, STAY_OPEN, step("INSERT INTO t VALUES (3, 0, 'c')")));
+    db.run("CREATE INDEX by_n ON t (n)");
+    assertEquals("40001", state(db.write(part(id, 1, COMMIT))));
+  }
+
+  @Test
+  void droppingATableEndsATransactionThatNamedItButReadNothing() {
+    db.run("CREATE TABLE other (id int PRIMARY KEY)");
+    db.write(
+        part(
+            id,
+            0,
+            STAY_OPEN,
+            step("SELECT * FROM other WHERE id BETWEEN 2 AND 1"),
+            step("DELETE FROM t")));
+    db.run("DROP TABLE other");
+    assertEquals("40001", state(db.write(part(id, 1, COMMIT))));
+  }
+
+  @Test
+  void sequencesLeaveNoGapForARetryAndNeverRepeat() {
+    db.run("CREATE TABLE s (id serial PRIMARY KEY, n int)");
+    db.write(
+        whole(
+            Sql.copy("INSERT INTO s (n) VALUES ($1)", Collections.nCopies(500, new Object[] {1}))));
+    assertEquals("1,500", db.select("SELECT min(id), max(id) FROM s"));
+    db.write(part(id, 0, STAY_OPEN, step("INSERT INTO s (n) VALUES (1) RETURNING id")));
+    db.elect(db.members.getLast());
+    db.settle();
+    db.run("INSERT INTO s (n) VALUES (2)");
+    assertEquals("502", db.select("SELECT max(id) FROM s"));
+  }
+
+  @Test
+  void aTransactionSeesItsOwnSchemaChanges() {
+    WriteOutcome outcome =
+        db.write(
+            whole(
+                step("UPDATE t SET n = 7 WHERE id = 1"),
+                step("CREATE UNIQUE INDEX by_n ON t (n)"),
+                step("CREATE TABLE gone (id int PRIMARY KEY)"),
+                step("INSERT INTO gone VALUES (1)"),
+                step("DROP TABLE gone"),
+                step("INSERT INTO t VALUES (3, 8, 'c')")));
+    assertEquals("ok", state(outcome));
+    assertEquals(outcome.label(), db.database().catalog().version());
+    assertEquals("1;3", db.select("SELECT id FROM t WHERE n >= 7 ORDER BY n"));
+  }
+}

@@ -1,0 +1,214 @@
+package tidemark.store.recovery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.store.files.Backups;
+import tidemark.store.files.DataDirectory;
+import tidemark.store.recovery.Question.Answer;
+
+/** The rules by which the replica b takes part, given what a and c say. */
+class RecoveryTest {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final Identity OURS = new Identity(Identity.EMPTY, new UUID(1, 1), NAMES);
+  private static final Identity NONE = Identity.unsettled(Identity.EMPTY);
+  private static final Standing BLANK = new Standing(NONE, NAMES, true, Reach.NOTHING, null);
+
+  @TempDir Path root;
+  private final Map<String, Standing> others = new HashMap<>();
+  private final Map<String, Passes> passes = new HashMap<>();
+
+  private Recovery start(Identity identity) throws IOException {
+    DataDirectory directory = DataDirectory.open(root);
+    Files.createDirectories(directory.raft());
+    if (identity.cluster() != null && directory.isJoining()) {
+      directory.endJoining();
+    }
+    return new Recovery(directory, identity, "b", NAMES, this::ask);
+  }
+
+  private Answer ask(Question sent) throws IOException {
+    Question question = Question.decode(sent.encode());
+    if (!others.containsKey(question.to())) {
+      throw new IOException("down");
+    }
+    boolean vouches = passes.computeIfAbsent(question.to(), _ -> new Passes()).answer(question);
+    return Answer.decode(new Answer(others.get(question.to()), vouches).encode());
+  }
+
+  private static Reach reach(long term, long lastTerm, long lastIndex) {
+    return new Reach(term, TermIndex.valueOf(lastTerm, lastIndex));
+  }
+
+  private static Standing running(Reach reach) {
+    return new Standing(OURS, NAMES, false, reach, Reach.NOTHING);
+  }
+
+  private static RequestVoteRequestProto vote(long term, long lastTerm, long lastIndex) {
+    return RequestVoteRequestProto.newBuilder()
+        .setCandidateTerm(term)
+        .setCandidateLastEntry(TermIndex.valueOf(lastTerm, lastIndex).toProto())
+        .build();
+  }
+
+  private static AppendEntriesRequestProto append(long term) {
+    return AppendEntriesRequestProto.newBuilder().setLeaderTerm(term).build();
+  }
+
+  private static void assertWaits(Recovery recovery, String reason) {
+    assertTrue(String.valueOf(recovery.trouble()).contains(reason), recovery.trouble());
+    assertFalse(recovery.admits("a", append(99)) || recovery.admits("a", vote(99, 98, 9_999)));
+  }
+
+  @Test
+  void takesNoPartUntilBothOthersHaveAnswered() throws IOException {
+    Recovery b = start(OURS);
+    others.put("a", running(reach(2, 2, 50)));
+    b.callRoll(reach(2, 2, 50));
+    assertWaits(b, "no answer from c (down)");
+    others.put("c", running(reach(2, 2, 50)));
+    b.callRoll(reach(2, 2, 50));
+    assertNull(b.trouble());
+    assertTrue(b.admits("a", append(2)));
+    assertFalse(b.admits("stranger", append(2)));
+  }
+
+  @Test
+  void aForgottenAcknowledgementStillBarsACandidateThatLacksTheEntry() throws IOException {
+    Recovery b = start(OURS);
+    others.putAll(Map.of("a", running(reach(2, 2, 90)), "c", running(reach(2, 2, 60))));
+    b.callRoll(reach(2, 2, 50));
+    assertFalse(b.admits("c", vote(3, 2, 60)));
+    assertTrue(b.admits("a", vote(3, 2, 90)));
+    assertFalse(b.catchesUpAt(TermIndex.valueOf(2, 89)));
+    assertTrue(b.catchesUpAt(TermIndex.valueOf(2, 90)));
+  }
+
+  @Test
+  void aForgottenVoteIsNeitherGivenAgainNorBrokenByFollowingAnOlderLeader() throws IOException {
+    Recovery b = start(OURS);
+    others.putAll(Map.of("a", running(reach(4, 4, 50)), "c", running(reach(5, 4, 50))));
+    b.callRoll(reach(4, 4, 50));
+    assertFalse(b.admits("a", vote(5, 4, 50)));
+    assertFalse(b.admits("a", append(4)));
+    assertFalse(b.admits("a", InstallSnapshotRequestProto.newBuilder().setLeaderTerm(4).build()));
+    assertTrue(b.admits("c", append(5)) && b.admits("a", vote(6, 4, 50)));
+    assertTrue(b.admits("a", vote(4, 4, 50).toBuilder().setPreVote(true).build()));
+  }
+
+  @Test
+  void aCandidateIsHeldToWhatItMayHaveForgotten() throws IOException {
+    Recovery b = start(OURS);
+    others.putAll(Map.of("a", running(reach(2, 2, 50)), "c", running(reach(2, 2, 50))));
+    b.callRoll(reach(2, 2, 50));
+    others.put("c", new Standing(OURS, NAMES, false, reach(2, 2, 60), null));
+    assertFalse(b.admits("c", vote(3, 2, 60)));
+    others.put("c", new Standing(OURS, NAMES, false, reach(2, 2, 60), reach(3, 2, 90)));
+    assertFalse(b.admits("c", vote(4, 2, 60)) || b.admits("c", vote(3, 2, 90)));
+    assertTrue(b.admits("c", vote(4, 2, 90)));
+  }
+
+  @Test
+  void anEntryThatNobodyStoredDoesNotBlockElectionsForEver() throws IOException {
+    Recovery b = start(OURS);
+    others.putAll(Map.of("a", running(reach(2, 2, 51)), "c", running(reach(2, 2, 50))));
+    b.callRoll(reach(2, 2, 50));
+    assertFalse(b.admits("c", vote(3, 2, 50)));
+    others.put("a", running(reach(2, 2, 50)));
+    b.callRoll(reach(2, 2, 50));
+    others.put("a", running(reach(2, 2, 70)));
+    b.callRoll(reach(2, 2, 50));
+    assertTrue(b.admits("c", vote(3, 2, 50)));
+  }
+
+  @Test
+  void aPassIsGoodForOneStartAndOnlyFromAReplicaThatHadCaughtUp() throws IOException {
+    Reach reach = reach(2, 2, 50);
+    others.putAll(Map.of("a", running(reach), "c", running(reach)));
+    Recovery first = start(OURS);
+    first.callRoll(reach);
+    first.leave();
+    assertFalse(Files.exists(new DataDirectory(root).pass()));
+    assertTrue(first.catchesUpAt(reach.last()));
+    first.leave();
+
+    others.remove("c");
+    Recovery second = start(OURS);
+    second.callRoll(reach);
+    assertNull(second.trouble());
+
+    // The same folder again, as a copy would be.
+    Recovery third = start(OURS);
+    third.callRoll(reach);
+    assertWaits(third, "no answer from c");
+    others.put("c", others.remove("a"));
+    third.callRoll(reach);
+    assertWaits(third, "no answer from a");
+  }
+
+  @Test
+  void anEmptyDiskCountsAsLostUntilItHasCaughtUp() throws IOException {
+    Recovery b = start(NONE);
+    others.put("a", running(reach(2, 2, 90)));
+    others.put("c", new Standing(OURS, NAMES, true, reach(2, 2, 10), null));
+    b.callRoll(Reach.NOTHING);
+    assertWaits(b, "b, c have lost their data");
+    others.put("c", running(reach(2, 2, 90)));
+    b.callRoll(Reach.NOTHING);
+    assertEquals(OURS, Identity.read(new DataDirectory(root)));
+    assertTrue(DataDirectory.open(root).isJoining());
+    assertTrue(b.catchesUpAt(TermIndex.valueOf(2, 90)));
+    assertFalse(DataDirectory.open(root).isJoining());
+  }
+
+  @Test
+  void foundersGoOnOnlyWhenAllHaveRecordedTheId() throws IOException {
+    Recovery b = start(NONE);
+    others.putAll(Map.of("a", new Standing(OURS, NAMES, false, Reach.NOTHING, null), "c", BLANK));
+    b.callRoll(Reach.NOTHING);
+    assertNotNull(Identity.read(new DataDirectory(root)));
+    assertWaits(b, "c must first hear");
+    others.put("c", running(Reach.NOTHING));
+    b.callRoll(Reach.NOTHING);
+    assertTrue(b.admits("c", vote(1, 0, 0)));
+  }
+
+  @Test
+  void foundersThatHaveLostTheirSeedFoundNothing() throws IOException {
+    Recovery b = start(NONE);
+    Identity seeded = new Identity(Identity.ofSeed("x").origin(), new UUID(1, 1), NAMES);
+    Standing empty = new Standing(seeded, NAMES, false, Reach.NOTHING, null);
+    others.putAll(Map.of("a", empty, "c", empty));
+    b.callRoll(Reach.NOTHING);
+    assertWaits(b, "no replica holds the data");
+  }
+
+  @Test
+  void seedsFromDifferentBackupsAndDifferentListsAreRefused() throws IOException {
+    Recovery b = start(Identity.ofSeed("monday"));
+    Reach seed = new Reach(0, Backups.RESTORED);
+    others.put("a", new Standing(Identity.ofSeed("tuesday"), NAMES, false, seed, null));
+    others.put("c", BLANK);
+    b.callRoll(seed);
+    assertWaits(b, "different databases");
+    others.put("a", new Standing(NONE, List.of("a", "b"), true, Reach.NOTHING, null));
+    b.callRoll(seed);
+    assertWaits(b, "differs from the list on a");
+  }
+}

@@ -1,0 +1,77 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.node.Node;
+import tidemark.node.NodeSettings;
+
+/** Runs one cache node. */
+@Command(
+    description = {
+      "Run one cache node. It answers reads in its site, and passes writes to the database.",
+      "It needs only the database's addresses: it finds its neighbours there, and keeps nothing on"
+          + " disk. Run one for each core.",
+      "",
+      "  tidemark cache --name eu-1 --site eu --host 10.1.0.1 --memory 4g \\",
+      "      --db db-1=10.0.0.1:7400 --secrets /etc/tidemark/eu-1",
+      ""
+    })
+final class CacheCommand extends NodeCommand {
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      description = "The site whose caches this one works with. Required.")
+  private @Nullable String site;
+
+  @Option(
+      names = "--hold-rows",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      description =
+          "Keep the rows behind results, so that they are recomputed in the site. Default: true.")
+  private boolean holdRows = true;
+
+  @Option(
+      names = "--pin",
+      paramLabel = "TABLE",
+      split = ",",
+      description = "Tables to fetch in full, ahead of any read.")
+  private Set<String> pinned = Set.of();
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "TABLE",
+      split = ",",
+      description = "Tables whose rows are never held.")
+  private Set<String> excluded = Set.of();
+
+  @Override
+  List<String> jvmOptions() {
+    return JvmOptions.forCache(memoryBytes, 1);
+  }
+
+  @Override
+  String site() {
+    if (site == null) {
+      throw new UserError("--site is required");
+    }
+    return site;
+  }
+
+  @Override
+  Node assemble(NodeSettings settings) throws IOException {
+    if (!Collections.disjoint(pinned, excluded)) {
+      throw new UserError("a table cannot be in both --pin and --exclude");
+    }
+    if (settings.replicas().stream().anyMatch(peer -> peer.name().equals(settings.self().name()))) {
+      throw new UserError("--name %s is a database replica's", settings.self().name());
+    }
+    return Node.cache(settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows));
+  }
+}

@@ -1,0 +1,217 @@
+package tidemark.cli;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tidemark.net.Peer;
+import tidemark.node.Node;
+import tidemark.node.NodeSettings;
+import tidemark.node.Secrets;
+
+/** What {@code db} and {@code cache} share: their settings, and a node's life as a process. */
+@Command(
+    defaultValueProvider = NodeDefaults.class,
+    footer = {
+      "",
+      "A flag that is left out is taken from the environment (--sql-port is TIDEMARK_SQL_PORT), then"
+          + " from the config file (sql-port = 5433). TIDEMARK_JAVA_OPTS adds JVM options. SIGTERM"
+          + " lets running statements finish before the node stops."
+    })
+abstract class NodeCommand implements Callable<Integer> {
+  private static final Pattern REPLICA = Pattern.compile("([^=]+)=(\\S+):(\\d{1,5})");
+
+  @SuppressWarnings("UnusedVariable") // NodeDefaults reads it.
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Settings, one `key = value` a line.")
+  private @Nullable Path config;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "This node's name, unique in the cluster. Required.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--db",
+      paramLabel = "NAME=HOST:PORT",
+      split = ",",
+      description = "Every database replica, with its node port.")
+  private List<String> replicas = List.of();
+
+  @Option(
+      names = "--home-site",
+      paramLabel = "SITE",
+      description = "The site of the database. Default: home.")
+  String homeSite = "home";
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The address at which other nodes reach this one. Default: 127.0.0.1.")
+  private String host = "127.0.0.1";
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Where to listen, if not on --host.")
+  private @Nullable String bind;
+
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      description = "For PostgreSQL clients. Default: 5433.")
+  private int sqlPort = 5433;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "For queries over HTTP, health, metrics and the status page. Default: 7480.")
+  private int httpPort = 7480;
+
+  @Option(
+      names = "--http-names",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "Without --secrets, the names to which the HTTP port answers, besides --host, localhost and addresses.")
+  private List<String> httpNames = List.of();
+
+  @Option(
+      names = "--node-port",
+      paramLabel = "PORT",
+      description = "For other nodes. A database replica also takes the next port. Default: 7400.")
+  private int nodePort = 7400;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "The budget for cached data, from which the heap follows. Default: 1g.")
+  long memoryBytes = 1024 * ByteSize.MIB;
+
+  @Option(
+      names = "--secrets",
+      paramLabel = "DIR",
+      description =
+          "This node's folder from `tidemark init`. Turns on TLS, passwords and authentication between nodes.")
+  private @Nullable Path secretsDir;
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Listen beyond loopback without --secrets. Whoever can connect can read and write everything.")
+  private boolean insecure;
+
+  @Option(names = "--supervised", hidden = true)
+  private boolean supervised;
+
+  abstract List<String> jvmOptions();
+
+  abstract String site();
+
+  /** Makes the node, which does not listen yet. */
+  abstract Node assemble(NodeSettings settings) throws IOException;
+
+  /** The replicas when {@code --db} names none. */
+  List<Peer> defaultReplicas(Peer self) {
+    throw new UserError(
+        "--db is required: name each database replica, as in --db db-1=10.0.0.1:7400");
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    Node node = assemble(settings());
+    if (supervised) {
+      Supervision.begin(node);
+    }
+    node.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "drain"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  final NodeSettings settings() {
+    if (name == null) {
+      throw new UserError("--name is required");
+    }
+    for (int port : List.of(nodePort, sqlPort, httpPort)) {
+      checkPort(port);
+    }
+    String address = (host.contains(":") ? "[" + host + "]" : host) + ":" + nodePort;
+    Peer self = new Peer(Names.check(name), Names.check(site()), address);
+    if (resolve(host).isAnyLocalAddress()) {
+      throw new UserError("other nodes cannot reach --host %s: give that to --bind instead", host);
+    }
+    InetAddress listenOn = resolve(Objects.requireNonNullElse(bind, host));
+    if (!listenOn.isLoopbackAddress() && secretsDir == null && !insecure) {
+      throw new UserError(
+          "will not listen on %s without TLS and passwords. Make them with `tidemark init` and pass"
+              + " --secrets, or pass --insecure if everyone on the network is trusted.",
+          listenOn.getHostAddress());
+    }
+    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
+    List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
+    return new NodeSettings(
+        self, listenOn, nodePort, sqlPort, httpPort, names, peers, memoryBytes, secrets());
+  }
+
+  private List<Peer> replicaPeers() {
+    Map<String, Peer> peers = new LinkedHashMap<>();
+    for (String text : replicas) {
+      Matcher replica = REPLICA.matcher(text.strip());
+      if (!replica.matches()) {
+        throw new UserError("--db takes NAME=HOST:PORT, which '%s' is not", text);
+      }
+      int port = checkPort(Integer.parseInt(replica.group(3)));
+      Peer peer = new Peer(Names.check(replica.group(1)), homeSite, replica.group(2) + ":" + port);
+      if (peers.put(peer.name(), peer) != null) {
+        throw new UserError("--db names %s twice", peer.name());
+      }
+    }
+    return List.copyOf(peers.values());
+  }
+
+  private @Nullable Secrets secrets() {
+    if (secretsDir == null) {
+      return null;
+    }
+    Secrets secrets = new Secrets(secretsDir);
+    for (Path file : secrets.files()) {
+      if (!Files.isReadable(file)) {
+        throw new UserError(
+            "cannot read %s: --secrets takes a node's folder from `tidemark init`", file);
+      }
+    }
+    return secrets;
+  }
+
+  private static int checkPort(int port) {
+    if (port < 1 || port > 65_535) {
+      throw new UserError("%d is not a port", port);
+    }
+    return port;
+  }
+
+  private static InetAddress resolve(String host) {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException _) {
+      throw new UserError("cannot resolve the host '%s'", host);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package tidemark.cli.dev;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import tidemark.cli.UserError;
+import tidemark.core.Keys;
+import tidemark.feed.FeedFault;
+import tidemark.node.NodeFaults;
+import tidemark.transport.emulator.Link;
+
+/** Carries out {@code tidemark fault}, and remembers what is broken for nodes that start later. */
+final class FaultInjector {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Cluster cluster;
+  private final Set<String> cutNodes = new HashSet<>();
+  private final Map<String, FeedFault> feedBySite = new HashMap<>();
+
+  FaultInjector(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  String handle(List<String> request) throws IOException, InterruptedException {
+    String action = request.getFirst();
+    List<String> operands = request.subList(1, request.size());
+    List<String> expected = operandsOf(action);
+    if (operands.size() != expected.size()) {
+      throw new UserError("expected `%s`", (action + " " + String.join(" ", expected)).strip());
+    }
+    String target = operands.isEmpty() ? "" : operands.getFirst();
+    switch (action) {
+      case "kill" -> node(target).kill();
+      case "stop" -> {
+        node(target).signal("TERM");
+        node(target).awaitExit();
+      }
+      case "pause" -> node(target).signal("STOP");
+      case "resume" -> {
+        node(target).signal("CONT");
+        node(target).awaitFaults();
+      }
+      case "start" -> start(node(target));
+      case "add" -> {
+        NodeProcess added = cluster.addCache(site(target));
+        start(added);
+        return "added " + added.place().name() + " with SQL port " + added.place().sqlPort();
+      }
+      case "cut" -> cut(target);
+      case "slow" -> {
+        long bit = partitionBit(operands.getLast());
+        changeFeed(target, was -> new FeedFault(was.slow() | bit, was.lagging(), was.stalled()));
+      }
+      case "lag" -> {
+        long bit = partitionBit(operands.getLast());
+        changeFeed(target, was -> new FeedFault(was.slow(), was.lagging() | bit, was.stalled()));
+      }
+      case "stall" -> changeFeed(target, was -> new FeedFault(was.slow(), was.lagging(), true));
+      default -> heal();
+    }
+    return String.join(" ", request) + ": done";
+  }
+
+  private static List<String> operandsOf(String action) {
+    return switch (action) {
+      case "kill", "stop", "start", "pause", "resume" -> List.of("NODE");
+      case "cut" -> List.of("SITE|NODE");
+      case "add", "stall" -> List.of("SITE");
+      case "slow", "lag" -> List.of("SITE", "PARTITION");
+      case "heal" -> List.of();
+      default -> throw new UserError("'%s' is not an action: see `tidemark fault --help`", action);
+    };
+  }
+
+  private void start(NodeProcess node) throws IOException, InterruptedException {
+    synchronized (this) {
+      cluster.start(List.of(node), faults());
+    }
+    node.awaitHttp("/healthz", START_TIMEOUT);
+  }
+
+  private synchronized void cut(String target) throws InterruptedException {
+    if (cluster.hasSite(target)) {
+      cluster.links(target).forEach(Link::cut);
+    } else {
+      cutNodes.add(node(target).place().name());
+      publish();
+    }
+  }
+
+  private synchronized void changeFeed(String site, UnaryOperator<FeedFault> change)
+      throws InterruptedException {
+    feedBySite.put(site(site), change.apply(feedBySite.getOrDefault(site, FeedFault.NONE)));
+    publish();
+  }
+
+  private synchronized void heal() throws InterruptedException {
+    cluster.links(DevOptions.HOME).forEach(Link::heal);
+    cutNodes.clear();
+    feedBySite.clear();
+    publish();
+  }
+
+  private void publish() throws InterruptedException {
+    cluster.nodes().forEach(node -> node.send(faults()));
+    for (NodeProcess node : cluster.nodes()) {
+      node.awaitFaults();
+    }
+  }
+
+  private NodeFaults faults() {
+    return new NodeFaults(Set.copyOf(cutNodes), Map.copyOf(feedBySite));
+  }
+
+  private NodeProcess node(String name) {
+    return cluster.nodes().stream()
+        .filter(node -> node.place().name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new UserError("there is no node '%s': `tidemark status` lists them", name));
+  }
+
+  private String site(String name) {
+    if (!cluster.hasSite(name)) {
+      throw new UserError("there is no site '%s': `tidemark status` lists them", name);
+    }
+    return name;
+  }
+
+  private static long partitionBit(String text) {
+    if (!text.matches("\\d{1,2}") || Integer.parseInt(text) >= Keys.PARTITIONS) {
+      throw new UserError(
+          "'%s' is not a partition: they run from 0 to %d", text, Keys.PARTITIONS - 1);
+    }
+    return 1L << Integer.parseInt(text);
+  }
+}

@@ -1,0 +1,117 @@
+package tidemark.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tidemark.net.Peer;
+import tidemark.node.NodeSettings;
+import tidemark.node.Secrets;
+
+class NodeSettingsTest {
+  private static final String CACHE = "--name=eu-1 --site=eu --db=db-1=127.0.0.1:7400";
+
+  @TempDir private Path dir;
+
+  @Test
+  void aFlagBeatsTheEnvironmentWhichBeatsTheFile() throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("node.conf"),
+            """
+            # Spaces around a value do not count.
+            name = eu-1\s
+            site = eu
+            db = a=127.0.0.1:1, b=127.0.0.1:3
+            sql-port = 1
+            http-port = 1
+            node-port = 1
+            memory = 1.5g
+            """);
+    NodeSettings settings =
+        parse(
+                "--sql-port=3",
+                Map.of(
+                    "TIDEMARK_CONFIG",
+                    file.toString(),
+                    "TIDEMARK_SQL_PORT",
+                    "2",
+                    "TIDEMARK_HTTP_PORT",
+                    "2"))
+            .settings();
+    assertEquals(
+        List.of(3, 2, 1), List.of(settings.sqlPort(), settings.httpPort(), settings.nodePort()));
+    assertEquals(new Peer("eu-1", "eu", "127.0.0.1:1"), settings.self());
+    assertEquals(List.of("a", "b"), settings.replicas().stream().map(Peer::name).toList());
+    assertEquals(3L << 29, settings.memoryBytes());
+  }
+
+  @Test
+  void aMisspeltSettingIsAnError() throws IOException {
+    Path file = Files.writeString(dir.resolve("node.conf"), "memroy = 2g");
+    Exception error =
+        assertThrows(
+            CommandLine.ParameterException.class,
+            () -> parse(CACHE + " --config=" + file, Map.of()));
+    assertTrue(error.getMessage().contains("'memroy' is not a setting"), error.getMessage());
+  }
+
+  @Test
+  void listensBeyondLoopbackOnlyWhenToldThatItMay() throws IOException {
+    assertTrue(parse(CACHE, Map.of()).settings().bind().isLoopbackAddress());
+    assertTrue(
+        parse(CACHE + " --bind=0.0.0.0 --insecure", Map.of())
+            .settings()
+            .bind()
+            .isAnyLocalAddress());
+    assertThrows(
+        UserError.class,
+        parse(CACHE + " --bind=0.0.0.0", Map.of("TIDEMARK_INSECURE", "false"))::settings);
+    for (Path file : new Secrets(dir).files()) {
+      Files.createFile(file);
+    }
+    assertNotNull(parse(CACHE + " --bind=0.0.0.0 --secrets=" + dir, Map.of()).settings().secrets());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "--site=eu --db=a=h:1 | --name is required",
+        "--name=x --db=a=h:1 | --site is required",
+        "--name=x --site=eu | --db is required",
+        "--name=../x --site=eu --db=a=h:1 | is not a name",
+        "--name=x --site=eu --db=h:1 | NAME=HOST:PORT",
+        "--name=x --site=eu --db=a=h:1,a=h:2 | names a twice",
+        "--name=x --site=eu --db=a=h:70000 | is not a port",
+        CACHE + " --memory=lots | is not a size",
+        CACHE + " --memory=512 | between 1m and 4t",
+        CACHE + " --host=0.0.0.0 --insecure | give that to --bind",
+        CACHE + " --bind=0.0.0.0 | without TLS and passwords",
+        CACHE + " --secrets=missing | cannot read missing/ca.crt",
+        CACHE + " --config=missing | cannot read the config file"
+      })
+  void aMistakeIsNamed(String flags, String explanation) {
+    Exception error = assertThrows(RuntimeException.class, () -> parse(flags, Map.of()).settings());
+    assertTrue(error.getMessage().contains(explanation), error.getMessage());
+  }
+
+  private static CacheCommand parse(String flags, Map<String, String> environment) {
+    CacheCommand command = new CacheCommand();
+    new CommandLine(command)
+        .setDefaultValueProvider(new NodeDefaults(environment::get))
+        .parseArgs(flags.split(" ", -1));
+    return command;
+  }
+}

@@ -1,0 +1,204 @@
+package tidemark.frontend;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Metrics;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.http.HttpPort;
+import tidemark.frontend.http.HttpRoute;
+import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Sessions;
+import tidemark.origin.Backend;
+
+/**
+ * A node's two client ports. They run on the event loop that is the backend's thread, unless the
+ * SQL port is given loops of its own. Its methods are called from any other.
+ */
+public final class Frontend {
+  private static final int MAX_CONNECTIONS = 20_000;
+
+  /** File descriptors that clients leave for the node's files and for other nodes. */
+  private static final int RESERVED_DESCRIPTORS = 2000;
+
+  private static final long DRAIN_SECONDS = 5;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  /** A buffer that had shrunk to fit short requests would cut a longer one in two. */
+  private static final int MIN_READ_BYTES = 2 << 10;
+
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** Every other client waits while one is being read. */
+  private static final int READS_PER_TURN = 2;
+
+  /** Event loops for SQL connections alone, and how sessions on each of them reach the backend. */
+  public record SqlLoops(EventLoopGroup group, Function<EventLoop, Backend> backend) {}
+
+  private final EventLoopGroup loop;
+  private final EventLoopGroup sqlLoops;
+  private final Map<EventExecutor, SqlPort> sqlPorts = new HashMap<>();
+  private final Map<EventExecutor, Clients> allClients = new HashMap<>();
+  private final Class<? extends ServerChannel> serverChannel;
+  private final Backend backend;
+  private final @Nullable Security security;
+  private final Sessions sessions;
+  private final Clients clients;
+  private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
+  private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * Opens no port yet.
+   *
+   * @param loop a single event loop
+   * @param own null to serve SQL on that loop too
+   * @param security null for neither TLS nor passwords
+   */
+  public Frontend(
+      EventLoopGroup loop,
+      Class<? extends ServerChannel> serverChannel,
+      Backend backend,
+      @Nullable SqlLoops own,
+      Metrics metrics,
+      @Nullable Security security) {
+    this.loop = loop;
+    this.serverChannel = serverChannel;
+    this.backend = backend;
+    this.security = security;
+    sessions = new Sessions(backend, System::nanoTime);
+    sqlLoops = own == null ? loop : own.group;
+    long loopCount =
+        1 + (own == null ? 0 : StreamSupport.stream(sqlLoops.spliterator(), false).count());
+    clients =
+        new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4 / loopCount, metrics);
+    SqlPort first = new SqlPort(sessions, clients, security);
+    allClients.put(loop.next(), clients);
+    sqlPorts.put(loop.next(), first);
+    if (own != null) {
+      for (EventExecutor each : own.group) {
+        Clients share = clients.beside();
+        allClients.put(each, share);
+        sqlPorts.put(
+            each,
+            first.beside(
+                new Sessions(own.backend.apply((EventLoop) each), System::nanoTime), share));
+      }
+    }
+  }
+
+  private static int maxConnections() {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      long descriptors = system.getMaxFileDescriptorCount();
+      return Math.clamp(
+          Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS), 1, MAX_CONNECTIONS);
+    }
+    return MAX_CONNECTIONS;
+  }
+
+  /** Gives the port that it has bound. */
+  public int listenSql(InetSocketAddress address) throws IOException {
+    ChannelHandler port =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            channel.pipeline().addLast(sqlPorts.get(channel.eventLoop()));
+          }
+        };
+    return listen(address, sqlLoops, port, sqlListeners);
+  }
+
+  /**
+   * Serves {@code /healthz}, {@code /readyz}, {@code /v1/query} and the routes. Gives the port.
+   *
+   * @param names what the node may be called without TLS, besides localhost and any address
+   */
+  public int listenHttp(InetSocketAddress address, List<String> names, List<HttpRoute> routes)
+      throws IOException {
+    return listen(
+        address,
+        loop,
+        new HttpPort(sessions, clients, security, names, backend, routes),
+        httpListeners);
+  }
+
+  private int listen(
+      InetSocketAddress address,
+      EventLoopGroup workers,
+      ChannelHandler port,
+      List<Channel> listeners)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop, workers)
+            .channel(serverChannel)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                    .maxMessagesPerRead(READS_PER_TURN))
+            .childHandler(port)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    listeners.add(bound.channel());
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Takes no more SQL connections, fails {@code /readyz}, and closes each connection when it is
+   * between transactions. Those that are still busy after five seconds are closed anyway.
+   */
+  public CompletableFuture<Void> drain() {
+    sqlListeners.forEach(Sockets::close);
+    return CompletableFuture.allOf(
+            allClients.entrySet().stream()
+                .map(each -> drain(each.getKey(), each.getValue()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> httpListeners.forEach(Sockets::close));
+  }
+
+  private static CompletableFuture<Void> drain(EventExecutor loop, Clients clients) {
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Future<?> deadline = loop.schedule(clients::evictAll, DRAIN_SECONDS, TimeUnit.SECONDS);
+          clients.drain(
+              () -> {
+                deadline.cancel(false);
+                drained.complete(null);
+              });
+        });
+    return drained;
+  }
+}

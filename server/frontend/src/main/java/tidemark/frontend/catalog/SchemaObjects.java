@@ -1,0 +1,185 @@
+package tidemark.frontend.catalog;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.catalog.Datums.Named;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.syntax.Lexeme;
+
+/** A catalog's tables, indexes and constraints as PostgreSQL sees them, each with an oid. */
+final class SchemaObjects {
+  /** PostgreSQL's first oid for objects that users make. */
+  private static final long FIRST_OID = 16_384;
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  /** A row of {@code pg_class}: a table, or one of its indexes. */
+  record Stored(long oid, Table table, @Nullable Index index) {
+    String name() {
+      return index == null ? table.name() : index.name();
+    }
+
+    List<Column> columns() {
+      return index == null
+          ? table.columns()
+          : index.columns().stream().map(table.columns()::get).toList();
+    }
+  }
+
+  /**
+   * A constraint.
+   *
+   * @param kind {@code p}, {@code u} or {@code c}
+   * @param index null for a check
+   */
+  record Constraint(
+      long oid, String name, String kind, Table table, @Nullable Index index, String definition) {}
+
+  private final List<Table> tables;
+  private final Map<Long, Stored> relations = new LinkedHashMap<>();
+  private final Map<Long, Constraint> constraints = new LinkedHashMap<>();
+
+  SchemaObjects(Catalog catalog) {
+    tables = catalog.tables();
+    // Only tables and indexes have lasting ids, so constraints are numbered downwards from the top.
+    long constraintOid = Integer.MAX_VALUE;
+    for (Table table : catalog.tables()) {
+      relations.put(oid(table), new Stored(oid(table), table, null));
+      for (Index index : table.indexes()) {
+        Stored stored = new Stored(oid(index), table, index);
+        relations.put(stored.oid(), stored);
+        if (index.constraint()) {
+          boolean primary = index.equals(table.primaryKey());
+          String definition = (primary ? "PRIMARY KEY " : "UNIQUE ") + columnList(stored);
+          add(
+              new Constraint(
+                  constraintOid--, index.name(), primary ? "p" : "u", table, index, definition));
+        }
+      }
+      for (Table.Check check : table.checks()) {
+        add(
+            new Constraint(
+                constraintOid--, check.name(), "c", table, null, "CHECK (" + check.sql() + ")"));
+      }
+    }
+  }
+
+  static long oid(Table table) {
+    return oid(table.primaryKey()) - 1;
+  }
+
+  static long oid(Index index) {
+    return FIRST_OID + 2L * index.id() + 1;
+  }
+
+  /** The name as it would have to be written. */
+  static String quote(String name) {
+    boolean plain = PLAIN_NAME.matcher(name).matches() && !Lexeme.reservedWords().contains(name);
+    return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** The default as PostgreSQL shows it. Drivers know a serial column by its {@code nextval}. */
+  static @Nullable String defaultOf(Table table, Column column) {
+    return column.generation() == Column.Generation.SERIAL
+        ? "nextval('"
+            + quote(table.name() + "_" + column.name() + "_seq").replace("'", "''")
+            + "'::regclass)"
+        : column.defaultSql();
+  }
+
+  List<Table> tables() {
+    return tables;
+  }
+
+  Collection<Stored> relations() {
+    return relations.values();
+  }
+
+  Collection<Constraint> constraints() {
+    return constraints.values();
+  }
+
+  /** The whole definition if {@code column} is 0, else the name of that column. */
+  @Nullable String indexDefinition(long oid, long column) {
+    Stored stored = relations.get(oid);
+    if (stored == null || stored.index() == null) {
+      return null;
+    }
+    if (column != 0) {
+      List<Column> columns = stored.columns();
+      return column < 0 || column > columns.size()
+          ? ""
+          : quote(columns.get((int) column - 1).name());
+    }
+    return "CREATE %sINDEX %s ON public.%s USING btree %s"
+        .formatted(
+            stored.index().unique() ? "UNIQUE " : "",
+            quote(stored.name()),
+            quote(stored.table().name()),
+            columnList(stored));
+  }
+
+  @Nullable String constraintDefinition(long oid) {
+    Constraint constraint = constraints.get(oid);
+    return constraint == null ? null : constraint.definition();
+  }
+
+  Named regclass(Object oidOrName) {
+    if (oidOrName instanceof String name && !name.matches("\\d+")) {
+      Named found = relation(name);
+      if (found == null) {
+        throw new SqlException("42P01", "relation \"" + name + "\" does not exist");
+      }
+      return found;
+    }
+    long oid = Datums.integer(oidOrName);
+    String name = nameOf(oid);
+    return new Named(oid, name == null ? Long.toString(oid) : quote(name));
+  }
+
+  /** Null if there is no such relation. */
+  @Nullable String nameOf(long oid) {
+    Stored stored = relations.get(oid);
+    OwnRelations.Own own = OwnRelations.withOid(oid);
+    return stored != null ? stored.name() : own != null ? own.name() : null;
+  }
+
+  /** The relation whose name is written so, or null. */
+  @Nullable Named relation(String written) {
+    Words words = new Words(Lexeme.of(written));
+    if (!words.take("public", ".")) {
+      words.take("pg_catalog", ".");
+    }
+    String name = words.name();
+    words.expectEnd();
+    for (Stored stored : relations()) {
+      if (stored.name().equals(name)) {
+        return new Named(stored.oid(), quote(name));
+      }
+    }
+    OwnRelations.Own own = OwnRelations.named(name);
+    if (own == null && name.startsWith("pg_")) {
+      throw Datums.unsupported("the oid of " + name);
+    }
+    return own == null ? null : new Named(own.oid(), name);
+  }
+
+  private void add(Constraint constraint) {
+    constraints.put(constraint.oid(), constraint);
+  }
+
+  private static String columnList(Stored index) {
+    return index.columns().stream()
+        .map(column -> quote(column.name()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+}

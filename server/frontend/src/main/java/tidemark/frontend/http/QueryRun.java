@@ -1,0 +1,136 @@
+package tidemark.frontend.http;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.frontend.session.Answer;
+import tidemark.frontend.session.Command;
+import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.Script;
+import tidemark.frontend.session.Session;
+import tidemark.sql.syntax.Statement;
+
+/** One {@code POST /v1/query}: a session that lasts for one text, like one Query message. */
+final class QueryRun implements Script {
+  private final Session session;
+  private final Json.QueryRequest request;
+  private final List<Command> commands;
+  private final @Nullable Execution[] executions;
+  private int position;
+  private @Nullable SqlException failure;
+  private int failingIndex;
+  private @Nullable Answer answer;
+  private ZoneId zone = ZoneOffset.UTC;
+
+  QueryRun(Session session, byte[] body) {
+    this.session = session;
+    request = Json.readRequest(body);
+    session.parameters().startWith(request.settings());
+    commands =
+        request.params().isEmpty()
+            ? Command.allOf(request.sql())
+            : List.of(Command.of(request.sql(), List.of()));
+    executions = new Execution[commands.size()];
+    requireSelfContained(commands);
+  }
+
+  /** Refuses up front, so that the error never follows a commit. */
+  private static void requireSelfContained(List<Command> commands) {
+    boolean open = false;
+    for (Command command : commands) {
+      switch (command.statement()) {
+        case Statement.Begin _ -> open = true;
+        case Statement.Commit _, Statement.Rollback _ -> open = false;
+        case Statement.CopyIn _, Statement.CopyOut _, Statement.Deallocate _ ->
+            throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "COPY and DEALLOCATE need the SQL port");
+        default -> {}
+      }
+    }
+    if (open) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a transaction cannot outlast its HTTP request: end the text with COMMIT");
+    }
+  }
+
+  /** The response, or null while the session waits. */
+  @Nullable Response proceed() {
+    try {
+      for (; position < executions.length; position++) {
+        Execution execution = bound(position, session.scope());
+        Answer next = execution == null ? null : session.execute(execution, this);
+        if (execution == null || next == null) {
+          return null;
+        }
+        if (answer == null || weight(next) >= weight(answer)) {
+          answer = next;
+          zone = execution.zone();
+        }
+      }
+      return session.endGroup()
+          ? Json.result(Objects.requireNonNull(answer), session.parameters(), zone)
+          : null;
+    } catch (SqlException error) {
+      return Json.error(session.abort(error), session.parameters().token());
+    }
+  }
+
+  /** The response shows the last statement that returns rows, or else the last that counts them. */
+  private static int weight(Answer answer) {
+    if (!answer.columns().isEmpty()) {
+      return 2;
+    }
+    return answer.count() == Answer.NO_COUNT ? 0 : 1;
+  }
+
+  void abandon() {
+    session.close();
+  }
+
+  private @Nullable Execution bound(int index, Scope scope) {
+    if (failure != null && index == failingIndex) {
+      throw failure;
+    }
+    if (executions[index] == null) {
+      executions[index] = bind(commands.get(index), scope);
+    }
+    return executions[index];
+  }
+
+  private @Nullable Execution bind(Command command, Scope scope) {
+    if (request.params().isEmpty()) {
+      return scope.bindLiterals(command);
+    }
+    return scope.bind(
+        command, (prepared, in) -> Json.arguments(request, prepared.parameterTypes(), in));
+  }
+
+  @Override
+  public Cursor lookAhead() {
+    return new Cursor() {
+      private int index = position;
+
+      @Override
+      public void keepFailure(SqlException error) {
+        failingIndex = index;
+        failure = error;
+      }
+
+      @Override
+      public Next next(Scope scope) {
+        if (++index >= executions.length) {
+          return index == executions.length ? Gap.END_OF_GROUP : Gap.UNKNOWN;
+        }
+        Execution execution = bound(index, scope);
+        return execution == null ? Gap.UNKNOWN : execution;
+      }
+    };
+  }
+}

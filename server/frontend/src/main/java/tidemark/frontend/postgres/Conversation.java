@@ -1,0 +1,423 @@
+package tidemark.frontend.postgres;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.session.Answer;
+import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Prepared;
+import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.Script;
+import tidemark.frontend.session.Session;
+import tidemark.frontend.session.Setting;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * Answers a logged-in client's messages, strictly in order.
+ *
+ * <pre>
+ * Query            -> for each statement [RowDescription, DataRow*] CommandComplete; ReadyForQuery
+ * Parse, Bind      -> ParseComplete, BindComplete
+ * Describe         -> [ParameterDescription] RowDescription | NoData
+ * Execute          -> DataRow* CommandComplete | PortalSuspended
+ * Sync             -> ReadyForQuery
+ * COPY FROM STDIN  -> CopyInResponse; takes CopyData* CopyDone; CommandComplete
+ * COPY TO STDOUT   -> CopyOutResponse, CopyData*, CopyDone, CommandComplete
+ * any error        -> ErrorResponse; the rest of the Query, or all up to Sync, is skipped
+ * </pre>
+ *
+ * <p>ParameterStatus messages precede each statement's answer and each ReadyForQuery. An Execute
+ * waits until its group's Sync or Flush has come, so that a transaction sent whole is seen whole. A
+ * step that has to wait changes nothing, and is taken again when the connection is woken.
+ */
+final class Conversation implements Script {
+  /** How much is written before the channel is asked whether it can take more. */
+  static final int CHUNK_BYTES = 64 << 10;
+
+  private final Session session;
+  private final Inbox inbox;
+  private final Output out;
+  private final RowFormat.Recent rowFormats;
+  private final StatusReporter status;
+  private final Namespace namespace = new Namespace();
+
+  /** The Query or Execute in progress, which has left the inbox. */
+  private Message.@Nullable SimpleQuery query;
+
+  private Message.@Nullable Execute execute;
+
+  /** What the statement in progress is doing, once it has started to answer. */
+  private @Nullable Transfer transfer;
+
+  /** Whether the Describe before the next Execute is to be answered from the result itself. */
+  private boolean describeIsDue;
+
+  private boolean skipsToSync;
+  private boolean ready = true;
+
+  /** Whether the output has something that the client may be waiting for. */
+  private boolean isAwaited;
+
+  private long statementsStarted;
+
+  Conversation(Session session, Inbox inbox, Output out, RowFormat.Recent rowFormats) {
+    this.session = session;
+    this.inbox = inbox;
+    this.out = out;
+    this.rowFormats = rowFormats;
+    status = new StatusReporter(session.parameters());
+  }
+
+  @Override
+  public Cursor lookAhead() {
+    return new LookAhead(inbox, namespace, query);
+  }
+
+  /** Takes one step, unless it has to wait for the client or the backend. */
+  boolean step() {
+    try {
+      if (query != null) {
+        return continueQuery(query);
+      }
+      if (execute != null) {
+        return continueExecute(execute);
+      }
+      Message message = inbox.peek(0);
+      if (message == null || message instanceof Message.Last) {
+        return false;
+      }
+      session.onTurnOf(inbox.arrivalNanos());
+      if (!handle(message)) {
+        return false;
+      }
+      inbox.remove();
+    } catch (SqlException error) {
+      fail(error);
+    }
+    return true;
+  }
+
+  /** Whether a statement is under way, so that there is something to cancel. */
+  boolean isBusy() {
+    return query != null || execute != null || session.scope().awaitsCatalog();
+  }
+
+  /** Whether what has been written can leave with the answer that an Execute is waiting for. */
+  boolean canHoldOutput() {
+    return execute != null && transfer == null && !isAwaited;
+  }
+
+  void onFlushed() {
+    isAwaited = false;
+  }
+
+  /** Whether the last word was ReadyForQuery, outside a transaction. */
+  boolean isIdle() {
+    return ready && !session.isInTransaction();
+  }
+
+  /** Whether it is idle and has nothing queued, so that the next bytes start a transaction. */
+  boolean isAtRest() {
+    return isIdle() && inbox.isEmpty();
+  }
+
+  ClientStatement statement(String name) {
+    return namespace.statement(name);
+  }
+
+  /**
+   * Answers the Bind that made an unnamed portal, its Describe if there was one, and its Execute.
+   * Gives false if that failed, or if {@link #step} has to finish it.
+   */
+  boolean runBound(Portal portal, boolean describes) {
+    ready = false;
+    session.onTurnOfNew();
+    out.signal('2');
+    describeIsDue = describes;
+    try {
+      if (start(portal, Long.MAX_VALUE) && transfer == null) {
+        statementsStarted++;
+        return true;
+      }
+      namespace.bindUnnamed(portal);
+      execute = Message.Execute.UNNAMED;
+    } catch (SqlException error) {
+      fail(error);
+    }
+    return false;
+  }
+
+  /** Tells one statement in progress from the next. */
+  long statementNumber() {
+    return statementsStarted;
+  }
+
+  long heldBytes() {
+    long bytes = namespace.heldBytes() + session.heldBytes();
+    bytes += query == null ? 0 : query.heldBytes() + query.resultBytes();
+    return bytes + (transfer == null ? 0 : transfer.heldBytes());
+  }
+
+  /** Fails the statement in progress, or the message at the front. */
+  void fail(SqlException error) {
+    SqlException reported = session.abort(error);
+    status.reportChanges(out);
+    out.error(reported);
+    transfer = null;
+    describeIsDue = false;
+    statementsStarted++;
+    if (query != null) {
+      query = null;
+      readyForQuery();
+    } else if (execute == null && inbox.peek(0) == Message.SYNC) {
+      inbox.remove();
+      readyForQuery();
+    } else {
+      execute = null;
+      skipsToSync = true;
+    }
+  }
+
+  boolean isInSimpleQuery() {
+    return query != null;
+  }
+
+  void reportChanges() {
+    status.reportChanges(out);
+  }
+
+  void readyForQuery() {
+    status.reportChanges(out);
+    ready = true;
+    isAwaited = true;
+    if (session.isInTransaction()) {
+      out.readyForQuery(session.hasFailed() ? 'E' : 'T');
+    } else {
+      namespace.closePortals();
+      out.readyForQuery('I');
+    }
+  }
+
+  private boolean handle(Message message) {
+    if (message == Message.SYNC) {
+      skipsToSync = false;
+      return endGroup();
+    }
+    if (skipsToSync || message == Message.FLUSH) {
+      session.onFlush();
+      isAwaited = true;
+      return true;
+    }
+    // What is left of a COPY that failed is dropped.
+    if (message instanceof Message.CopyData || message instanceof Message.CopyEnd) {
+      return true;
+    }
+    ready = false;
+    switch (message) {
+      case Message.Bind bind -> {
+        return acknowledge(namespace.bind(bind, session.scope()), '2');
+      }
+      case Message.Execute next -> {
+        if (!inbox.holdsWholeGroup()) {
+          return false;
+        }
+        execute = next;
+      }
+      case Message.Describe describe -> {
+        return describe(describe);
+      }
+      case Message.Parse parse -> {
+        return acknowledge(namespace.parse(parse, session.scope()), '1');
+      }
+      case Message.SimpleQuery next -> {
+        namespace.closeUnnamed();
+        query = next;
+      }
+      case Message.Close close -> {
+        namespace.close(close);
+        out.signal('3');
+      }
+      case Message.Invalid invalid -> throw invalid.error;
+      default -> throw new IllegalStateException("unhandled " + message);
+    }
+    return true;
+  }
+
+  private boolean acknowledge(boolean done, char type) {
+    if (done) {
+      out.signal(type);
+    }
+    return done;
+  }
+
+  boolean endGroup() {
+    if (!session.endGroup()) {
+      return false;
+    }
+    readyForQuery();
+    return true;
+  }
+
+  private boolean describe(Message.Describe message) {
+    Scope scope = session.scope();
+    if (!message.ofPortal) {
+      Prepared prepared = namespace.statement(message.name).describe(scope);
+      if (prepared == null) {
+        return false;
+      }
+      out.parameterDescription(prepared.parameterTypes());
+      describe(prepared, Formats.TEXT);
+      return true;
+    }
+    Portal portal = namespace.portal(message.name);
+    if (!inbox.holdsWholeGroup()) {
+      return false;
+    }
+    if (inbox.peek(1) instanceof Message.Execute next
+        && next.portalName.equals(message.name)
+        && !portal.started
+        && !isCopy(portal.execution.statement())) {
+      describeIsDue = true;
+      return true;
+    }
+    if (!portal.started && !scope.hasGoneHome() && !scope.rebind(portal.execution)) {
+      return false;
+    }
+    portal.show(portal.execution.prepared().columns(), true);
+    describe(portal.execution.prepared(), portal.formats);
+    return true;
+  }
+
+  private void describe(Prepared prepared, Formats formats) {
+    if (prepared.columns().isEmpty() || isCopy(prepared.command().statement())) {
+      out.signal('n');
+    } else {
+      rowFormats.of(prepared.columns(), formats, session.scope().zone()).describe(out);
+    }
+  }
+
+  private static boolean isCopy(Statement statement) {
+    return statement instanceof Statement.CopyIn || statement instanceof Statement.CopyOut;
+  }
+
+  private boolean continueQuery(Message.SimpleQuery current) {
+    if (current.position == current.statementCount()) {
+      if (!endGroup()) {
+        return false;
+      }
+      query = null;
+      return true;
+    }
+    if (transfer == null) {
+      Portal portal = current.portal(current.position, session.scope());
+      if (portal == null || !start(portal, Long.MAX_VALUE)) {
+        return false;
+      }
+    }
+    Transfer.Progress progress = proceed();
+    if (progress == Transfer.Progress.DONE) {
+      current.advance();
+    }
+    return progress != Transfer.Progress.WAITING;
+  }
+
+  private boolean continueExecute(Message.Execute current) {
+    if (transfer == null && !start(namespace.portal(current.portalName), current.maxRows)) {
+      return false;
+    }
+    Transfer.Progress progress = proceed();
+    if (progress == Transfer.Progress.DONE) {
+      execute = null;
+    }
+    return progress != Transfer.Progress.WAITING;
+  }
+
+  private Transfer.Progress proceed() {
+    Transfer.Progress progress = transfer == null ? Transfer.Progress.DONE : transfer.proceed(out);
+    if (progress == Transfer.Progress.DONE) {
+      transfer = null;
+      statementsStarted++;
+    }
+    return progress;
+  }
+
+  /** Runs a portal, or resumes it, and starts on its rows. Gives false while it waits. */
+  private boolean start(Portal portal, long maxRows) {
+    Execution execution = portal.execution;
+
+    if (portal.isSpent()) {
+      resume(portal, maxRows);
+      return true;
+    }
+    portal.started = true;
+    if (execution.statement() instanceof Statement.CopyIn copy) {
+      transfer = new CopyIn(session, execution, copy, inbox, this, out);
+      portal.finish();
+      return true;
+    }
+    Answer answer = session.execute(execution, this);
+    if (answer == null) {
+      return false;
+    }
+    namespace.apply(execution.statement());
+    answer(portal, answer, maxRows);
+    describeIsDue = false;
+    return true;
+  }
+
+  private void resume(Portal portal, long maxRows) {
+    session.scope().requireUsable(portal.execution.prepared().command());
+    Answer answer = portal.answer;
+    if (answer != null) {
+      transfer = new ResultSender(portal, answer, formatOf(portal, answer), maxRows);
+    } else if (portal.execution.prepared().columns().isEmpty()) {
+      throw new SqlException("55000", "the portal has run to its end, and cannot be run again");
+    } else {
+      out.commandComplete("SELECT", 0);
+    }
+  }
+
+  private void answer(Portal portal, Answer answer, long maxRows) {
+    Execution execution = portal.execution;
+    boolean describes = query != null || describeIsDue;
+    portal.show(answer.columns(), describes);
+    status.reportChanges(out);
+    warn(answer.warning());
+    if (answer.columns().isEmpty()) {
+      if (describeIsDue) {
+        out.signal('n');
+      }
+      if (execution.prepared().command().isEmpty()) {
+        out.signal('I');
+      } else {
+        portal.finish();
+        out.commandComplete(answer.tag(), answer.count());
+      }
+    } else if (execution.statement() instanceof Statement.CopyOut copy) {
+      portal.finish();
+      transfer = new CopyOut(answer, copy.options(), execution.zone(), out);
+    } else {
+      RowFormat format = formatOf(portal, answer);
+      if (describes) {
+        format.describe(out);
+      }
+      if (answer.rows().count() < maxRows && format.writeIfSmall(answer.rows(), out)) {
+        portal.finish();
+        out.commandComplete(answer.tag(), answer.count());
+      } else {
+        portal.hold(answer);
+        transfer = new ResultSender(portal, answer, format, maxRows);
+      }
+    }
+  }
+
+  private RowFormat formatOf(Portal portal, Answer answer) {
+    return rowFormats.of(answer.columns(), portal.formats, portal.execution.zone());
+  }
+
+  private void warn(@Nullable SqlException warning) {
+    if (warning != null
+        && !session.parameters().settings().get(Setting.CLIENT_MIN_MESSAGES).equals("error")) {
+      out.warning(warning);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package tidemark.frontend.session;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.frontend.catalog.SystemQuery;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Query;
+import tidemark.sql.syntax.Statement;
+
+/** Runs the statements that touch no table and end no transaction. They change only the scope. */
+final class LocalStatements {
+  private static final List<String> SETTING_NAMES =
+      Stream.of(Setting.values()).map(Setting::sqlName).toList();
+  private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("QUERY PLAN"));
+  private static final List<ResultColumn> ALL_COLUMNS =
+      List.of(text("name"), text("setting"), text("description"));
+
+  private LocalStatements() {}
+
+  static List<ResultColumn> columnsOf(Statement statement) {
+    if (statement instanceof Statement.Show(String name)) {
+      if (name == null) {
+        return ALL_COLUMNS;
+      }
+      Setting setting = Setting.named(name);
+      return List.of(text(setting == null ? name : setting.sqlName()));
+    }
+    return statement instanceof Statement.Explain ? PLAN_COLUMNS : List.of();
+  }
+
+  static Answer run(Execution execution, Scope scope) {
+    Prepared prepared = execution.prepared;
+    Parameters parameters = scope.parameters;
+    SystemQuery system = prepared.command.systemQuery();
+    if (system != null) {
+      Catalog catalog = Objects.requireNonNull(execution.shown);
+      return Answer.selected(
+          prepared.columns(),
+          Answer.encode(
+              system.rows(catalog, Rows.decode(execution.arguments), parameters, SETTING_NAMES)));
+    }
+    return switch (execution.statement()) {
+      case Statement.Empty _ -> Answer.done("");
+      case Statement.Plannable _, Statement.CopyOut _ -> select(execution, scope);
+      case Statement.Explain _ -> explain(execution, scope);
+      case Statement.Show show -> show(show.name(), prepared.columns(), parameters);
+      case Statement.Begin begin -> begin(begin, scope);
+      case Statement.SetTransaction set -> {
+        setModes(set.modes(), set.forSession(), parameters);
+        yield Answer.done("SET");
+      }
+      case Statement.SetParameter set -> {
+        parameters.set(set.name(), set.value(), set.local());
+        yield Answer.done("SET");
+      }
+      case Statement.Reset reset -> reset(reset.name(), parameters);
+      case Statement.Discard discard -> discard(discard.what(), scope);
+      case Statement.Deallocate deallocate ->
+          Answer.done(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      case Statement.Commit _, Statement.Rollback _, Statement.CopyIn _ ->
+          throw new IllegalArgumentException("not a local statement: " + execution.statement());
+    };
+  }
+
+  private static Answer select(Execution execution, Scope scope) {
+    Query query = (Query) execution.prepared.plan();
+    return Answer.selected(
+        execution.prepared.columns(),
+        query.executeInSession(execution.call(scope.nowMicros()), scope.parameters));
+  }
+
+  private static Answer explain(Execution execution, Scope scope) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (String line : scope.backend.explain(execution.call(scope.nowMicros()))) {
+      rows.add(new Object[] {line});
+    }
+    return Answer.listed("EXPLAIN", PLAN_COLUMNS, rows);
+  }
+
+  private static Answer show(
+      @Nullable String name, List<ResultColumn> columns, Parameters parameters) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    if (name != null) {
+      rows.add(new Object[] {parameters.show(name)});
+    } else {
+      Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+      names.addAll(List.of(Parameters.SNAPSHOT, Parameters.SOURCE, Parameters.TOKEN));
+      Arrays.stream(Setting.values()).map(Setting::sqlName).forEach(names::add);
+      names.forEach(each -> rows.add(new Object[] {each, parameters.show(each), ""}));
+    }
+    return Answer.listed("SHOW", columns, rows);
+  }
+
+  private static Answer begin(Statement.Begin begin, Scope scope) {
+    boolean nested = scope.explicit;
+    setModes(begin.modes(), false, scope.parameters);
+    scope.explicit = true;
+    scope.nowMicros();
+    return Answer.done(
+        begin.tag(),
+        nested ? new SqlException("25001", "there is already a transaction in progress") : null);
+  }
+
+  private static void setModes(Statement.Modes modes, boolean forSession, Parameters parameters) {
+    Statement.Isolation isolation = modes.isolation();
+    if (isolation != null) {
+      parameters.set(
+          forSession ? Setting.DEFAULT_ISOLATION : Setting.ISOLATION,
+          isolation.name().replace('_', ' '),
+          false);
+    }
+    Boolean readOnly = modes.readOnly();
+    if (readOnly != null) {
+      parameters.set(
+          forSession ? Setting.DEFAULT_READ_ONLY : Setting.READ_ONLY, readOnly.toString(), false);
+    }
+  }
+
+  private static Answer reset(@Nullable String name, Parameters parameters) {
+    if (name == null) {
+      parameters.resetAll();
+    } else {
+      parameters.set(name, null, false);
+    }
+    return Answer.done("RESET");
+  }
+
+  private static Answer discard(String what, Scope scope) {
+    if (what.equals("ALL")) {
+      if (scope.explicit) {
+        throw new SqlException("25001", "DISCARD ALL cannot run inside a transaction block");
+      }
+      scope.parameters.resetAll();
+    }
+    return Answer.done("DISCARD " + what);
+  }
+
+  private static ResultColumn text(String name) {
+    return new ResultColumn(name, SqlType.TEXT);
+  }
+}

@@ -1,0 +1,93 @@
+package tidemark.frontend.session;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Plan;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * A command with the types that one catalog gives its parameters and its result. It is immutable,
+ * and sessions may share it.
+ */
+public final class Prepared {
+  final Command command;
+  final Command.Access access;
+  private final boolean isQuery;
+  private final List<SqlType> parameterTypes;
+  private final List<ResultColumn> columns;
+  private final Schema.@Nullable Planned planned;
+
+  /** Where the types come from; null if they depend on no catalog. */
+  final @Nullable Catalog catalog;
+
+  Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
+    this(command, parameterTypes, columns, null, null);
+  }
+
+  Prepared(Command command, Schema.Planned planned, @Nullable Catalog catalog) {
+    this(
+        command,
+        command.statement() instanceof Statement.CopyIn ? List.of() : planned.parameterTypes,
+        command.statement() instanceof Statement.Explain
+            ? LocalStatements.columnsOf(command.statement())
+            : planned.columns,
+        planned,
+        catalog);
+  }
+
+  private Prepared(
+      Command command,
+      List<SqlType> parameterTypes,
+      List<ResultColumn> columns,
+      Schema.@Nullable Planned planned,
+      @Nullable Catalog catalog) {
+    this.command = command;
+    this.access = command.access();
+    this.isQuery =
+        command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
+    this.parameterTypes = parameterTypes;
+    this.columns = columns;
+    this.planned = planned;
+    this.catalog = catalog;
+  }
+
+  public Command command() {
+    return command;
+  }
+
+  public List<SqlType> parameterTypes() {
+    return parameterTypes;
+  }
+
+  /** Empty if the statement returns no rows. */
+  public List<ResultColumn> columns() {
+    return columns;
+  }
+
+  /** Whether it is a {@code SELECT} that locks no rows, and is not of the system catalogs. */
+  public boolean isQuery() {
+    return isQuery;
+  }
+
+  Plan plan() {
+    return Objects.requireNonNull(planned).plan;
+  }
+
+  /** Only a definition is left for home to plan. */
+  Shape shape() {
+    return planned != null ? planned.shape : Objects.requireNonNull(command.plannable()).shape();
+  }
+
+  /** Drivers know this error by its text, and prepare the statement again. */
+  public static SqlException resultTypeChanged() {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+  }
+}

@@ -1,0 +1,40 @@
+package tidemark.frontend.session;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Catalog;
+
+/** The last few catalogs that a node's sessions have met. They share it, and so their plans. */
+public final class Schemas {
+  private static final int KEPT = 8;
+
+  /** For statements that name no table. */
+  final Schema empty = new Schema(Catalog.EMPTY);
+
+  private final ArrayDeque<Schema> recent = new ArrayDeque<>();
+  private Schema last = empty;
+
+  Schema of(Catalog catalog) {
+    if (last.catalog().version() != catalog.version()) {
+      Schema known = withVersion(catalog.version());
+      if (known == null) {
+        known = new Schema(catalog);
+        recent.addFirst(known);
+        if (recent.size() > KEPT) {
+          recent.removeLast();
+        }
+      }
+      last = known;
+    }
+    return last;
+  }
+
+  private @Nullable Schema withVersion(long version) {
+    for (Schema schema : recent) {
+      if (schema.catalog().version() == version) {
+        return schema;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,374 @@
+package tidemark.frontend.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.origin.Write;
+import tidemark.origin.WriteOutcome;
+import tidemark.results.Source;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * One client's tokens and transactions, whatever protocol it speaks.
+ *
+ * <p>Statements run strictly in order and take no callbacks. A call that cannot finish says so, and
+ * the caller repeats it once woken; repeating it sooner does no harm. After any {@code
+ * SqlException}, its own included, the caller calls {@link #abort}.
+ *
+ * <p>Round trips are saved by looking ahead in the client's {@link Script}: see {@link Batch} and
+ * {@link Reader}. What they obtain is left on each {@link Execution} until its turn.
+ */
+public final class Session {
+  /** A write sent later than this would have too little time to learn its outcome. */
+  private static final long LATEST_SEND_NANOS = 3_500 * Scheduler.MILLIS;
+
+  private final Sessions sessions;
+  private final WaitClock clock;
+  private final Runnable wake;
+  private final Parameters parameters;
+  private final Scope scope;
+  private final Reader reader;
+  private @Nullable HomeTransaction home;
+
+  /** A first part that stops before an error, until that is known to hold at the part's label. */
+  private @Nullable Batch split;
+
+  Session(Sessions sessions, Identity identity, Runnable wake) {
+    this.sessions = sessions;
+    this.wake = wake;
+    clock = new WaitClock(sessions.nanoTime);
+    parameters = new Parameters(identity);
+    scope =
+        new Scope(
+            sessions.backend,
+            sessions.schemas,
+            parameters,
+            new CatalogFetch(sessions.backend, clock, wake));
+    reader = new Reader(scope, clock, wake);
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  public Parameters parameters() {
+    return parameters;
+  }
+
+  public boolean isInTransaction() {
+    return scope.explicit;
+  }
+
+  public boolean hasFailed() {
+    return scope.failed;
+  }
+
+  /** Whether it is too late to cancel: a commit has been sent, and its statements are not over. */
+  public boolean mayHaveCommitted() {
+    return home != null && home.mayHaveCommitted();
+  }
+
+  public long heldBytes() {
+    return reader.heldBytes() + (home == null ? 0 : home.heldBytes());
+  }
+
+  /** The statement's answer, or null while it waits. */
+  public @Nullable Answer execute(Execution execution, Script script) {
+    Answer answer = run(execution, script);
+    if (answer != null) {
+      clock.reset();
+    }
+    return answer;
+  }
+
+  /** Says that the client may now see answers, and send more in the light of them. */
+  public void onFlush() {
+    scope.fetch.forget();
+    clock.reset();
+  }
+
+  /** The time, for {@link #onTurnOf}. */
+  public long nowNanos() {
+    return clock.nowNanos();
+  }
+
+  /** Says when the message arrived whose turn it is, if it has been queued. */
+  public void onTurnOf(long arrivalNanos) {
+    clock.onTurnOf(arrivalNanos);
+    scope.fetch.onTurnOf(arrivalNanos);
+  }
+
+  /** Says that the message whose turn it is has just arrived. */
+  public void onTurnOfNew() {
+    clock.forgive();
+  }
+
+  private @Nullable Answer run(Execution execution, Script script) {
+    Command command = execution.prepared.command;
+    scope.requireUsable(command);
+    parameters.raiseToken(command.parsed().token());
+    if (execution.prepared.access != Command.Access.NONE) {
+      parameters.noteQuery();
+      return accessTables(execution, script);
+    }
+    return switch (command.statement()) {
+      case Statement.Commit _ -> commit(execution);
+      case Statement.Rollback _ -> rollBack();
+      default -> runLocally(execution);
+    };
+  }
+
+  private @Nullable Answer runLocally(Execution execution) {
+    if (execution.error != null) {
+      throw execution.error;
+    }
+    // Once its batch has gone, the catalog may hold what the statements after it have done.
+    boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
+    return isReady ? LocalStatements.run(execution, scope) : null;
+  }
+
+  /** Checks that a {@code COPY} may start. */
+  public void beginCopy(Execution copy) {
+    scope.requireUsable(copy.prepared.command);
+    parameters.requireWritable();
+    onFlush();
+    clock.forgive();
+  }
+
+  /** The name and type of each field of a {@code COPY}, as it is now bound. */
+  public static List<ResultColumn> fieldsOf(Execution copy, Statement.CopyIn statement) {
+    List<String> names = statement.columnsIn(Objects.requireNonNull(copy.prepared.catalog));
+    List<SqlType> types = copy.prepared.plan().parameterTypes();
+    List<ResultColumn> fields = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      fields.add(new ResultColumn(names.get(i), types.get(i)));
+    }
+    return fields;
+  }
+
+  /** Ends a pipeline or a message, and so an implicit transaction. Gives false while it waits. */
+  public boolean endGroup() {
+    if (home == null || !home.isInFlight()) {
+      onFlush();
+    }
+    if (scope.explicit) {
+      return true;
+    }
+    if (!commitAtHome()) {
+      return false;
+    }
+    endTransaction(true);
+    return true;
+  }
+
+  /**
+   * Fails the transaction, and gives the error to report. Every error but 08007 promises that
+   * nothing was committed, so one that comes too late for that is turned into 08007.
+   */
+  public SqlException abort(SqlException error) {
+    noteFailure(error);
+    boolean tooLate = mayHaveCommitted();
+    boolean explicit = scope.explicit;
+    endTransaction(false);
+    scope.explicit = explicit;
+    scope.failed = explicit;
+    return tooLate
+        ? new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + error.getMessage())
+        : error;
+  }
+
+  static boolean isForWantOfHome(SqlException error) {
+    return switch (error.state()) {
+      case SqlState.READ_REFUSED, SqlState.OVERLOADED, SqlState.OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
+
+  private void noteFailure(SqlException error) {
+    if (isForWantOfHome(error)) {
+      clock.onGivingUp();
+    } else {
+      // As after a conflict, a retry is to see the cause.
+      parameters.raiseToken(scope.fetch.floorTs());
+    }
+  }
+
+  /** Rolls back whatever is open. */
+  public void close() {
+    endTransaction(false);
+  }
+
+  private @Nullable Answer accessTables(Execution execution, Script script) {
+    while (split != null || (execution.result == null && execution.error == null)) {
+      if (split != null && execution.result != null) {
+        if (!checkSplit(split, script)) {
+          return null;
+        }
+        continue;
+      }
+      if (home == null && execution.readsAlone) {
+        return reader.read(execution, script);
+      }
+      if (home == null || !home.isInFlight()) {
+        Batch batch =
+            scope.makeReady(execution) ? Batch.gather(execution, script, scope.fork()) : null;
+        if (batch == null) {
+          return null;
+        }
+        if (home == null && !batch.writes) {
+          for (Execution read : batch.steps) {
+            read.readsAlone = true;
+          }
+          return reader.read(execution, script);
+        }
+        split = home == null && batch.stopsBeforeFailure() ? batch : null;
+        send(batch);
+      }
+      if (!receive(Objects.requireNonNull(home))) {
+        return null;
+      }
+    }
+    return answerFromHome(execution);
+  }
+
+  private boolean receive(HomeTransaction transaction) {
+    if (!transaction.receive(scope, wake)) {
+      clock.start();
+      return false;
+    }
+    clock.forgive();
+    if (!transaction.isOpen()) {
+      split = null;
+    }
+    if (transaction.mustStartAgain()) {
+      home = null;
+    } else if (split == null) {
+      reader.forgetEarlierReads();
+    }
+    return true;
+  }
+
+  /**
+   * Starts the transaction again if the error has gone. Were it to go on in parts, it could lose a
+   * conflict though it was sent whole. Gives false while it waits.
+   */
+  private boolean checkSplit(Batch sent, Script script) {
+    boolean stands = true;
+    try {
+      Batch again = Batch.gather(sent.steps.getFirst(), script, scope.fork());
+      if (again == null) {
+        return false;
+      }
+      stands = again.confirmFailureOf(sent);
+    } catch (SqlException forWantOfHome) {
+      // The statement is tried once more in its turn.
+    }
+    split = null;
+    if (stands) {
+      reader.forgetEarlierReads();
+    } else {
+      Objects.requireNonNull(home).abandon();
+      home = null;
+      sent.withdraw();
+    }
+    return true;
+  }
+
+  private void send(Batch batch) {
+    long waitedNanos = clock.waitedNanos();
+    if (waitedNanos > LATEST_SEND_NANOS) {
+      throw new SqlException(
+          SqlState.OVERLOADED, "home was slow to answer, so the write was not sent");
+    }
+    List<Write.EarlierRead> earlierReads = reader.earlierReads();
+    if (home == null) {
+      home = new HomeTransaction(sessions.backend, sessions.newTransactionId());
+      scope.writes = true;
+    }
+    home.send(batch, earlierReads, scope.nowMicros(), waitedNanos);
+  }
+
+  private Answer answerFromHome(Execution execution) {
+    if (execution.error != null) {
+      throw execution.error;
+    }
+    WriteOutcome.StepResult result = Objects.requireNonNull(execution.result);
+    execution.result = null;
+    parameters.label(Objects.requireNonNull(home).label());
+    Command command = execution.prepared.command;
+    Statement.Plannable plannable = command.plannable();
+    String tag = plannable == null ? "COPY" : plannable.tag();
+    if (tag.equals("SELECT")) {
+      parameters.answeredAt(Source.HOME);
+    }
+    if (command.isDefinition()) {
+      scope.define(execution);
+      return Answer.done(tag);
+    }
+    return new Answer(
+        tag, result.rowCount(), execution.prepared.columns(), result.rows(), true, null);
+  }
+
+  private @Nullable Answer commit(Execution execution) {
+    if (scope.failed) {
+      return rollBack();
+    }
+    SqlException warning = warnIfNoTransaction();
+    try {
+      if (execution.error != null) {
+        throw execution.error;
+      }
+      if (!commitAtHome()) {
+        return null;
+      }
+    } catch (SqlException error) {
+      noteFailure(error);
+      endTransaction(false);
+      throw error;
+    }
+    endTransaction(true);
+    return Answer.done("COMMIT", warning);
+  }
+
+  private Answer rollBack() {
+    SqlException warning = warnIfNoTransaction();
+    endTransaction(false);
+    return Answer.done("ROLLBACK", warning);
+  }
+
+  private @Nullable SqlException warnIfNoTransaction() {
+    return scope.explicit ? null : new SqlException("25P01", "there is no transaction in progress");
+  }
+
+  private boolean commitAtHome() {
+    if (home == null) {
+      return true;
+    }
+    if (home.isOpen() && !home.isInFlight()) {
+      send(Batch.commit(parameters.token()));
+    }
+    if (home.isInFlight() && !receive(home)) {
+      return false;
+    }
+    parameters.label(Objects.requireNonNull(home).label());
+    return true;
+  }
+
+  private void endTransaction(boolean committed) {
+    if (home != null) {
+      home.abandon();
+      home = null;
+    }
+    split = null;
+    clock.reset();
+    reader.endTransaction(committed);
+    scope.endTransaction(committed);
+  }
+}

@@ -1,0 +1,42 @@
+package tidemark.frontend.session;
+
+import java.security.SecureRandom;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import tidemark.origin.Backend;
+
+/** Opens the sessions of one node, and holds what they share. */
+public final class Sessions {
+  final Backend backend;
+  final LongSupplier nanoTime;
+  final Schemas schemas = new Schemas();
+  private final long nodeId;
+  private long nextTransaction;
+
+  public Sessions(Backend backend, LongSupplier nanoTime) {
+    this(backend, nanoTime, new SecureRandom());
+  }
+
+  public Sessions(Backend backend, LongSupplier nanoTime, RandomGenerator random) {
+    this.nodeId = random.nextLong();
+    this.nextTransaction = random.nextLong();
+    this.backend = backend;
+    this.nanoTime = nanoTime;
+  }
+
+  /**
+   * Opens a session.
+   *
+   * @param wake called when what the session waits for has come. It must not call the session
+   *     before it returns, since the backend is then in the middle of its own work.
+   */
+  public Session open(Identity identity, Runnable wake) {
+    return new Session(this, identity, wake);
+  }
+
+  /** As unlikely to repeat as a random id, and far cheaper to make. */
+  UUID newTransactionId() {
+    return new UUID(nodeId, nextTransaction++);
+  }
+}

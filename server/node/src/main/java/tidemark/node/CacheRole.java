@@ -1,0 +1,86 @@
+package tidemark.node;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tidemark.cache.CacheNode;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.core.Keys;
+import tidemark.feed.SiteFeed;
+import tidemark.net.Peer;
+import tidemark.node.status.QueryLoad;
+import tidemark.origin.Backend;
+
+/** A cache and its share of the site's log. Made on the scheduler thread. */
+final class CacheRole implements Role {
+  /** Queries spread evenly over a site, so a few of its nodes can speak for it. */
+  private static final int NODES_THAT_REPORT_QUERIES = 4;
+
+  private final Peer self;
+  private final SiteFeed feed;
+  private final CacheNode cache;
+
+  CacheRole(Wiring wiring, CacheSettings settings) {
+    self = wiring.settings().self();
+    feed =
+        new SiteFeed(
+            wiring.scheduler(),
+            wiring.network(),
+            wiring.settings().replicas(),
+            wiring.random(),
+            wiring.metrics());
+    cache =
+        new CacheNode(
+            wiring.scheduler(),
+            wiring.network(),
+            feed,
+            wiring.random(),
+            wiring.metrics(),
+            settings);
+  }
+
+  @Override
+  public Backend backend() {
+    return cache;
+  }
+
+  @Override
+  public boolean isReplica() {
+    return false;
+  }
+
+  @Override
+  public boolean hasDuty() {
+    return feed.isRelay();
+  }
+
+  @Override
+  public Peer leader() {
+    return feed.leader();
+  }
+
+  @Override
+  public List<Long> partitionLagMillis() {
+    long homeMicros = feed.homeMicros();
+    if (homeMicros == 0 || feed.watermark(0) == 0) {
+      return List.of();
+    }
+    return IntStream.range(0, Keys.PARTITIONS)
+        .mapToObj(partition -> Math.max(0, homeMicros - feed.watermark(partition)) / 1_000)
+        .toList();
+  }
+
+  @Override
+  public List<QueryLoad> queryTotals() {
+    long rank =
+        feed.members().stream().filter(peer -> peer.name().compareTo(self.name()) < 0).count();
+    if (rank >= NODES_THAT_REPORT_QUERIES) {
+      return List.of();
+    }
+    return cache.activity().stream()
+        .map(
+            query ->
+                new QueryLoad(
+                    query.sql(), query.reads(), query.invalidations(), query.invalidatedBy()))
+        .toList();
+  }
+}

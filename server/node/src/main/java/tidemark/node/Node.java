@@ -1,0 +1,140 @@
+package tidemark.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.frontend.Frontend;
+import tidemark.frontend.security.Security;
+import tidemark.net.Peer;
+import tidemark.node.status.StatusExchange;
+import tidemark.sql.plan.Statements;
+import tidemark.transport.ClusterNetwork;
+import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
+
+/** One process's parts, wired together: a {@link Role} behind the ports that every node has. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeSettings settings;
+  private final Wiring wiring;
+  private final Role role;
+  private final Frontend frontend;
+  private final StatusExchange status;
+  private final CompletableFuture<Void> parserLoaded;
+
+  /** Makes a role. Called off the scheduler thread, so that it may wait for a disk. */
+  interface RoleFactory {
+    Role create(Wiring wiring) throws IOException;
+  }
+
+  Node(NodeSettings settings, RoleFactory roleFactory) throws IOException {
+    this.settings = settings;
+    parserLoaded =
+        CompletableFuture.runAsync(Statements::warmUp, task -> new Thread(task, "warm-up").start());
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    Secrets secrets = settings.secrets();
+    Credentials credentials = Credentials.insecure();
+    Security security = null;
+    if (secrets != null) {
+      Set<String> replicas =
+          settings.replicas().stream().map(Peer::name).collect(Collectors.toSet());
+      Certificates certificates =
+          new Certificates(secrets, settings.self().name(), replicas, InstantSource.system());
+      certificates.publish(metrics);
+      certificates.watch();
+      credentials = certificates.credentials();
+      security = certificates.security();
+    }
+    EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
+    ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
+    wiring =
+        new Wiring(
+            settings,
+            scheduler,
+            network,
+            metrics,
+            new SplittableRandom(new SecureRandom().nextLong()));
+    role = roleFactory.create(wiring);
+    frontend =
+        new Frontend(
+            scheduler.eventLoop(),
+            scheduler.serverChannelClass(),
+            role.backend(),
+            role.sqlLoops(),
+            metrics,
+            security);
+    status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
+  }
+
+  /** A cache, which does not listen yet. */
+  public static Node cache(NodeSettings settings, CacheSettings cache) throws IOException {
+    return new Node(
+        settings, wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache)));
+  }
+
+  /** A database replica, which does not listen yet. */
+  public static Node replica(NodeSettings settings, Replica replica) throws IOException {
+    return new Node(settings, replica::open);
+  }
+
+  /** Opens the node's ports. */
+  public void start() throws IOException {
+    wiring.network().start(address(settings.nodePort()), role.isReplica());
+    wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
+    parserLoaded.join();
+    frontend.listenSql(address(settings.sqlPort()));
+    frontend.listenHttp(
+        address(settings.httpPort()),
+        settings.httpNames(),
+        new Pages(wiring.metrics(), status).routes());
+    LOG.info(
+        "{} of site {} listens on {}: SQL port {}, HTTP port {}, node port {}; {}",
+        settings.self().name(),
+        settings.self().site(),
+        settings.bind().getHostAddress(),
+        settings.sqlPort(),
+        settings.httpPort(),
+        settings.nodePort(),
+        settings.secrets() == null ? "no TLS and no passwords" : "TLS and passwords are required");
+  }
+
+  private List<Peer> otherReplicas() {
+    return settings.replicas().stream()
+        .filter(peer -> !peer.name().equals(settings.self().name()))
+        .toList();
+  }
+
+  private InetSocketAddress address(int port) {
+    return new InetSocketAddress(settings.bind(), port);
+  }
+
+  /** Returns once the faults are in force. Only a development cluster calls this. */
+  public void suffer(NodeFaults faults) {
+    boolean isCut = faults.cutNodes().contains(settings.self().name());
+    CompletableFuture.runAsync(
+            () -> {
+              wiring.network().cut(isCut ? ClusterNetwork.Cut.ALL_NODES : ClusterNetwork.Cut.NONE);
+              role.suffer(faults);
+            },
+            wiring.scheduler())
+        .join();
+  }
+
+  /** Lets clients finish what they are doing, and then closes the node's files. */
+  public void stop() {
+    LOG.info("Asked to stop: taking no new connections, and closing each one when it is idle");
+    frontend.drain().join();
+    role.close();
+    LOG.info("Stopped");
+  }
+}

@@ -1,0 +1,25 @@
+package tidemark.node;
+
+import java.net.InetAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.net.Peer;
+
+/**
+ * What every node is told.
+ *
+ * @param bind the local address on which all of its ports listen
+ * @param httpNames the host names to which the HTTP port answers without TLS
+ * @param replicas the database replicas, at the addresses by which this node reaches them
+ * @param secrets null to run without TLS and passwords
+ */
+public record NodeSettings(
+    Peer self,
+    InetAddress bind,
+    int nodePort,
+    int sqlPort,
+    int httpPort,
+    List<String> httpNames,
+    List<Peer> replicas,
+    long memoryBytes,
+    @Nullable Secrets secrets) {}

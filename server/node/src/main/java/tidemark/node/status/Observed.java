@@ -1,0 +1,27 @@
+package tidemark.node.status;
+
+import java.util.List;
+import tidemark.net.Peer;
+
+/** What a node's role says of itself for the status page. All calls are on the scheduler thread. */
+public interface Observed {
+  boolean isReplica();
+
+  /** Whether it leads the replicas, or relays the log to its site. */
+  boolean hasDuty();
+
+  boolean isReady();
+
+  /** The replica that gathers the cluster's reports. */
+  Peer leader();
+
+  /** How far each partition trails the time at home. Empty while it follows no log. */
+  default List<Long> partitionLagMillis() {
+    return List.of();
+  }
+
+  /** Counts since the node started. */
+  default List<QueryLoad> queryTotals() {
+    return List.of();
+  }
+}

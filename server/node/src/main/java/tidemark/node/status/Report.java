@@ -1,0 +1,38 @@
+package tidemark.node.status;
+
+import java.util.List;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.net.Peer;
+
+/** A node's last second. */
+record Report(
+    Peer node,
+    boolean isReplica,
+    boolean hasDuty,
+    boolean isReady,
+    List<Long> partitionLagMillis,
+    Traffic perSecond,
+    List<QueryLoad> queries) {
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    node.writeTo(out);
+    out.bool(isReplica).bool(hasDuty).bool(isReady);
+    out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
+    perSecond.writeTo(out);
+    return out.list(queries, QueryLoad::writeTo).toBytes();
+  }
+
+  static Report decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Report(
+        Peer.readFrom(in),
+        in.bool(),
+        in.bool(),
+        in.bool(),
+        in.list(ByteReader::varLong),
+        Traffic.readFrom(in),
+        in.list(QueryLoad::readFrom));
+  }
+}

@@ -1,0 +1,99 @@
+package tidemark.cache;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.fetch.Holdings;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.log.Frame;
+import tidemark.log.ProvenResult;
+import tidemark.net.Peer;
+import tidemark.results.ResultKey;
+import tidemark.rows.HeldSnapshot;
+import tidemark.sql.Call;
+import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.plan.Query;
+
+/** Says how a node would answer a query, for {@code EXPLAIN}. */
+final class Explanation {
+  private static final int MAX_RANGES_PER_SCAN = 3;
+
+  private Explanation() {}
+
+  static List<String> of(Query query, Call call, Holdings held) {
+    Catalog catalog = held.log.catalog();
+    List<Scanned> scanned = new ArrayList<>();
+    HeldSnapshot run = held.dryRun(query, call, scanned);
+    Map<Integer, List<KeyRange>> byScan = new TreeMap<>();
+    scanned.forEach(
+        one -> byScan.computeIfAbsent(one.scan(), _ -> new ArrayList<>()).add(one.range()));
+    List<String> lines = new ArrayList<>();
+    byScan.values().forEach(ranges -> describe(ranges, catalog, lines));
+    KeyRange first = query.firstRange(call);
+    Peer owner = first == null ? null : held.plan.runner(first);
+    lines.add("Owner: " + (owner == null ? "this node" : owner.name()));
+    lines.add("Result: " + keeping(query, call, held));
+    lines.add("Refill: " + refill(run));
+    return lines;
+  }
+
+  private static void describe(List<KeyRange> ranges, Catalog catalog, List<String> lines) {
+    int indexId = ranges.getFirst().indexId();
+    Table table = Objects.requireNonNull(catalog.tableOfIndex(indexId));
+    Index index = Objects.requireNonNull(catalog.index(indexId));
+    lines.add("Scan of %s by %s".formatted(table.name(), index.name()));
+    ranges.stream()
+        .limit(MAX_RANGES_PER_SCAN)
+        .forEach(range -> lines.add("  Range: " + bounds(range)));
+    if (ranges.size() > MAX_RANGES_PER_SCAN) {
+      lines.add("  and %d more ranges".formatted(ranges.size() - MAX_RANGES_PER_SCAN));
+    }
+    boolean fixed =
+        index.equals(table.primaryKey()) && ranges.stream().allMatch(r -> Keys.groupLength(r) > 0);
+    Object partitions =
+        fixed
+            ? ranges.stream().map(range -> Keys.partition(range.low())).distinct().sorted().toList()
+            : "all " + Frame.PARTITIONS;
+    lines.add("  Partitions: " + partitions);
+  }
+
+  private static String bounds(KeyRange range) {
+    List<@Nullable Object> low = Keys.decode(range.low());
+    List<@Nullable Object> high = Keys.decode(range.high());
+    if (low.equals(high)) {
+      return low.isEmpty() ? "all keys" : low.toString();
+    }
+    return (low.isEmpty() ? "start" : low) + " to " + (high.isEmpty() ? "end" : high);
+  }
+
+  private static String keeping(Query query, Call call, Holdings held) {
+    if (query.isVolatile()) {
+      return "never kept, since it depends on the time or on chance";
+    }
+    ProvenResult kept = held.results.get(new ResultKey(query, call));
+    if (kept == null) {
+      return "not kept on this node";
+    }
+    kept.extend(held.log.changes(), 0);
+    return "kept, right from %d through %d%s"
+        .formatted(
+            kept.fromTs(), kept.throughTs(), kept.isClosed() ? ", since closed by a write" : "");
+  }
+
+  private static String refill(HeldSnapshot run) {
+    if (run.isComplete()) {
+      return "locally, from held rows";
+    }
+    return run.gaps().isEmpty()
+        ? "at home: it reads too many rows, or one that a lagging partition has changed"
+        : "by the owner or at home: %d of its ranges are not held here, and may lead to more"
+            .formatted(run.gaps().size());
+  }
+}

@@ -1,0 +1,275 @@
+package tidemark.cache.fetch;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.fetch.HoldingPlan.IndexPlan;
+import tidemark.cache.placement.Blocks;
+import tidemark.cache.placement.SiteSize;
+import tidemark.core.KeyRange;
+import tidemark.core.Scheduler;
+import tidemark.net.Peer;
+import tidemark.origin.Slice;
+import tidemark.rows.HeldRows;
+
+/**
+ * Goes round the planned blocks and fetches what is missing, in small steps that leave the thread
+ * to the readers. A block is asked of a neighbour first. Only its owner goes on to ask home, so it
+ * crosses between sites once, and a node that restarts warms from its site.
+ */
+final class FetchAhead {
+  private static final int BUSY_WORK = 400;
+  private static final int IDLE_WORK = 200;
+
+  /** After a whole round with nothing missing. What is known to make gaps calls {@link #wake}. */
+  private static final int SETTLED_WORK = 10;
+
+  /** Bounds a step that only repeats bulk changes, whose cost in cold code no count foretells. */
+  private static final long QUIET_STEP_NANOS = Scheduler.MILLIS / 4;
+
+  private static final int MAX_STRIDE = 32;
+  private static final int MAX_NEIGHBOUR_REQUESTS = 8;
+
+  /** Blocks asked of neighbours in one step. */
+  private static final int MAX_COPIES_PER_STEP = 2;
+
+  /**
+   * Ranges that a whole site keeps in flight to each replica. More would queue there until they
+   * expire.
+   */
+  private static final int SITE_RANGES = 256;
+
+  private static final int MAX_HOME_REQUESTS = 24;
+
+  private static final int RANGES_PER_REQUEST = 4;
+  private static final int MAX_RANGE_BYTES = 192 << 10;
+  private static final int MAX_QUEUED = 128;
+
+  private final CacheParts parts;
+  private final HeldRows rows;
+  private final HoldingPlan plan;
+  private final RowFetcher fetcher;
+  private final ReplicaTurns replicas;
+  private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
+
+  /** Where the gaps that are queued or in flight end, so that none is asked for twice. */
+  private final Set<KeyRange> underWay = new HashSet<>();
+
+  private List<IndexPlan> route = List.of();
+  private int position;
+  private int block;
+  private int round = 1;
+  private int busyThroughRound;
+  private int gapsSeenInRound;
+  private int planVersion;
+  private int neighbourRequests;
+  private int homeRequests;
+  private int stride = 1;
+  private int copiesLeft;
+  private int workLeft;
+
+  FetchAhead(CacheParts parts, HeldRows rows, HoldingPlan plan, RowFetcher fetcher) {
+    this.parts = parts;
+    this.rows = rows;
+    this.plan = plan;
+    this.fetcher = fetcher;
+    this.replicas =
+        new ReplicaTurns(
+            parts.scheduler(),
+            parts.route().replicas(),
+            Long.hashCode(parts.scheduler().nowNanos()));
+  }
+
+  /** Pages that were planned in this round or a later one are still wanted. */
+  int keptRound() {
+    return round - 1;
+  }
+
+  /** Whether there may be something to fetch, so that steps should come quickly. */
+  boolean isBusy() {
+    return round <= busyThroughRound;
+  }
+
+  /** Whether a whole round has found nothing missing. */
+  boolean isSettled() {
+    return gapsSeenInRound < round - 1;
+  }
+
+  /** Something has changed that may have left gaps: go once all the way round, quickly. */
+  void wake() {
+    busyThroughRound = round + 1;
+  }
+
+  /**
+   * Takes one step. While rows are missing it is a larger one for being late: an overloaded thread
+   * comes round seldom, and only getting the rows will end its overload.
+   *
+   * @param periods how many steps were due since the last
+   */
+  void step(long periods) {
+    boolean fetching = !isSettled();
+    stride = fetching ? Math.clamp(periods, 1, MAX_STRIDE) : 1;
+    if (planVersion != plan.version()) {
+      planVersion = plan.version();
+      wake();
+    }
+    copiesLeft = stride * MAX_COPIES_PER_STEP;
+    int idleWork = fetching ? IDLE_WORK : SETTLED_WORK;
+    workLeft = isBusy() ? stride * BUSY_WORK : idleWork;
+    advance(fetching ? Long.MAX_VALUE : parts.scheduler().nowNanos() + QUIET_STEP_NANOS);
+    sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
+  }
+
+  private void advance(long untilNanos) {
+    rows.takeWork();
+    // A machine's nodes share its network, and reads queue behind whatever they have in flight.
+    SiteSize site = parts.placement().siteSize();
+    int sharers = site.machines() > 1 ? site.nodesHere() : 1;
+    int window = Math.max(1, stride * MAX_NEIGHBOUR_REQUESTS / sharers);
+    while (workLeft > 0
+        && copiesLeft > 0
+        && neighbourRequests < window
+        && forHome.size() < MAX_QUEUED
+        && parts.scheduler().nowNanos() < untilNanos) {
+      if (position >= route.size()) {
+        route = plan.planned();
+        position = 0;
+        round++;
+        workLeft = 0;
+        return;
+      }
+      IndexPlan index = route.get(position);
+      Blocks blocks = Objects.requireNonNull(index.blocks);
+      if (block >= blocks.count()) {
+        position++;
+        block = 0;
+      } else {
+        visit(index, blocks, block++);
+      }
+      workLeft -= 1 + rows.takeWork();
+    }
+  }
+
+  private void visit(IndexPlan index, Blocks blocks, int number) {
+    long hash = blocks.hash(number);
+    if (!index.share.hasRoomFor(hash)
+        || !parts.placement().ranksWithin(index.share.copies(), hash)) {
+      return;
+    }
+    List<KeyRange> gaps = index.held.gaps(blocks.range(number), round);
+    if (gaps.isEmpty() || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+      return;
+    }
+    gapsSeenInRound = round;
+    // One range over all the gaps: a block is small, and each range is a read of the database.
+    KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
+    if (underWay.contains(end(gap))) {
+      return;
+    }
+    // In a cold site nobody has anything, and waiting to hear so would hold up every block.
+    boolean owned = parts.placement().owner(hash) == null;
+    Odds odds = owned ? index.backedUp : index.atOwners;
+    Peer neighbour = parts.placement().bestNeighbour(hash);
+    if (neighbour != null && odds.isWorthTrying()) {
+      underWay.add(end(gap));
+      askNeighbour(neighbour, gap, owned, odds);
+    } else if (owned) {
+      underWay.add(end(gap));
+      forHome.addLast(gap);
+    }
+  }
+
+  private void askNeighbour(Peer neighbour, KeyRange gap, boolean owned, Odds odds) {
+    neighbourRequests++;
+    copiesLeft--;
+    fetcher.fromNeighbour(
+        neighbour,
+        List.of(gap),
+        round,
+        installed -> {
+          neighbourRequests--;
+          odds.record(!installed.isEmpty());
+          if (installed.isEmpty()) {
+            if (owned) {
+              forHome.addLast(gap);
+            } else {
+              underWay.remove(end(gap));
+            }
+            return;
+          }
+          wake();
+          KeyRange rest = remainder(gap, installed.getFirst().range());
+          if (rest == null) {
+            underWay.remove(end(gap));
+          } else {
+            askNeighbour(neighbour, rest, owned, odds);
+          }
+        });
+  }
+
+  private void sendHome(boolean evenIfFew) {
+    int ownRanges = Math.ceilDiv(SITE_RANGES * replicas.count(), parts.placement().size());
+    int perRequest = Math.min(RANGES_PER_REQUEST, ownRanges);
+    int window = Math.min(MAX_HOME_REQUESTS * replicas.count(), ownRanges / perRequest);
+    while (homeRequests < window
+        && forHome.size() >= (evenIfFew ? 1 : perRequest)
+        && !parts.home().isLinkDown()) {
+      Peer replica = replicas.next();
+      if (replica == null) {
+        return;
+      }
+      List<KeyRange> ranges = new ArrayList<>();
+      while (ranges.size() < perRequest && !forHome.isEmpty()) {
+        ranges.add(forHome.removeFirst());
+      }
+      homeRequests++;
+      long askedNanos = parts.scheduler().nowNanos();
+      fetcher.fromReplica(
+          replica,
+          ranges,
+          MAX_RANGE_BYTES,
+          round,
+          installed -> {
+            if (installed.isEmpty()) {
+              replicas.rest(replica, askedNanos);
+            }
+            onHome(ranges, installed);
+          });
+    }
+  }
+
+  private void onHome(List<KeyRange> asked, List<Slice> installed) {
+    homeRequests--;
+    wake();
+    for (KeyRange gap : asked) {
+      KeyRange rest =
+          installed.stream()
+              .map(Slice::range)
+              .filter(got -> got.indexId() == gap.indexId() && Arrays.equals(got.low(), gap.low()))
+              .findFirst()
+              .map(got -> remainder(gap, got))
+              .orElse(null);
+      if (rest == null || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+        underWay.remove(end(gap));
+      } else {
+        forHome.addFirst(rest);
+      }
+    }
+    sendHome(/* evenIfFew= */ false);
+  }
+
+  private static @Nullable KeyRange remainder(KeyRange gap, KeyRange got) {
+    return Arrays.compareUnsigned(got.high(), gap.high()) < 0
+        ? new KeyRange(gap.indexId(), got.high(), gap.high())
+        : null;
+  }
+
+  private static KeyRange end(KeyRange gap) {
+    return new KeyRange(gap.indexId(), gap.high(), gap.high());
+  }
+}

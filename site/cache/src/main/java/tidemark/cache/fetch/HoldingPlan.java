@@ -1,0 +1,252 @@
+package tidemark.cache.fetch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.placement.Blocks;
+import tidemark.cache.placement.Placement;
+import tidemark.cache.placement.Share;
+import tidemark.cache.placement.SiteSize;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Peer;
+import tidemark.origin.Layout;
+import tidemark.results.LogView;
+import tidemark.rows.HeldIndex;
+import tidemark.rows.HeldRows;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+
+/** Watches which indexes are read, learns their layouts, and decides what to fetch ahead. */
+public final class HoldingPlan {
+  /** What a page takes in memory, for each byte of its rows. */
+  private static final double PAGE_OVERHEAD = 1.15;
+
+  /** Reads that a large index needs before it is fetched ahead, so that a one-off costs nothing. */
+  private static final int MIN_USES = 8;
+
+  private static final long SMALL_INDEX_BYTES = 1 << 20;
+  private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
+  private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
+  private static final long LAYOUT_AGE_PER_BLOCK_NANOS = 10 * Scheduler.MILLIS;
+
+  /** What is known and decided about one index. */
+  static final class IndexPlan {
+    final HeldIndex held;
+    @Nullable Blocks blocks;
+    Share share = Share.NONE;
+    boolean excluded;
+
+    /** Whether the rows of one first column have proved too many to fetch together. */
+    boolean hasLargeGroups;
+
+    /**
+     * Whether neighbours turn out to have the blocks that this node owns, and those that they own.
+     */
+    final Odds backedUp = new Odds();
+
+    final Odds atOwners = new Odds();
+
+    /**
+     * Whether neighbours turn out to have all the ranges that a query lacks, when those are many.
+     */
+    final Odds gathered = new Odds();
+
+    private boolean pinned;
+    private long uses;
+    private double heat;
+    private long layoutDueNanos;
+
+    IndexPlan(HeldIndex held) {
+      this.held = held;
+    }
+
+    private long size() {
+      return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.layout().bytes()) + 1024;
+    }
+
+    /** What is being held counts double, so that two indexes of like worth do not take turns. */
+    private double worth() {
+      return pinned ? Double.MAX_VALUE : heat * (1 + share.fraction()) / size();
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final SiteLayouts layouts;
+  private final Placement placement;
+  private final CacheSettings settings;
+  private final LogView log;
+  private final HeldRows rows;
+  private final Map<Integer, IndexPlan> plans = new LinkedHashMap<>();
+  private List<IndexPlan> planned = List.of();
+  private long updatedNanos;
+  private int version;
+  private boolean machineSuffices;
+
+  HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
+    this.scheduler = parts.scheduler();
+    this.layouts = new SiteLayouts(parts);
+    this.placement = parts.placement();
+    this.settings = parts.settings();
+    this.log = log;
+    this.rows = rows;
+    this.updatedNanos = scheduler.nowNanos();
+  }
+
+  @Nullable IndexPlan of(int indexId) {
+    return plans.get(indexId);
+  }
+
+  /** The indexes with a share, the most worthwhile first. */
+  List<IndexPlan> planned() {
+    return planned;
+  }
+
+  /** Changes whenever a share or a layout does. */
+  int version() {
+    return version;
+  }
+
+  /**
+   * What decides the owner of a range: its first block, or until that is known its first column.
+   */
+  long placementHash(KeyRange range) {
+    IndexPlan plan = plans.get(range.indexId());
+    byte[] low = range.low();
+    return plan != null && plan.blocks != null && plan.share.fraction() > 0
+        ? plan.blocks.hash(plan.blocks.blockOf(low))
+        : Keys.hash(low, 0, Keys.firstColumnLength(low, 0, low.length));
+  }
+
+  /** The node that runs a query which starts from a range, or null if it is this one. */
+  public @Nullable Peer runner(KeyRange first) {
+    return nearestOwner(placementHash(first));
+  }
+
+  /** The neighbours that should hold a block, the one to ask first at the front. */
+  List<Peer> holders(IndexPlan index, long blockHash) {
+    if (!index.share.hasRoomFor(blockHash)) {
+      return List.of();
+    }
+    Peer second = index.share.copies() > 1 ? placement.second(blockHash) : null;
+    return Stream.of(nearestOwner(blockHash), placement.owner(blockHash), second)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable Peer nearestOwner(long hash) {
+    return machineSuffices ? placement.ownerOnThisMachine(hash) : placement.owner(hash);
+  }
+
+  void update() {
+    long nowNanos = scheduler.nowNanos();
+    double decay = Math.pow(0.5, (nowNanos - updatedNanos) / HEAT_HALF_LIFE_NANOS);
+    updatedNanos = nowNanos;
+    Catalog catalog = log.catalog();
+    for (String name : new TreeSet<>(settings.pinnedTables())) {
+      Table table = catalog.table(name);
+      if (table != null) {
+        table.indexes().forEach(index -> rows.index(index.id()));
+      }
+    }
+    rows.retainIndexes(id -> catalog.tableOfIndex(id) != null);
+    plans.keySet().removeIf(id -> catalog.tableOfIndex(id) == null);
+    for (HeldIndex held : rows.indexes()) {
+      IndexPlan plan = plans.computeIfAbsent(held.id(), _ -> new IndexPlan(held));
+      String table = Objects.requireNonNull(catalog.tableOfIndex(held.id())).name();
+      plan.pinned = settings.pinnedTables().contains(table);
+      plan.excluded = settings.excludedTables().contains(table);
+      long uses = held.takeUses();
+      plan.uses += uses;
+      plan.heat = plan.heat * decay + (double) uses;
+      if ((plan.pinned || plan.uses > 0) && !plan.excluded && nowNanos >= plan.layoutDueNanos) {
+        askLayout(plan);
+      }
+    }
+    divideMemory();
+  }
+
+  private void askLayout(IndexPlan plan) {
+    plan.layoutDueNanos = scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS;
+    layouts.get(
+        plan.held.id(),
+        Reply.of(
+            layout -> adopt(plan, layout),
+            _ -> plan.layoutDueNanos = scheduler.nowNanos() + Scheduler.SECONDS));
+  }
+
+  private void adopt(IndexPlan plan, Layout layout) {
+    Blocks blocks = new Blocks(layout);
+    version += plan.blocks == null || plan.blocks.count() != blocks.count() ? 1 : 0;
+    plan.blocks = blocks;
+    plan.layoutDueNanos =
+        scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
+  }
+
+  /** The indexes whose layout is known. */
+  List<Integer> laidOut() {
+    return plans.values().stream()
+        .filter(plan -> plan.blocks != null)
+        .map(plan -> plan.held.id())
+        .toList();
+  }
+
+  /** What a neighbour should know, given the layouts that it already has. */
+  List<PlanGossip.Rumour> rumours(List<Integer> laidOutThere) {
+    List<PlanGossip.Rumour> rumours = new ArrayList<>();
+    for (IndexPlan plan : plans.values()) {
+      if (plan.blocks != null) {
+        Layout layout = laidOutThere.contains(plan.held.id()) ? null : plan.blocks.layout();
+        rumours.add(new PlanGossip.Rumour(plan.held.id(), plan.uses, plan.heat, layout));
+      }
+    }
+    return rumours;
+  }
+
+  /** Moves towards a neighbour's view, so that a site's nodes come to plan alike. */
+  void hear(List<PlanGossip.Rumour> rumours) {
+    for (PlanGossip.Rumour rumour : rumours) {
+      if (log.catalog().tableOfIndex(rumour.indexId()) != null) {
+        IndexPlan plan =
+            plans.computeIfAbsent(rumour.indexId(), id -> new IndexPlan(rows.index(id)));
+        plan.heat = plan.blocks == null ? rumour.heat() : (plan.heat + rumour.heat()) / 2;
+        plan.uses = Math.max(plan.uses, rumour.uses());
+        if (plan.blocks == null && rumour.layout() != null) {
+          adopt(plan, rumour.layout());
+        }
+      }
+    }
+    update();
+  }
+
+  private void divideMemory() {
+    List<IndexPlan> wanted =
+        plans.values().stream()
+            .filter(plan -> plan.blocks != null && !plan.excluded)
+            .filter(plan -> plan.pinned || plan.uses >= MIN_USES || plan.size() < SMALL_INDEX_BYTES)
+            .sorted(Comparator.comparingDouble(IndexPlan::worth).reversed())
+            .toList();
+    List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
+    SiteSize site = placement.siteSize();
+    List<Share> shares = Share.divide(sizes, settings.settledRowBytes(), site);
+    // Where each node holds everything a read hops only while rows are missing, and then the
+    // site's owner is the likeliest to have them.
+    machineSuffices =
+        shares.stream().allMatch(share -> share.isOnEachMachine(site))
+            && !shares.stream().allMatch(Share.ALL::equals);
+    for (int i = 0; i < wanted.size(); i++) {
+      version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
+      wanted.get(i).share = shares.get(i);
+    }
+    planned = wanted.stream().filter(plan -> plan.share.fraction() > 0).toList();
+  }
+}

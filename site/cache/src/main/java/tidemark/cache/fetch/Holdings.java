@@ -1,0 +1,150 @@
+package tidemark.cache.fetch;
+
+import java.util.List;
+import java.util.UUID;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.log.Frame;
+import tidemark.log.KeyChange;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.origin.History;
+import tidemark.results.LogView;
+import tidemark.results.ResultStore;
+import tidemark.rows.HeldRows;
+import tidemark.rows.HeldSnapshot;
+import tidemark.sql.Call;
+import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Query;
+
+/**
+ * All that a node has learned since it last joined the log, and the upkeep of it. A rejoin replaces
+ * it whole.
+ */
+public final class Holdings {
+  private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
+  private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
+  private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+  private static final int EVICTION_PAGES = 4_000;
+
+  public final History history;
+
+  /** Where the node joined. It labels nothing lower. */
+  public final long recoveredTs;
+
+  public final LogView log;
+  public final ResultStore results;
+  public final HeldRows rows;
+  public final HoldingPlan plan;
+  public final DemandFetch demandFetch;
+
+  private final CacheParts parts;
+  private final FetchAhead fetchAhead;
+  private final HoleRefresh holeRefresh;
+  private final PlanGossip gossip;
+  private long stepDueNanos;
+  private long plannedNanos;
+  private long holesRefreshedNanos;
+  private boolean retired;
+
+  public Holdings(CacheParts parts, History history, long ts, Catalog catalog) {
+    CacheSettings settings = parts.settings();
+    this.parts = parts;
+    this.history = history;
+    this.recoveredTs = ts;
+    this.log = new LogView(ts, catalog, settings.logBytes());
+    this.results = new ResultStore(settings.resultBytes(0));
+    this.rows = new HeldRows(log.changes());
+    this.plan = new HoldingPlan(parts, log, rows);
+    RowFetcher fetcher = new RowFetcher(parts, history, log, rows, this::dropEverything);
+    this.demandFetch = new DemandFetch(parts, plan, fetcher);
+    this.fetchAhead = new FetchAhead(parts, rows, plan, fetcher);
+    this.holeRefresh = new HoleRefresh(parts, rows, plan, fetcher);
+    this.gossip = new PlanGossip(parts, history, plan);
+    if (settings.holdRows()) {
+      parts.scheduler().schedule(0, this::upkeep);
+    }
+  }
+
+  public boolean isIn(UUID otherHistory) {
+    return history.id().equals(otherHistory);
+  }
+
+  public int holes() {
+    return holeRefresh.count();
+  }
+
+  public void apply(Frame frame) {
+    long lastBulkTs = log.changes().lastBulkTs();
+    if (log.apply(frame, rows::apply)) {
+      results.clear();
+    }
+    if (log.changes().lastBulkTs() != lastBulkTs) {
+      fetchAhead.wake();
+    }
+  }
+
+  public void repair(Frame repair) {
+    for (LogRecord record : repair.records()) {
+      if (record instanceof RowChange change) {
+        KeyChange.forEach(change, rows::repair);
+      }
+    }
+  }
+
+  /** Runs a query over the held rows only to see what it reads and what is missing. */
+  public HeldSnapshot dryRun(Query query, Call call, List<Scanned> scanned) {
+    HeldSnapshot snapshot = rows.snapshot(log.provenTs(), /* wantsGaps= */ () -> true);
+    try {
+      query.execute(call, snapshot, scanned);
+    } catch (SqlException ignored) {
+      // The snapshot has noted how far the query got.
+    }
+    return snapshot;
+  }
+
+  public void onMembers() {
+    fetchAhead.wake();
+  }
+
+  public void dropEverything() {
+    results.clear();
+    rows.clear();
+    fetchAhead.wake();
+  }
+
+  public void retire() {
+    retired = true;
+    dropEverything();
+  }
+
+  private void upkeep() {
+    if (retired) {
+      return;
+    }
+    long nowNanos = parts.scheduler().nowNanos();
+    CacheSettings settings = parts.settings();
+    if (nowNanos - plannedNanos >= PLAN_PERIOD_NANOS) {
+      plannedNanos = nowNanos;
+      plan.update();
+    }
+    if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
+      holesRefreshedNanos = nowNanos;
+      holeRefresh.step();
+    }
+    gossip.maybeAsk();
+    fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
+    rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
+    rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
+    results.setBudget(settings.resultBytes(rows.bytes()));
+    boolean busy = fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
+    boolean atRest =
+        fetchAhead.isSettled()
+            && holeRefresh.count() == 0
+            && rows.bytes() <= settings.settledRowBytes();
+    long delayNanos = busy ? BUSY_STEP_NANOS : atRest ? PLAN_PERIOD_NANOS : IDLE_STEP_NANOS;
+    stepDueNanos = nowNanos + delayNanos;
+    parts.scheduler().schedule(delayNanos, this::upkeep);
+  }
+}

@@ -1,0 +1,84 @@
+package tidemark.cache.fetch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.placement.Neighbours;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Keys;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Peer;
+import tidemark.origin.History;
+import tidemark.origin.Layout;
+
+/**
+ * Now and then asks a neighbour which indexes are being read. A node that has just joined thus
+ * starts to fetch its share before any read reaches it, and without a trip home.
+ */
+final class PlanGossip {
+  private static final long PERIOD_NANOS = Scheduler.SECONDS;
+
+  /**
+   * What one node knows of an index.
+   *
+   * @param layout null if the asker has one
+   */
+  record Rumour(int indexId, long uses, double heat, @Nullable Layout layout) {
+    void writeTo(ByteWriter out) {
+      out.varLong(indexId).varLong(uses).int64(Double.doubleToLongBits(heat)).bool(layout != null);
+      if (layout != null) {
+        layout.writeTo(out);
+      }
+    }
+
+    static Rumour readFrom(ByteReader in) {
+      return new Rumour(
+          in.varInt(),
+          in.varLong(),
+          Double.longBitsToDouble(in.int64()),
+          in.bool() ? Layout.readFrom(in) : null);
+    }
+  }
+
+  private final CacheParts parts;
+  private final History history;
+  private final HoldingPlan plan;
+  private long dueNanos;
+
+  PlanGossip(CacheParts parts, History history, HoldingPlan plan) {
+    this.parts = parts;
+    this.history = history;
+    this.plan = plan;
+    parts
+        .neighbours()
+        .handle(
+            Neighbours.Ask.PLAN,
+            (in, reply) -> {
+              List<Rumour> rumours =
+                  in.uuid().equals(history.id())
+                      ? plan.rumours(in.list(ByteReader::varInt))
+                      : List.of();
+              reply.succeed(out -> out.list(rumours, Rumour::writeTo));
+            });
+  }
+
+  void maybeAsk() {
+    long nowNanos = parts.scheduler().nowNanos();
+    Peer neighbour =
+        nowNanos < dueNanos ? null : parts.placement().bestNeighbour(Keys.mix(nowNanos));
+    if (neighbour == null) {
+      return;
+    }
+    dueNanos = nowNanos + PERIOD_NANOS;
+    parts
+        .neighbours()
+        .ask(
+            neighbour,
+            Neighbours.Ask.PLAN,
+            out -> out.uuid(history.id()).list(plan.laidOut(), (id, to) -> to.varLong(id)),
+            PERIOD_NANOS,
+            in -> in.list(Rumour::readFrom),
+            Reply.of(plan::hear, _ -> {}));
+  }
+}

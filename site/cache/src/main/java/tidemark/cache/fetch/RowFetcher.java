@@ -1,0 +1,123 @@
+package tidemark.cache.fetch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tidemark.cache.placement.Neighbours;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Peer;
+import tidemark.origin.History;
+import tidemark.origin.Slice;
+import tidemark.protocol.Fetched;
+import tidemark.results.LogView;
+import tidemark.rows.HeldRows;
+
+/** Gets ranges from a neighbour or from home, and takes them in once the log has caught up. */
+final class RowFetcher {
+  private static final long NEIGHBOUR_TIMEOUT_NANOS = 400 * Scheduler.MILLIS;
+
+  private static final long PLANNED_WAIT_NANOS = 10 * Scheduler.SECONDS;
+
+  /** Bounds the time that one request takes from the readers of either node. */
+  private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
+
+  private final CacheParts parts;
+  private final History history;
+  private final LogView log;
+  private final HeldRows rows;
+  private final Runnable onOtherHistory;
+
+  RowFetcher(
+      CacheParts parts, History history, LogView log, HeldRows rows, Runnable onOtherHistory) {
+    this.parts = parts;
+    this.history = history;
+    this.log = log;
+    this.rows = rows;
+    this.onOtherHistory = onOtherHistory;
+    parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
+  }
+
+  /**
+   * Asks a neighbour, which sends only what it holds.
+   *
+   * @param done gets the slices that were taken in, none after a failure
+   */
+  void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
+    boolean forRead = round == HeldRows.UNPLANNED;
+    boolean compressed = !forRead && !parts.placement().isOnThisMachine(peer);
+    parts
+        .neighbours()
+        .ask(
+            peer,
+            Neighbours.Ask.ROWS,
+            out -> out.bool(forRead).bool(compressed).list(ranges, KeyRange::writeTo),
+            forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS,
+            compressed ? Fetched::decompress : Fetched::readFrom,
+            installing(round, done));
+  }
+
+  /** Likewise from home, for rows that are not planned. Each range is a database read. */
+  void fromHome(List<KeyRange> ranges, int maxBytesEach, Consumer<List<Slice>> done) {
+    fromReplica(parts.home().reader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+  }
+
+  void fromReplica(
+      Peer replica,
+      List<KeyRange> ranges,
+      int maxBytesEach,
+      int round,
+      Consumer<List<Slice>> done) {
+    parts.home().fetch(replica, ranges, maxBytesEach, installing(round, done));
+  }
+
+  private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
+    boolean forRead = in.bool();
+    boolean compressed = in.bool();
+    List<KeyRange> ranges = in.list(KeyRange::readFrom);
+    ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
+    List<Slice> slices =
+        rows.copy(ranges, MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()), forRead);
+    Fetched fetched = new Fetched(history.id(), slices);
+    reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
+  }
+
+  private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {
+    return Reply.of(
+        fetched -> {
+          if (!fetched.history().equals(history.id())) {
+            onOtherHistory.run();
+            done.accept(List.of());
+            return;
+          }
+          long ts = fetched.slices().stream().mapToLong(Slice::snapshotTs).max().orElse(0);
+          Runnable install = () -> done.accept(install(fetched.slices(), round));
+          if (ts <= log.provenTs() || !awaitLog(ts, round, install)) {
+            install.run();
+          }
+        },
+        _ -> done.accept(List.of()));
+  }
+
+  /** Nobody waits for planned rows, and dropping them would keep a node that is behind cold. */
+  private boolean awaitLog(long ts, int round, Runnable install) {
+    return round == HeldRows.UNPLANNED
+        ? parts.logWait().park(ts, install)
+        : parts.logWait().parkFor(PLANNED_WAIT_NANOS, ts, install);
+  }
+
+  private List<Slice> install(List<Slice> slices, int round) {
+    List<Slice> installed = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (rows.bytes() < parts.settings().maxRowBytes()
+          && log.catalog().tableOfIndex(slice.range().indexId()) != null
+          && rows.install(slice, round)) {
+        installed.add(slice);
+      }
+    }
+    return installed;
+  }
+}

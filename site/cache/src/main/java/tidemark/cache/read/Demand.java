@@ -1,0 +1,80 @@
+package tidemark.cache.read;
+
+import tidemark.core.SqlException;
+import tidemark.protocol.Floor;
+import tidemark.protocol.HomeRead;
+import tidemark.results.Fill;
+import tidemark.results.Source;
+import tidemark.sql.Call;
+
+/** One read on its way through a node, for a client, a neighbour or a background refill. */
+public final class Demand {
+  /** Takes a read's outcome. */
+  public interface Sink {
+    /** The answer's fill has its scanned ranges only if the demand wants its proof. */
+    void deliver(HomeRead.Answer answer, Source source);
+
+    void fail(SqlException error);
+  }
+
+  /** For a refill that nobody waits for. */
+  static final Sink NOBODY =
+      new Sink() {
+        @Override
+        public void deliver(HomeRead.Answer answer, Source source) {}
+
+        @Override
+        public void fail(SqlException error) {}
+      };
+
+  final Call call;
+  final Floor floor;
+  final long pinnedTs;
+  final long deadlineNanos;
+  final Sink sink;
+
+  /** Whether it may still be passed to another node of the site. */
+  public boolean mayHop;
+
+  boolean wantsProof;
+  boolean hasWaitedForLog;
+
+  /** How often rows have been gathered from neighbours for it. */
+  int gathers;
+
+  /** The farthest place that it has had to wait for so far. */
+  Source source = Source.NODE;
+
+  public Demand(Call call, Floor floor, long pinnedTs, long deadlineNanos, Sink sink) {
+    this.call = call;
+    this.floor = floor;
+    this.pinnedTs = pinnedTs;
+    this.deadlineNanos = deadlineNanos;
+    this.sink = sink;
+  }
+
+  /** Whether a result that is right from one timestamp through another will do. */
+  boolean accepts(long fromTs, long throughTs) {
+    return throughTs >= floor.ts() && (pinnedTs == 0 || fromTs <= pinnedTs);
+  }
+
+  void waitedFor(Source place) {
+    source = place.compareTo(source) > 0 ? place : source;
+  }
+
+  void deliver(Fill fill) {
+    sink.deliver(new HomeRead.Answer(floor.history(), floor.ts(), fill), source);
+  }
+
+  HomeRead toRequest() {
+    return new HomeRead(call, floor, pinnedTs, /* shared= */ true);
+  }
+
+  /** A read of the same query, for nobody, that only a result newer than a timestamp satisfies. */
+  Demand refillAfter(long ts) {
+    Floor newer = new Floor(floor.history(), 0, ts + 1, true);
+    Demand refill = new Demand(call, newer, 0, deadlineNanos, NOBODY);
+    refill.mayHop = mayHop;
+    return refill;
+  }
+}

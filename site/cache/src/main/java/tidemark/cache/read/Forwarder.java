@@ -1,0 +1,88 @@
+package tidemark.cache.read;
+
+import java.util.function.Consumer;
+import tidemark.cache.fetch.CacheParts;
+import tidemark.cache.placement.Neighbours;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.net.Peer;
+import tidemark.protocol.HomeClient;
+import tidemark.protocol.HomeRead;
+import tidemark.protocol.HomeRoute;
+import tidemark.results.Source;
+
+/** Passes a read on: to its owner in the site if that is another node, and otherwise home. */
+final class Forwarder {
+  private static final Source[] SOURCES = Source.values();
+
+  /** Beyond two trips home, which is what a healthy owner can need. */
+  private static final long OWNER_MARGIN_NANOS = 400 * Scheduler.MILLIS;
+
+  private record OwnerAnswer(Source source, HomeRead.Answer answer) {}
+
+  private final Scheduler scheduler;
+  private final HomeRoute route;
+  private final HomeClient home;
+  private final Neighbours neighbours;
+
+  Forwarder(CacheParts parts) {
+    this.scheduler = parts.scheduler();
+    this.route = parts.route();
+    this.home = parts.home();
+    this.neighbours = parts.neighbours();
+  }
+
+  /** Takes the reads that neighbours pass to this node. */
+  @SuppressWarnings("EnumOrdinal")
+  void receive(Consumer<Demand> resolver) {
+    neighbours.handle(
+        Neighbours.Ask.READ,
+        (in, reply) -> {
+          HomeRead read = HomeRead.readFrom(in);
+          Demand.Sink sink =
+              new Demand.Sink() {
+                @Override
+                public void deliver(HomeRead.Answer answer, Source source) {
+                  reply.succeed(out -> answer.writeTo(out.int8(source.ordinal())));
+                }
+
+                @Override
+                public void fail(SqlException error) {
+                  reply.fail(error);
+                }
+              };
+          long deadlineNanos = scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
+          Demand demand =
+              new Demand(read.call(), read.floor(), read.pinnedTs(), deadlineNanos, sink);
+          demand.wantsProof = in.bool();
+          demand.waitedFor(Source.SITE);
+          resolver.accept(demand);
+        });
+  }
+
+  /** Fails with {@link Neighbours#NO_ANSWER} if the owner has gone or is too slow. */
+  void toOwner(Peer owner, Demand demand, boolean withProof, Demand.Sink sink) {
+    long timeoutNanos =
+        Math.min(
+            2 * route.roundTripNanos() + OWNER_MARGIN_NANOS,
+            demand.deadlineNanos - scheduler.nowNanos());
+    neighbours.ask(
+        owner,
+        Neighbours.Ask.READ,
+        out -> {
+          demand.toRequest().writeTo(out);
+          out.bool(withProof);
+        },
+        timeoutNanos,
+        in -> new OwnerAnswer(in.oneOf(SOURCES), HomeRead.Answer.readFrom(in)),
+        Reply.of(reply -> sink.deliver(reply.answer, reply.source), sink::fail));
+  }
+
+  void toHome(Demand demand, Demand.Sink sink) {
+    home.read(
+        demand.toRequest(),
+        demand.deadlineNanos,
+        Reply.of(answer -> sink.deliver(answer, Source.HOME), sink::fail));
+  }
+}

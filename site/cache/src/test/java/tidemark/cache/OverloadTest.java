@@ -1,0 +1,123 @@
+package tidemark.cache;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.cache.Scene.price;
+import static tidemark.cache.Scene.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.cache.Scene.Pending;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.home.HomeLimits;
+import tidemark.origin.ReadResult;
+
+/** More reads than home allows a site, or than a node's thread can do. */
+class OverloadTest {
+  private static final int BUDGET = 300;
+
+  private Scene scene = Scene.resultsOnly(3);
+  private int nextNight;
+
+  @Test
+  void aSiteOverItsBudgetRefusesTheExcessWithoutAskingHome() {
+    useATightBudget();
+    List<Pending<ReadResult>> reads = missFor(1_000, 2);
+    long forwardedBefore = scene.forwardedReads();
+    long rationedBefore = scene.rationedReads();
+    reads.addAll(missFor(5_000, 2));
+    long forwarded = scene.forwardedReads() - forwardedBefore;
+    assertEquals(forwarded, scene.rationedReads() - rationedBefore);
+    scene.pass(400);
+
+    assertEquals(0, scene.readsShedByHome());
+    assertTrue(forwarded <= 5 * BUDGET && forwarded >= 4.5 * BUDGET, "forwarded " + forwarded);
+    reads.stream()
+        .filter(read -> read.value == null)
+        .forEach(read -> assertEquals("53000", read.error.state()));
+  }
+
+  @Test
+  void rationingEndsWithTheOverload() {
+    useATightBudget();
+    missFor(2_000, 2);
+    missFor(1_000, 5);
+    List<Pending<ReadResult>> reads = missFor(2_000, 5);
+    scene.pass(400);
+    reads.forEach(read -> assertNull(read.error));
+  }
+
+  @Test
+  void aThreadThatKeepsRunningLateShedsMissesAndStillAnswersHits() {
+    scene.loadHotels();
+    for (int i = 0; i < 3; i++) {
+      scene.read(0, price(1, 0), 0);
+    }
+    List<Pending<ReadResult>> first = missInALongTurn(300, 200);
+    List<Pending<ReadResult>> last = first;
+    for (int turn = 0; turn < 4; turn++) {
+      last = missInALongTurn(300, 200);
+    }
+    Pending<ReadResult> earlyInATurn = scene.ask(0, miss(), 0, 0);
+    scene.process(0).pause();
+    scene.pass(50);
+    assertEquals("[[101]]", text(scene.ask(0, price(1, 0), 0, 0).value));
+    scene.process(0).resume();
+
+    assertEquals("53000", last.getLast().error.state());
+    assertEquals("[]", text(scene.await(first.getLast())));
+    assertEquals("[]", text(scene.await(earlyInATurn)));
+  }
+
+  @Test
+  void aFewClientsAreNeverShed() {
+    scene.loadHotels();
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int turn = 0; turn < 10; turn++) {
+      reads.addAll(missInALongTurn(10, 200));
+    }
+    reads.forEach(read -> assertEquals("[]", text(scene.await(read))));
+  }
+
+  @Test
+  void onePauseShedsNothing() {
+    scene.loadHotels();
+    List<Pending<ReadResult>> reads = missInALongTurn(280, 1);
+    reads.addAll(missInALongTurn(10, 700));
+    reads.forEach(read -> assertEquals("[]", text(scene.await(read))));
+  }
+
+  /** Node 0 runs no timer for a while, and then comes to these reads. */
+  private List<Pending<ReadResult>> missInALongTurn(int count, int millis) {
+    scene.process(0).pause();
+    scene.pass(millis);
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      reads.add(scene.ask(0, miss(), 0, 0));
+    }
+    scene.process(0).resume();
+    return reads;
+  }
+
+  private void useATightBudget() {
+    CacheSettings settings = new CacheSettings(1 << 24, Set.of(), Set.of(), false);
+    scene = new Scene(3, settings, new HomeLimits(BUDGET, 1 << 20, 1 << 20));
+    scene.loadHotels();
+  }
+
+  private String miss() {
+    return price(nextNight % 100, 1_000 + nextNight++);
+  }
+
+  private List<Pending<ReadResult>> missFor(int millis, int gapMillis) {
+    List<Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < millis / gapMillis; i++) {
+      reads.add(scene.ask(i % 3, miss(), 0, 0));
+      scene.pass(gapMillis);
+    }
+    return reads;
+  }
+}

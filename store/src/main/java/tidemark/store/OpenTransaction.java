@@ -1,8 +1,0 @@
-package tidemark.store;
-
-/** A transaction that the leader holds between its parts. */
-abstract sealed class OpenTransaction permits SmallTransaction, Job {
-  int nextPart;
-  long lastUsedNanos;
-  boolean isBusy;
-}

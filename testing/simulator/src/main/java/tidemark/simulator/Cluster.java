@@ -1,0 +1,230 @@
+package tidemark.simulator;
+
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.cache.CacheNode;
+import tidemark.feed.FeedFault;
+import tidemark.feed.FeedServer;
+import tidemark.feed.SiteFeed;
+import tidemark.home.HomeServer;
+import tidemark.net.Peer;
+import tidemark.origin.Database;
+import tidemark.store.commit.Replica;
+import tidemark.store.files.Backups;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.MemoryStorage;
+import tidemark.testkit.Links;
+import tidemark.testkit.RecordedMetrics;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
+
+/** The machines of a run, each of which runs the shipped code of a replica or a cache. */
+final class Cluster {
+  /** What outlasts the processes of one replica. */
+  private static final class DatabaseMachine {
+    MemoryStorage disk = new MemoryStorage();
+    Consensus.@Nullable Member member;
+    @Nullable FeedServer feed;
+  }
+
+  private record Backup(MemoryStorage storage, long ts) {}
+
+  private final World world;
+  private final Scenario scenario;
+  private final Ledger ledger;
+  private final Diary diary;
+  private final Consumer<UUID> onRunning;
+  private final RandomGenerator random;
+  private final List<Peer> replicas = new ArrayList<>();
+  private final List<Peer> caches = new ArrayList<>();
+  private final Map<Peer, DatabaseMachine> machines = new LinkedHashMap<>();
+  private final Map<Peer, Endpoint> endpoints = new HashMap<>();
+  private final Map<Peer, Long> clockErrorsMicros = new HashMap<>();
+  private final Map<String, FeedFault> feedFaults = new TreeMap<>();
+  private final RecordedMetrics metrics = new RecordedMetrics();
+  private Consensus consensus;
+  private long workerDelayNanos = MILLIS;
+  private @Nullable Backup backup;
+
+  Cluster(World world, Scenario scenario, Ledger ledger, Diary diary, Consumer<UUID> onRunning) {
+    this.onRunning = onRunning;
+    this.world = world;
+    this.scenario = scenario;
+    this.ledger = ledger;
+    this.diary = diary;
+    random = world.newRandom();
+    consensus = new Consensus(world, diary, ledger, scenario, new MemoryStorage());
+    for (int i = 1; i <= scenario.replicas(); i++) {
+      replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
+      machines.put(replicas.getLast(), new DatabaseMachine());
+    }
+    for (Scenario.Site site : scenario.sites()) {
+      world.links().setRoundTrip(site.name(), site.roundTripNanos());
+      int hosts = Math.max(2, site.nodes() / 10);
+      for (int i = 1; i <= site.nodes(); i++) {
+        String address = "%s-host-%d:%d".formatted(site.name(), i % hosts, i);
+        caches.add(new Peer(site.name() + "-" + i, site.name(), address));
+      }
+    }
+    replicas.forEach(this::start);
+    caches.forEach(this::start);
+  }
+
+  List<Peer> replicas() {
+    return replicas;
+  }
+
+  List<Peer> caches() {
+    return caches;
+  }
+
+  /** The counters of all processes, added together. */
+  RecordedMetrics metrics() {
+    return metrics;
+  }
+
+  /** The machine's latest process, which may be dead. */
+  Endpoint endpoint(Peer peer) {
+    return Objects.requireNonNull(endpoints.get(peer));
+  }
+
+  Endpoint anyEndpoint(RandomGenerator choice) {
+    List<Peer> peers = choice.nextInt(10) == 0 ? replicas : caches;
+    return endpoint(peers.get(choice.nextInt(peers.size())));
+  }
+
+  Peer leader() {
+    String name = consensus.leaderName();
+    return replicas.stream()
+        .filter(peer -> peer.name().equals(name))
+        .findAny()
+        .orElse(replicas.getFirst());
+  }
+
+  /** Does nothing if the machine has a process. */
+  void start(Peer peer) {
+    if (endpoints.containsKey(peer) && endpoint(peer).node().isAlive()) {
+      return;
+    }
+    SimNode node = world.start(peer);
+    node.stepWallClock(clockErrorsMicros.getOrDefault(peer, 0L));
+    DatabaseMachine machine = machines.get(peer);
+    endpoints.put(peer, machine == null ? startCache(node) : startReplica(node, machine));
+  }
+
+  /** What a replica has applied is lost in a crash, unless it was flushed. */
+  void flush(Peer replica) {
+    DatabaseMachine machine = machine(replica);
+    if (machine.member != null && endpoint(replica).node().isAlive()) {
+      machine.disk = machine.member.storage().copy();
+    }
+  }
+
+  void wipe(Peer replica) {
+    machine(replica).disk = new MemoryStorage();
+  }
+
+  /** Sets how long work off a replica's main threads may take. */
+  void setWorkerDelay(long nanos) {
+    workerDelayNanos = nanos;
+  }
+
+  void shiftClock(Peer peer, long micros) {
+    clockErrorsMicros.merge(peer, micros, Long::sum);
+    endpoint(peer).node().stepWallClock(micros);
+  }
+
+  void setFeedFault(String site, FeedFault fault) {
+    feedFaults.put(site, fault);
+    for (DatabaseMachine machine : machines.values()) {
+      Objects.requireNonNull(machine.feed).setFault(site, fault);
+    }
+  }
+
+  /** A backup is taken from a running database. */
+  void backUp() {
+    if (!ledger.awaitsNewHistory()) {
+      backup = new Backup(consensus.backup(), ledger.closedTs());
+    }
+  }
+
+  /** Kills every replica, and leaves the backup on its disk. Says whether there was one to use. */
+  boolean restore() {
+    if (backup == null) {
+      return false;
+    }
+    replicas.forEach(peer -> endpoint(peer).node().kill());
+    MemoryStorage restored = backup.storage;
+    Backups.beginNewHistory(restored, ledger.closedTs());
+    ledger.restoreTo(backup.ts);
+    backup = null;
+    machines.values().forEach(machine -> machine.disk = restored);
+    consensus = new Consensus(world, diary, ledger, scenario, restored);
+    return true;
+  }
+
+  private DatabaseMachine machine(Peer replica) {
+    return Objects.requireNonNull(machines.get(replica));
+  }
+
+  private Endpoint startCache(SimNode node) {
+    RandomGenerator own = world.newRandom();
+    SiteFeed feed = new SiteFeed(node, node, replicas, own, metrics, scenario.feed());
+    return new Endpoint(
+        node, new CacheNode(node, node, feed, own, metrics, scenario.cache()), feed);
+  }
+
+  private Endpoint startReplica(SimNode node, DatabaseMachine machine) {
+    Executor workers = task -> node.schedule(random.nextLong(workerDelayNanos), task);
+    Environment environment =
+        new Environment(
+            node,
+            new SerialThread(node, random),
+            task -> node.schedule(random.nextLong(MILLIS), task),
+            workers,
+            task -> node.schedule(random.nextLong(MILLIS), task),
+            workers,
+            workers,
+            node::wallMicros,
+            node::nowNanos,
+            world.newRandom());
+    Replica replica = new Replica(node.self().name(), environment, scenario.store(), metrics);
+    machine.member = consensus.join(node, replica, machine.disk.copy());
+    machine.feed = new FeedServer(node, node, replica, metrics, scenario.feed());
+    feedFaults.forEach(machine.feed::setFault);
+    Database watched = new WatchedDatabase(replica, node, onRunning);
+    HomeServer server =
+        new HomeServer(node, node, watched, metrics, scenario.home(), machine.feed::hurry);
+    return new Endpoint(node, server.backend(replicas, world.newRandom()), null);
+  }
+
+  /** Runs tasks in order, each a little late, so that it interleaves with the node's scheduler. */
+  private static final class SerialThread implements Executor {
+    private final SimNode node;
+    private final RandomGenerator random;
+    private long lastDueNanos;
+
+    SerialThread(SimNode node, RandomGenerator random) {
+      this.node = node;
+      this.random = random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      lastDueNanos = Math.max(lastDueNanos, node.nowNanos() + random.nextLong(MILLIS / 2));
+      node.schedule(lastDueNanos - node.nowNanos(), task);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package tidemark.simulator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.log.BulkChange;
+import tidemark.log.Frame;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.log.SchemaChange;
+import tidemark.origin.History;
+import tidemark.simulator.model.Application;
+import tidemark.simulator.model.Effect;
+import tidemark.simulator.model.State;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+import tidemark.testkit.World;
+
+/**
+ * The truth. It takes from the durable log only which transaction committed at which timestamp, and
+ * works out the data at every timestamp by running the transactions on the model.
+ */
+final class Ledger {
+  private final World world;
+  private final Diary diary;
+  private final Map<Long, Transaction> byReceipt = new HashMap<>();
+  private final TreeMap<Long, State> states = new TreeMap<>(Map.of(0L, State.EMPTY));
+  private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
+  private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
+  private final List<History.Span> lost = new ArrayList<>();
+  private @Nullable Transaction openBare;
+  private long transactions;
+  private long closedTs;
+  private long restoredToTs;
+
+  Ledger(World world, Diary diary) {
+    this.world = world;
+    this.diary = diary;
+  }
+
+  Transaction begin() {
+    Transaction transaction = new Transaction(++transactions, false);
+    byReceipt.put(transaction.id, transaction);
+    return transaction;
+  }
+
+  /**
+   * Null while the fate of the last bare transaction is open, since two could not be told apart.
+   */
+  @Nullable Transaction beginBare() {
+    if (openBare != null) {
+      return null;
+    }
+    openBare = new Transaction(++transactions, true);
+    return openBare;
+  }
+
+  /** The client has been told for certain what became of it. */
+  void settle(Transaction transaction) {
+    if (transaction.equals(openBare)) {
+      openBare = null;
+    }
+  }
+
+  long closedTs() {
+    return closedTs;
+  }
+
+  State at(long ts) {
+    return states.floorEntry(ts).getValue();
+  }
+
+  long catalogVersionAt(long ts) {
+    return catalogVersions.floorEntry(ts).getValue();
+  }
+
+  /** Every state that the database has been in from a timestamp on. */
+  Collection<State> since(long ts) {
+    return states.tailMap(states.floorKey(ts), true).values();
+  }
+
+  /** The last commit that was durable by a true time. */
+  long lastCommitBy(long nanos) {
+    Map.Entry<Long, Long> last = commitTsByDurableNanos.floorEntry(nanos);
+    return last == null ? 0 : last.getValue();
+  }
+
+  /** The span that a restore discarded and that holds this timestamp, if any. */
+  History.@Nullable Span lostSpan(long ts) {
+    return lost.stream()
+        .filter(span -> ts > span.afterTs() && ts <= span.throughTs())
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The next frame will start a history from the data at this timestamp. */
+  void restoreTo(long ts) {
+    restoredToTs = ts;
+  }
+
+  boolean awaitsNewHistory() {
+    return restoredToTs != 0;
+  }
+
+  void onFrame(Frame frame, Catalog catalog) {
+    if (restoredToTs != 0) {
+      lost.add(new History.Span(restoredToTs, frame.afterTs() - 1));
+      states.put(frame.afterTs(), at(restoredToTs));
+      catalogVersions.put(frame.afterTs(), catalogVersionAt(restoredToTs));
+      restoredToTs = 0;
+    }
+    closedTs = frame.closedTs();
+    Table receipts = catalog.table(Application.RECEIPTS);
+    Map<Long, @Nullable Transaction> commits = new TreeMap<>();
+    for (LogRecord record : frame.records()) {
+      commits.putIfAbsent(record.commitTs(), null);
+      if (record instanceof SchemaChange) {
+        catalogVersions.put(record.commitTs(), record.commitTs());
+      } else if (record instanceof BulkChange) {
+        diary.count("bulk changes", 1);
+      } else if (record instanceof RowChange change
+          && receipts != null
+          && change.keys().getFirst().indexId() == receipts.indexes().getFirst().id()) {
+        byte[] row = Objects.requireNonNull(change.newRow());
+        commits.put(change.commitTs(), byReceipt.get((Long) Rows.decode(row, 0, row.length)[0]));
+      }
+    }
+    commits.forEach((ts, transaction) -> commit(transaction == null ? openBare : transaction, ts));
+  }
+
+  private void commit(@Nullable Transaction transaction, long ts) {
+    if (transaction == null || !transaction.commitRequested) {
+      throw Promise.WRITE_APPLIES_ONCE.broken("nobody asked for the commit at " + ts);
+    }
+    Promise.WRITE_APPLIES_ONCE.require(
+        transaction.commitTs == 0 || lostSpan(transaction.commitTs) != null,
+        () -> transaction + " committed at " + transaction.commitTs + " and again at " + ts);
+    Promise.ERROR_MEANS_NOT_COMMITTED.require(
+        transaction.failure == null,
+        () -> transaction + " committed at " + ts + " after " + transaction.failure);
+    diary.note("commits", () -> ts + " " + transaction);
+    transaction.commitTs = ts;
+    try {
+      State before = at(ts);
+      checkEarlierReads(transaction, before);
+      transaction.effects = run(transaction, before);
+    } catch (SqlException e) {
+      throw Promise.SERIALIZABLE.broken(transaction + " committed at " + ts + " despite " + e);
+    }
+    states.put(ts, transaction.effects.getLast().after());
+    commitTsByDurableNanos.put(world.nowNanos(), ts);
+  }
+
+  static List<Effect> run(Transaction transaction, State before) {
+    List<Effect> effects = new ArrayList<>();
+    transaction.steps.forEach(
+        step -> effects.add(step.apply(effects.isEmpty() ? before : effects.getLast().after())));
+    return effects;
+  }
+
+  private static void checkEarlierReads(Transaction transaction, State before) {
+    for (Transaction.EarlierRead read : transaction.earlierReads) {
+      List<List<@Nullable Object>> rows = read.query().apply(before).rows();
+      Promise.SERIALIZABLE.require(
+          read.query().agree(rows, read.rows()),
+          () -> transaction + " committed though " + read + " had become " + rows);
+    }
+  }
+}

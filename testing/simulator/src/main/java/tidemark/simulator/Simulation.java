@@ -1,0 +1,185 @@
+package tidemark.simulator;
+
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import tidemark.core.Reply;
+import tidemark.net.Peer;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.origin.Write;
+import tidemark.results.Source;
+import tidemark.simulator.model.Application;
+import tidemark.simulator.model.ModelStatement;
+import tidemark.testkit.World;
+
+/**
+ * One run: a cluster starts, is loaded, serves clients through faults, and must then serve again.
+ * It throws {@link Promise.Broken} at the first promise that is not kept.
+ */
+public final class Simulation {
+  /** An election, then the three seconds in which a site must serve again. */
+  private static final long RECOVERY_NANOS = 4 * SECONDS;
+
+  /** With tiny chunks a bulk statement takes a second, and clients may have sent dozens. */
+  private static final long BACKLOG_NANOS = 120 * SECONDS;
+
+  /** Room for slow syncs, and less than the second in which a stopped relay's lease ends. */
+  private static final long COMMIT_NANOS = 700 * MILLIS;
+
+  private static final long CALL_NANOS = 6 * SECONDS;
+  private static final int READS_TO_WARM = 4;
+
+  /** A smaller cache may have no room for a single wide row's result. */
+  private static final long ROOM_FOR_A_ROW = 256 << 10;
+
+  private final World world;
+  private final Scenario scenario;
+  private final Diary diary;
+  private final Ledger ledger;
+  private final Cluster cluster;
+  private final Calls calls;
+  private final Application application;
+  private int outstanding;
+
+  private Simulation(long seed, Function<RandomGenerator, Scenario> shape) {
+    world = new World(seed);
+    scenario = shape.apply(world.newRandom());
+    diary = new Diary(world);
+    diary.note("runs", scenario::toString);
+    ledger = new Ledger(world, diary);
+    calls = new Calls(world, ledger, diary);
+    cluster = new Cluster(world, scenario, ledger, diary, calls::onRunningAtHome);
+    application = new Application(world.newRandom());
+  }
+
+  /** Runs a cluster of a few nodes, and returns counts of what happened. */
+  public static Map<String, Long> run(long seed) {
+    return new Simulation(seed, Scenario::small).run();
+  }
+
+  /** The same for five far sites of this size. */
+  public static Map<String, Long> run(long seed, int nodesPerSite) {
+    return new Simulation(seed, random -> Scenario.large(random, nodesPerSite)).run();
+  }
+
+  private Map<String, Long> run() {
+    Faults faults = new Faults(world, scenario, cluster, diary);
+    Clients clients = new Clients(world, scenario, cluster, ledger, calls, application);
+    application.setUp().forEach(this::define);
+    clients.start();
+    world.runFor(SECONDS);
+    faults.start();
+    world.runFor(scenario.durationNanos());
+    faults.end();
+    world.runFor(SECONDS);
+    clients.stop();
+    world.runFor(RECOVERY_NANOS - SECONDS);
+    for (Peer cache : cluster.caches()) {
+      Promise.SERVICE_RETURNS.require(
+          cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
+    }
+    Promise.ANSWER_IN_TIME.require(
+        world.runUntil(calls::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
+    checkService();
+    checkWritesWithoutCaches();
+    diary.count("events", world.eventCount());
+    diary.count("simulated seconds", world.nowNanos() / SECONDS);
+    cluster.metrics().counters().forEach(diary::count);
+    return diary.counts();
+  }
+
+  private void define(ModelStatement statement) {
+    Transaction transaction = Objects.requireNonNull(ledger.beginBare());
+    transaction.steps.add(statement);
+    write(cluster.endpoint(cluster.leader()), transaction, _ -> {});
+    await();
+  }
+
+  private void checkService() {
+    Endpoint leader = cluster.endpoint(cluster.leader());
+    for (ModelStatement create : application.createMissing(ledger.at(ledger.closedTs()))) {
+      write(leader, withReceipt(create), _ -> {});
+      await();
+    }
+    for (ModelStatement query : application.readEverything()) {
+      read(leader, query, ledger.closedTs(), _ -> {});
+    }
+    for (Peer cache : cluster.caches()) {
+      write(cluster.endpoint(cache), withReceipt(application.touch()), _ -> {});
+    }
+    await();
+    ModelStatement query = application.pointQuery();
+    long token = ledger.closedTs();
+    cluster.caches().forEach(cache -> readUntilLocal(cluster.endpoint(cache), query, token, 1));
+    await();
+  }
+
+  private void checkWritesWithoutCaches() {
+    cluster.caches().forEach(cache -> cluster.endpoint(cache).node().pause());
+    write(cluster.endpoint(cluster.leader()), withReceipt(application.touch()), _ -> {});
+    Promise.WRITES_WAIT_ONLY_FOR_HOME.require(
+        world.runUntil(() -> outstanding == 0, COMMIT_NANOS), () -> "a write at home is held up");
+  }
+
+  private void readUntilLocal(Endpoint endpoint, ModelStatement query, long token, int attempt) {
+    read(
+        endpoint,
+        query,
+        token,
+        result -> {
+          if (result.source() == Source.HOME && scenario.cache().memoryBytes() >= ROOM_FOR_A_ROW) {
+            Promise.SERVICE_RETURNS.require(
+                attempt < READS_TO_WARM, () -> endpoint.name() + " still forwards " + query);
+            outstanding++;
+            world.after(
+                100 * MILLIS,
+                () -> {
+                  outstanding--;
+                  readUntilLocal(endpoint, query, token, attempt + 1);
+                });
+          }
+        });
+  }
+
+  private Transaction withReceipt(ModelStatement statement) {
+    Transaction transaction = ledger.begin();
+    transaction.steps.addAll(List.of(statement, Application.receipt(transaction.id)));
+    return transaction;
+  }
+
+  private void write(Endpoint endpoint, Transaction transaction, Consumer<Long> then) {
+    List<Integer> onePart = List.of(transaction.steps.size());
+    calls.write(endpoint, transaction, 0, onePart, Write.Ending.COMMIT, succeed(endpoint, then));
+  }
+
+  private void read(
+      Endpoint endpoint, ModelStatement query, long token, Consumer<ReadResult> then) {
+    Read read = new Read(query.call(), token, Read.MAX_STALENESS_NANOS, 0);
+    calls.read(endpoint, query, read, succeed(endpoint, then));
+  }
+
+  /** A reply that must be a success, as there are no faults. */
+  private <T> Reply<T> succeed(Endpoint endpoint, Consumer<T> then) {
+    outstanding++;
+    return Reply.of(
+        value -> {
+          outstanding--;
+          then.accept(value);
+        },
+        error -> {
+          throw Promise.SERVICE_RETURNS.broken(endpoint.name() + " fails with " + error);
+        });
+  }
+
+  private void await() {
+    Promise.SERVICE_RETURNS.require(
+        world.runUntil(() -> outstanding == 0, CALL_NANOS), () -> "a request hangs");
+  }
+}

@@ -1,0 +1,89 @@
+# For `promtool test rules`. In each case one site is well and another is not, and no alert may
+# fire but those listed.
+rule_files:
+  - ../../../../../../deploy/alerts.yml
+evaluation_interval: 10s
+
+tests:
+  - name: one partition lags
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_partition_watermark{site="ap", partition="0"}', values: 0+10000000x12 }
+      - { series: 'tidemark_partition_watermark{site="ap", partition="7"}', values: 0+0x12 }
+      - { series: 'tidemark_watermark{site="ap"}', values: 0+0x12 }
+      - { series: 'tidemark_watermark_lag_seconds{site="ap"}', values: 0+10x12 }
+      - { series: 'tidemark_partition_watermark{site="eu", partition="7"}', values: 0+10000000x12 }
+    promql_expr_test:
+      - expr: count by (alertname, site, partition) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidemarkPartitionLagging", site="ap", partition="7"}', value: 1 }
+
+  - name: a bulk write leaves a backlog
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_partition_watermark{site="ap", partition="0"}', values: 0+9000000x12 }
+      - { series: 'tidemark_watermark{site="ap"}', values: 0+9000000x12 }
+      - { series: 'tidemark_watermark_lag_seconds{site="ap"}', values: 0+1x12 }
+      - { series: 'tidemark_partition_watermark{site="eu", partition="0"}', values: 0+10000000x12 }
+      - { series: 'tidemark_watermark{site="eu"}', values: 0+10000000x12 }
+      - { series: 'tidemark_watermark_lag_seconds{site="eu"}', values: 0.01+0x12 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidemarkLogBacklog", site="ap"}', value: 1 }
+
+  - name: refills flood home
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_reads_total{site="ap", source="node"}', values: 0+10000x42 }
+      - { series: 'tidemark_reads_total{site="ap", source="home"}', values: 0+10000x42 }
+      - { series: 'tidemark_reads_total{site="eu", source="node"}', values: 0+10000x42 }
+      - { series: 'tidemark_reads_total{site="eu", source="home"}', values: 0+10x42 }
+      - { series: 'tidemark_home_shed_total{site="ap"}', values: 0+500x42 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="TidemarkReadsGoingHome", site="ap"}', value: 1 }
+          - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
+
+  - name: a site keeps to its budget by refusing reads itself
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_home_rationed_total{site="ap"}', values: 0+80000x18 }
+      - { series: 'tidemark_home_shed_total{site="ap"}', values: 0+0x18 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
+
+  - name: a site is cut off and a node is down
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_reads_refused_total{site="ap"}', values: 0+100x18 }
+      - { series: 'tidemark_reads_refused_total{site="eu"}', values: 5+0x18 }
+      - { series: 'up{job="tidemark", site="eu"}', values: 0+0x18 }
+      - { series: 'up{job="tidemark", site="ap"}', values: 1+0x18 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TidemarkReadsRefused", site="ap"}', value: 1 }
+          - { labels: '{alertname="TidemarkNodeDown", site="eu"}', value: 1 }
+
+  - name: a certificate has a week left, and another cannot be used
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="ap"}', values: 604800+0x6 }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="eu"}', values: 9000000+0x6 }
+      - { series: 'tidemark_certificates_unusable{site="ap"}', values: 0+0x6 }
+      - { series: 'tidemark_certificates_unusable{site="eu"}', values: 1+0x6 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpiring", site="ap"}', value: 1 }
+          - { labels: '{alertname="TidemarkCertificateUnusable", site="eu"}', value: 1 }
