@@ -137,4 +137,12 @@ public enum SqlType {
     }
     throw ValueErrors.unsupported("an array of " + (isArray() ? "arrays" : "type " + sqlName));
   }
+
+  /** Whether values of the two types are held, compared and indexed alike. */
+  public static boolean areAlike(SqlType a, SqlType b) {
+    if (a.isArray() && b.isArray()) {
+      return areAlike(a.element(), b.element());
+    }
+    return a == b || (a.isInteger() && b.isInteger()) || (a.isText() && b.isText());
+  }
 }

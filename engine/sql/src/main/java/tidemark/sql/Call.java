@@ -2,7 +2,6 @@ package tidemark.sql;
 
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.sql.plan.Signature;
 
 /**
  * A statement with everything that its result depends on, besides the tables.
@@ -11,7 +10,7 @@ import tidemark.sql.plan.Signature;
  * @param nowMicros what {@code now()} gives, in microseconds since 1970
  */
 public record Call(Shape shape, byte[] arguments, String timeZone, long nowMicros) {
-  /** The call without its {@link Signature}, which is of no more use once it has run. */
+  /** The call without its signature, which is of no more use once it has run. */
   public Call unsigned() {
     return new Call(shape.unsigned(), arguments, timeZone, nowMicros);
   }
@@ -35,6 +34,6 @@ public record Call(Shape shape, byte[] arguments, String timeZone, long nowMicro
   }
 
   public static Call readUnsigned(ByteReader in) {
-    return readFrom(in, Signature.NONE);
+    return readFrom(in, Shape.UNSIGNED);
   }
 }

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.sql.catalog.Table;
 
 /** The errors that several parts of the SQL layer raise. */
 public final class Errors {
@@ -51,8 +50,8 @@ public final class Errors {
     }
   }
 
-  public static SqlException noColumn(Table table, String column) {
-    return of("42703", "column \"%s\" of relation \"%s\" does not exist", column, table.name());
+  public static SqlException noColumn(String table, String column) {
+    return of("42703", "column \"%s\" of relation \"%s\" does not exist", column, table);
   }
 
   public static SqlException noParameter(String name) {

@@ -4,25 +4,21 @@ import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlType;
-import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Signature;
 
 /**
  * A statement's text, with its declared parameter types. Equal shapes have the same plan.
  *
- * @param signature the {@link Signature} that its plan must have
+ * @param signature the signature that its plan must have
  */
 public record Shape(String sql, List<SqlType> parameterTypes, long signature) {
+  /** Of a shape that assumes nothing. */
+  public static final long UNSIGNED = 0;
+
   private static final SqlType[] TYPES = SqlType.values();
   private static final int ENTRY_WEIGHT = 64;
 
   public Shape(String sql, List<SqlType> parameterTypes) {
-    this(sql, parameterTypes, Signature.NONE);
-  }
-
-  /** This shape, for only those catalogs under which it takes and gives what the plan does. */
-  public Shape signedBy(Plan plan) {
-    return new Shape(sql, parameterTypes, Signature.of(plan));
+    this(sql, parameterTypes, UNSIGNED);
   }
 
   public Shape unsigned() {

@@ -219,7 +219,7 @@ class TransactionsTest {
   void aStepThatWasBoundUnderOtherTypesDoesNotRunAndALaterPartStaysOpen() {
     db.run("CREATE TABLE u (id int PRIMARY KEY)");
     Shape insert = new Shape("INSERT INTO u VALUES ($1)", List.of());
-    Shape signed = insert.signedBy(new Plans(db.database().catalog()).plan(insert));
+    Shape signed = Signature.sign(insert, new Plans(db.database().catalog()).plan(insert));
     Write.Step stale =
         new Write.Step(new Call(signed, Rows.encode(new Object[] {7L}), "UTC", 0), List.of());
     db.run("DROP TABLE u");

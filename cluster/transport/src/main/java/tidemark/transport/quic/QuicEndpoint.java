@@ -182,7 +182,7 @@ public final class QuicEndpoint implements AutoCloseable {
         site,
         _ -> {
           SitePath path = new SitePath(System.nanoTime());
-          node.scheduler().execute(() -> node.traffic().watch(site, path));
+          node.scheduler().execute(() -> path.publish(site, node.traffic().metrics()));
           return path;
         });
   }

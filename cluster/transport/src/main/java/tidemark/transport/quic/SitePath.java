@@ -1,5 +1,6 @@
 package tidemark.transport.quic;
 
+import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 
@@ -217,5 +218,33 @@ public final class SitePath {
   /** Whether the link is too small for the live lane, even with the least redundancy. */
   synchronized boolean isOverloaded() {
     return overloaded;
+  }
+
+  /** Publishes what is known of this path. */
+  void publish(String site, Metrics metrics) {
+    metrics.gauge(
+        "tidemark_link_round_trip_seconds",
+        "Round trip to another site",
+        () -> (double) roundTripNanos() / Scheduler.SECONDS,
+        "peer_site",
+        site);
+    metrics.gauge(
+        "tidemark_link_loss_ratio",
+        "Share of the packets sent to another site that were lost lately",
+        this::loss,
+        "peer_site",
+        site);
+    metrics.gauge(
+        "tidemark_link_bulk_bytes_per_second",
+        "The pace allowed to bulk transfers to another site",
+        this::bulkBytesPerSecond,
+        "peer_site",
+        site);
+    metrics.gauge(
+        "tidemark_link_redundancy_ratio",
+        "Share of the wanted redundancy that the link to another site has room for",
+        this::redundancyShare,
+        "peer_site",
+        site);
   }
 }

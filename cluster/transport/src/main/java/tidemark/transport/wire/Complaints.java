@@ -3,11 +3,10 @@ package tidemark.transport.wire;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
-import tidemark.transport.ClusterNetwork;
 
 /** Logs why connections fail, at most once a second, because a failing peer retries at once. */
 public final class Complaints {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterNetwork.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Complaints.class);
 
   private long quietUntilNanos = System.nanoTime();
 

@@ -7,10 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import tidemark.core.Metrics;
-import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 import tidemark.net.Peer;
-import tidemark.transport.quic.SitePath;
 
 /** The network's counters. */
 public final class Traffic {
@@ -55,32 +53,8 @@ public final class Traffic {
     count(receivedBySite, "received", from.site(), message);
   }
 
-  /** Publishes what is known of the path to another site. */
-  public void watch(String site, SitePath path) {
-    metrics.gauge(
-        "tidemark_link_round_trip_seconds",
-        "Round trip to another site",
-        () -> (double) path.roundTripNanos() / Scheduler.SECONDS,
-        "peer_site",
-        site);
-    metrics.gauge(
-        "tidemark_link_loss_ratio",
-        "Share of the packets sent to another site that were lost lately",
-        path::loss,
-        "peer_site",
-        site);
-    metrics.gauge(
-        "tidemark_link_bulk_bytes_per_second",
-        "The pace allowed to bulk transfers to another site",
-        path::bulkBytesPerSecond,
-        "peer_site",
-        site);
-    metrics.gauge(
-        "tidemark_link_redundancy_ratio",
-        "Share of the wanted redundancy that the link to another site has room for",
-        path::redundancyShare,
-        "peer_site",
-        site);
+  public Metrics metrics() {
+    return metrics;
   }
 
   private void count(

@@ -89,4 +89,13 @@ public final class Catalog {
   public static Catalog decode(byte[] encoded) {
     return CatalogCodec.decode(encoded);
   }
+
+  /** The ids of the indexes that a later catalog no longer has. */
+  public List<Integer> indexesMissingFrom(Catalog later) {
+    return tables().stream()
+        .flatMap(table -> table.indexes().stream())
+        .map(Index::id)
+        .filter(id -> later.index(id) == null)
+        .toList();
+  }
 }

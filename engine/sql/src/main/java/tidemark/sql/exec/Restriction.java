@@ -10,7 +10,6 @@ import tidemark.core.DateTimes;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.Comparison;
-import tidemark.sql.plan.Coercion;
 
 /**
  * What a condition says about one column of a table, in a form that can bound an index range.
@@ -106,7 +105,7 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
         return;
       }
       int column = slot - relation.firstSlot();
-      if (Coercion.areAlike(type, side.type()) || kind == Kind.IS_NULL) {
+      if (SqlType.areAlike(type, side.type()) || kind == Kind.IS_NULL) {
         found.add(new Restriction(condition, column, kind, value, kind != Kind.PREFIX));
         return;
       }

@@ -14,7 +14,6 @@ import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
-import tidemark.sql.plan.Compilation;
 
 /**
  * A planned {@code SELECT}: computes each row's values, then applies DISTINCT, order and limits.
@@ -129,8 +128,7 @@ public final class Selection {
   }
 
   /** Its rows as those of a relation with slots of its own. */
-  public Relation asRelation(Compilation compilation, String alias) {
-    int firstSlot = compilation.newSlots(columns.size());
+  public Relation asRelation(int firstSlot, String alias) {
     return new Relation(alias, firstSlot, columns, null, new Derived(this, firstSlot));
   }
 

@@ -40,14 +40,6 @@ public final class Coercion {
     return bound;
   }
 
-  /** Whether values of the two types are held, compared and indexed alike. */
-  public static boolean areAlike(SqlType a, SqlType b) {
-    if (a.isArray() && b.isArray()) {
-      return areAlike(a.element(), b.element());
-    }
-    return a == b || (a.isInteger() && b.isInteger()) || (a.isText() && b.isText());
-  }
-
   /** Makes a conversion that is known to be implicit. It is left out if it changes no value. */
   Expr implicit(Expr value, SqlType type) {
     if (type == SqlType.BPCHAR) {
@@ -57,7 +49,7 @@ public final class Coercion {
     if (value.type() == SqlType.UNKNOWN) {
       return typed(value, type);
     }
-    return areAlike(value.type(), type)
+    return SqlType.areAlike(value.type(), type)
         ? value
         : compilation.hoist(convert(value, DeclaredType.of(type), false));
   }

@@ -16,6 +16,7 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.Selection;
 import tidemark.sql.exec.TableScan;
 
 /** What is gathered while one statement is planned: its parameters, slots, scans and traits. */
@@ -113,5 +114,9 @@ public final class Compilation {
       }
     }
     return new Program(List.copyOf(parameterTypes), slotCount, List.copyOf(dependencies));
+  }
+
+  Relation relation(Selection selection, String alias) {
+    return selection.asRelation(newSlots(selection.columns().size()), alias);
   }
 }

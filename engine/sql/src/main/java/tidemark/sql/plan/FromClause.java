@@ -113,9 +113,8 @@ final class FromClause {
   }
 
   private Relation derived(Command.Select select, String alias) {
-    return new SelectPlanner(compilation, scope.sibling(), select)
-        .plan(List.of())
-        .asRelation(compilation, alias);
+    return compilation.relation(
+        new SelectPlanner(compilation, scope.sibling(), select).plan(List.of()), alias);
   }
 
   private Relation series(List<Node> arguments, String alias, Scope joined) {

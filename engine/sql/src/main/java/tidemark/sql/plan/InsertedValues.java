@@ -63,7 +63,7 @@ final class InsertedValues {
   Source bindQuery(Command.Select query, List<Expr[]> rows) {
     List<SqlType> expected = positions.stream().map(i -> columns.get(i).type()).toList();
     Selection selection = new SelectPlanner(compilation, new Scope(null), query).plan(expected);
-    Relation relation = selection.asRelation(compilation, "");
+    Relation relation = compilation.relation(selection, "");
     List<@Nullable Expr> values = new ArrayList<>();
     IntStream.range(0, relation.columns().size()).forEach(i -> values.add(relation.slot(i)));
     rows.add(wholeRow(values));

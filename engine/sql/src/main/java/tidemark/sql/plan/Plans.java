@@ -48,7 +48,7 @@ public final class Plans {
 
   private static Plan compileAsSigned(Shape shape, Catalog catalog) {
     Plan plan = compile(shape.unsigned(), catalog);
-    if (shape.signature() != Signature.NONE && shape.signature() != Signature.of(plan)) {
+    if (shape.signature() != Shape.UNSIGNED && shape.signature() != Signature.of(plan)) {
       throw Signature.mismatch(catalog);
     }
     return plan;

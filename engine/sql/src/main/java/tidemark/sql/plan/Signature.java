@@ -3,6 +3,7 @@ package tidemark.sql.plan;
 import java.nio.charset.StandardCharsets;
 import tidemark.core.Keys;
 import tidemark.core.SqlException;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 
 /**
@@ -12,8 +13,6 @@ import tidemark.sql.catalog.Catalog;
  * whatever catalog it has, and the statement still means what it means where it runs.
  */
 public final class Signature {
-  /** Of a shape that assumes nothing. */
-  public static final long NONE = 0;
 
   /** Passes between nodes only: the session binds the statement again. */
   private static final String MISMATCH = "TM001";
@@ -37,5 +36,10 @@ public final class Signature {
   /** The version of the catalog that gave a {@link #mismatch}. */
   public static long catalogVersionOf(SqlException mismatch) {
     return Long.parseLong(mismatch.getMessage());
+  }
+
+  /** A shape, for only those catalogs under which it takes and gives what the plan does. */
+  public static Shape sign(Shape shape, Plan plan) {
+    return new Shape(shape.sql(), shape.parameterTypes(), of(plan));
   }
 }

@@ -209,7 +209,7 @@ final class TableEditor {
     Table table = current();
     for (String name : names) {
       if (table.position(name) < 0) {
-        throw Errors.noColumn(table, name);
+        throw Errors.noColumn(table.name(), name);
       }
     }
     return names.stream().map(table::position).distinct().toList();

@@ -84,7 +84,7 @@ final class TargetTable {
   int position(String column) {
     int position = table.position(column);
     if (position < 0) {
-      throw Errors.noColumn(table, column);
+      throw Errors.noColumn(table.name(), column);
     }
     return position;
   }

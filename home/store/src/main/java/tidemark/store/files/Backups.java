@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
+import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;

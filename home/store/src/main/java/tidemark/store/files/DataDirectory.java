@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
+import tidemark.store.rocks.OwnerOnly;
 
 /**
  * The files of one replica.

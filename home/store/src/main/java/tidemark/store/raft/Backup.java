@@ -15,7 +15,7 @@ import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
 import org.apache.ratis.util.FileUtils;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.files.OwnerOnly;
+import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.state.Meta;
 

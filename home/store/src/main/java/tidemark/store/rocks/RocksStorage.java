@@ -36,7 +36,6 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.store.files.OwnerOnly;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreErrors;

@@ -12,6 +12,8 @@ public final class StorageKeys {
   public static final int PREFIX = Integer.BYTES;
   public static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
   public static final byte[] FIRST = {};
+
+  @SuppressWarnings("MutablePublicArray") // No key is ever changed.
   public static final byte[] LAST = {(byte) 0xFF};
 
   private static final VarHandle INTS =

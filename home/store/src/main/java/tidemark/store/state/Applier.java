@@ -17,7 +17,6 @@ import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
 import tidemark.store.state.LogEntry.Batch;
 import tidemark.store.state.LogEntry.Opening;
-import tidemark.store.txn.Changes;
 
 /**
  * The one door to storage: turns durable log entries into edits, alike on every replica. An entry's
@@ -146,7 +145,7 @@ public final class Applier {
 
   private void changeCatalog(Storage.Edits edits, byte[] encoded) {
     Catalog catalog = Catalog.decode(encoded);
-    for (int indexId : Changes.droppedIndexes(plans.catalog(), catalog)) {
+    for (int indexId : plans.catalog().indexesMissingFrom(catalog)) {
       // Or else the folder might write rows after their index has gone.
       runs.foldAll();
       edits.deleteRange(Space.ROWS, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));

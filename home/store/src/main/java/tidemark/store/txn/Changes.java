@@ -11,7 +11,6 @@ import tidemark.log.LogRecord;
 import tidemark.log.SchemaChange;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Layer;
@@ -49,14 +48,6 @@ public final class Changes {
 
   Changes(StoreLimits limits) {
     this.limits = limits;
-  }
-
-  public static List<Integer> droppedIndexes(Catalog before, Catalog after) {
-    return before.tables().stream()
-        .flatMap(table -> table.indexes().stream())
-        .map(Index::id)
-        .filter(id -> after.index(id) == null)
-        .toList();
   }
 
   /** Only for changes that have not been frozen. */
@@ -168,7 +159,7 @@ public final class Changes {
 
   void define(Catalog before, Catalog after) {
     newCatalog = after;
-    for (int indexId : droppedIndexes(before, after)) {
+    for (int indexId : before.indexesMissingFrom(after)) {
       tables.remove(indexId);
       rows.removeIndex(indexId);
     }

@@ -11,6 +11,7 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
 import tidemark.sql.plan.Plans;
+import tidemark.sql.plan.Signature;
 import tidemark.sql.syntax.Statement;
 
 /** The plans of one catalog. */
@@ -29,7 +30,7 @@ final class Schema {
     private @Nullable Prepared prepared;
 
     private Planned(Shape declared, Plan plan) {
-      this.shape = declared.signedBy(plan);
+      this.shape = Signature.sign(declared, plan);
       this.plan = plan;
       this.parameterTypes = plan.parameterTypes();
       this.columns = plan.columns();

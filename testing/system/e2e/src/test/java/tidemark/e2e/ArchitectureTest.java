@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final JavaClasses PRODUCT =
@@ -22,7 +23,8 @@ class ArchitectureTest {
           .importPackages("tidemark");
 
   /** The seeded simulator runs these, and can replay only what it hands to them. */
-  private static final String[] SIMULATED = packages("log api feed home cache");
+  private static final String[] SIMULATED =
+      packages("log results net origin protocol feed home rows cache");
 
   private static final Pattern AMBIENT =
       Pattern.compile(
@@ -42,18 +44,29 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"sql", "transport", "store", "cache", "frontend"})
+  void aModulesPackagesFormNoCycle(String module) {
+    JavaClasses classes = PRODUCT.that(JavaClass.Predicates.resideInAnyPackage(packages(module)));
+    slices().matching("tidemark.(**)").should().beFreeOfCycles().check(classes);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "core, core",
     "sql, core",
     "log, core sql",
-    "api, core sql log",
-    "store, core sql log api",
-    "feed, core sql log api",
-    "home, core sql log api",
-    "transport, core api",
-    "frontend, core sql api",
-    "cache, core sql log api feed home",
-    "node, core sql log api store feed home transport frontend cache"
+    "results, core sql log",
+    "origin, core sql log results",
+    "net, core",
+    "protocol, core sql log results origin net",
+    "transport, core net",
+    "feed, core sql log origin net protocol",
+    "home, core sql log results origin net protocol",
+    "store, core sql log results origin",
+    "rows, core sql log origin",
+    "cache, core sql log results origin net protocol rows",
+    "frontend, core sql results origin",
+    "node, core sql log results origin net protocol transport feed home store rows cache frontend"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

@@ -1,4 +1,4 @@
-package tidemark.store.files;
+package tidemark.store.rocks;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +21,7 @@ public final class OwnerOnly {
   }
 
   /** A folder that the operator made keeps the rights that they gave it. */
-  static Path folderUnlessPresent(Path path) throws IOException {
+  public static Path folderUnlessPresent(Path path) throws IOException {
     return Files.isDirectory(path) ? path : folder(path);
   }
 

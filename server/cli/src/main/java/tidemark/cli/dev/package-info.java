@@ -1,0 +1,2 @@
+/** Runs a whole cluster on one machine, a process for each node, and injects faults into it. */
+package tidemark.cli.dev;

@@ -1,0 +1,2 @@
+/** A node's ports for clients. It reaches data only through a Backend. */
+package tidemark.frontend;

@@ -1,0 +1,2 @@
+/** Users, passwords and the ports' TLS. Every event loop may use it. */
+package tidemark.frontend.security;
