@@ -20,7 +20,11 @@ public interface Network {
     /** Requests between the caches of a site, and their replies. */
     SITE,
     /** Figures for the status page. */
-    STATUS
+    STATUS,
+    /** What is passed through to PostgreSQL. */
+    POSTGRES,
+    /** What comes back from it. */
+    POSTGRES_REPLY
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

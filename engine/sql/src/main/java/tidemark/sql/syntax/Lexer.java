@@ -48,24 +48,24 @@ public final class Lexer {
     return kind;
   }
 
-  int start() {
+  public int start() {
     return start;
   }
 
-  int end() {
+  public int end() {
     return end;
   }
 
-  String source() {
+  public String source() {
     return text.substring(start, end);
   }
 
-  boolean isSymbol(char symbol) {
+  public boolean isSymbol(char symbol) {
     return kind == Kind.SYMBOL && end == start + 1 && text.charAt(start) == symbol;
   }
 
   /** Whether this is a keyword, which is given in lower case. */
-  boolean isWord(String keyword) {
+  public boolean isWord(String keyword) {
     if (end - start != keyword.length() || kind != Kind.WORD) {
       return false;
     }

@@ -18,6 +18,7 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Session;
+import tidemark.frontend.wire.Output;
 
 /** Joins a logged-in client's {@link Conversation} to its socket, with back-pressure both ways. */
 final class Connection extends ByteToMessageDecoder implements Client {

@@ -9,6 +9,9 @@ import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Setting;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.syntax.Statement;
 
 /**

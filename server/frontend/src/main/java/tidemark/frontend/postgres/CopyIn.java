@@ -12,6 +12,8 @@ import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Output;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.plan.Signature;
 import tidemark.sql.syntax.Statement;

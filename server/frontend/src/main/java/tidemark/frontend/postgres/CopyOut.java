@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import tidemark.core.ByteReader;
 import tidemark.frontend.copy.LineWriter;
 import tidemark.frontend.session.Answer;
+import tidemark.frontend.wire.Output;
 import tidemark.sql.syntax.Statement;
 
 /** {@code COPY ... TO STDOUT}: a CopyData for each row. */

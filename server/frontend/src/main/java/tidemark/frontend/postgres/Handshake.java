@@ -23,6 +23,8 @@ import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
 import tidemark.frontend.session.Identity;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Output;
 
 /**
  * Takes a connection up to its first ReadyForQuery, and then makes way for a {@link Connection}.

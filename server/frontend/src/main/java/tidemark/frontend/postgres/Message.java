@@ -17,6 +17,8 @@ import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Values;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Formats;
 
 /**
  * A message from a client that has logged in. One that creates something remembers it, so that what

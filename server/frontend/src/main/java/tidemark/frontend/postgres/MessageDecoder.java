@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.wire.Fields;
 
 /** Cuts a logged-in client's bytes into {@link Message}s. */
 final class MessageDecoder {

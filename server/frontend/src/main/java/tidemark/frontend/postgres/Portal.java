@@ -6,6 +6,7 @@ import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Scope;
+import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
 
 /** A bound statement, and how far its client has read the result. */

@@ -3,6 +3,8 @@ package tidemark.frontend.postgres;
 import java.util.Objects;
 import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 
 /** Sends one Execute's share of a result, no faster than the client takes it. */
 final class ResultSender implements Transfer {

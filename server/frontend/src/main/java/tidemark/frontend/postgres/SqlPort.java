@@ -8,6 +8,8 @@ import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 
 /** The PostgreSQL protocol, version 3, on each channel that it is given. All share one thread. */
 public final class SqlPort extends ChannelInitializer<Channel> {

@@ -8,6 +8,7 @@ import tidemark.core.TextFormat;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.session.Settings;
+import tidemark.frontend.wire.Output;
 import tidemark.results.Source;
 
 /** Sends a ParameterStatus for each reported parameter whose value the client has not been told. */

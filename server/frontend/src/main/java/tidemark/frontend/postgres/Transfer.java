@@ -1,5 +1,7 @@
 package tidemark.frontend.postgres;
 
+import tidemark.frontend.wire.Output;
+
 /** The rows of one statement on their way to or from the client, a chunk at a time. */
 interface Transfer {
   /** Where a call of {@link #proceed} stopped. */

@@ -1,4 +1,4 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.wire;
 
 import java.util.Arrays;
 import java.util.List;
@@ -11,13 +11,13 @@ import tidemark.core.SqlType;
  *
  * @param binary one entry for all values, or one for each
  */
-record Formats(List<Boolean> binary) {
-  static final Formats TEXT = new Formats(List.of(false));
+public record Formats(List<Boolean> binary) {
+  public static final Formats TEXT = new Formats(List.of(false));
   private static final Formats BINARY = new Formats(List.of(true));
 
   private static final int UNKNOWN_OID = 705;
 
-  static Formats read(Fields fields) {
+  public static Formats read(Fields fields) {
     int count = fields.count();
     if (count <= 1) {
       return count == 1 && readCode(fields) ? BINARY : TEXT;
@@ -35,15 +35,15 @@ record Formats(List<Boolean> binary) {
     return code == 1;
   }
 
-  boolean isBinary(int index) {
+  public boolean isBinary(int index) {
     return binary.get(isUniform() ? 0 : index);
   }
 
-  boolean isUniform() {
+  public boolean isUniform() {
     return binary.size() == 1;
   }
 
-  void require(int count, String what) {
+  public void require(int count, String what) {
     if (!isUniform() && binary.size() != count) {
       throw Fields.violation(
           "bind message has %d formats for %d %s".formatted(binary.size(), count, what));
@@ -51,7 +51,7 @@ record Formats(List<Boolean> binary) {
   }
 
   /** The type of a parameter that a client declares. */
-  static SqlType parameterType(int oid) {
+  public static SqlType parameterType(int oid) {
     SqlType type = oid == UNKNOWN_OID ? SqlType.UNKNOWN : SqlType.ofOid(oid);
     if (type == null) {
       throw new SqlException(

@@ -1,4 +1,4 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -20,7 +20,7 @@ import tidemark.frontend.session.Prepared;
  * Encodes the server's messages. A node's connections share one, since each hands what it wrote to
  * its channel before it lets another run.
  */
-final class Output {
+public final class Output {
   private static final int INITIAL_BYTES = 128 << 10;
   private static final int MAX_KEPT_BYTES = 1 << 20;
   private static final int MAX_ERROR_CHARS = 2000;
@@ -33,31 +33,31 @@ final class Output {
   private ByteWriter out;
   private int messageStart;
 
-  Output() {
+  public Output() {
     this(INITIAL_BYTES);
   }
 
-  Output(int capacity) {
+  public Output(int capacity) {
     out = new ByteWriter(capacity);
   }
 
-  int size() {
+  public int size() {
     return out.size();
   }
 
   /** A copy of what has been written since the output had this size. */
-  byte[] since(int start) {
+  public byte[] since(int start) {
     return Arrays.copyOfRange(out.array(), start, out.size());
   }
 
   /** Takes all that has been written. */
-  ByteBuf drain(ByteBufAllocator allocator) {
+  public ByteBuf drain(ByteBufAllocator allocator) {
     ByteBuf bytes = allocator.ioBuffer(out.size()).writeBytes(out.array(), 0, out.size());
     clear();
     return bytes;
   }
 
-  void clear() {
+  public void clear() {
     if (out.size() > MAX_KEPT_BYTES) {
       out = new ByteWriter(INITIAL_BYTES);
     }
@@ -65,62 +65,62 @@ final class Output {
   }
 
   /** Where the body of a message is written, between {@link #begin} and {@link #end}. */
-  ByteWriter body() {
+  public ByteWriter body() {
     return out;
   }
 
-  Output begin(char type) {
+  public Output begin(char type) {
     out.int8(type);
     messageStart = out.size();
     return int32(0);
   }
 
-  void end() {
+  public void end() {
     setInt32(messageStart, out.size() - messageStart);
   }
 
-  Output int8(int value) {
+  public Output int8(int value) {
     out.int8(value);
     return this;
   }
 
-  Output int16(int value) {
+  public Output int16(int value) {
     out.bigEndian(value, Short.BYTES);
     return this;
   }
 
-  Output int32(int value) {
+  public Output int32(int value) {
     out.bigEndian(value, Integer.BYTES);
     return this;
   }
 
-  void setInt32(int position, int value) {
+  public void setInt32(int position, int value) {
     INTS.set(out.array(), position, value);
   }
 
-  Output raw(byte[] bytes) {
+  public Output raw(byte[] bytes) {
     out.raw(bytes);
     return this;
   }
 
-  Output string(String text) {
+  public Output string(String text) {
     return raw(text.getBytes(StandardCharsets.UTF_8)).int8(0);
   }
 
   /** A message that has no body. */
-  void signal(char type) {
+  public void signal(char type) {
     int8(type).int32(Integer.BYTES);
   }
 
-  void readyForQuery(char status) {
+  public void readyForQuery(char status) {
     int8('Z').int32(Integer.BYTES + 1).int8(status);
   }
 
-  void parameterStatus(String name, String value) {
+  public void parameterStatus(String name, String value) {
     begin('S').string(name).string(value).end();
   }
 
-  void commandComplete(String tag, long count) {
+  public void commandComplete(String tag, long count) {
     if (count >= 0 && count < SELECTED.length && tag.equals("SELECT")) {
       raw(SELECTED[(int) count]);
     } else {
@@ -150,14 +150,14 @@ final class Output {
     int8(0).end();
   }
 
-  void parameterDescription(List<SqlType> types) {
+  public void parameterDescription(List<SqlType> types) {
     begin('t').int16(types.size());
     types.forEach(type -> int32(type.oid()));
     end();
   }
 
   /** A CopyInResponse or CopyOutResponse, for text. */
-  void copyResponse(char type, int columns) {
+  public void copyResponse(char type, int columns) {
     begin(type).int8(0).int16(columns);
     for (int i = 0; i < columns; i++) {
       int16(0);
@@ -165,15 +165,15 @@ final class Output {
     end();
   }
 
-  void error(SqlException error) {
+  public void error(SqlException error) {
     report('E', "ERROR", error);
   }
 
-  void fatal(SqlException error) {
+  public void fatal(SqlException error) {
     report('E', "FATAL", error);
   }
 
-  void warning(SqlException warning) {
+  public void warning(SqlException warning) {
     report('N', "WARNING", warning);
   }
 

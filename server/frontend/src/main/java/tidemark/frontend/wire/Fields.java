@@ -1,4 +1,4 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.wire;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,7 +11,7 @@ import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
 
 /** Reads the fields of a message's body. Anything short or malformed throws 08P01. */
-final class Fields {
+public final class Fields {
   /** PostgreSQL tells names apart by this many bytes at most. */
   private static final int MAX_NAME_BYTES = 63;
 
@@ -25,24 +25,24 @@ final class Fields {
   private final int limit;
   private int position;
 
-  Fields(byte[] body) {
+  public Fields(byte[] body) {
     this(body, 0, body.length);
   }
 
-  Fields(byte[] body, int position, int limit) {
+  public Fields(byte[] body, int position, int limit) {
     this.body = body;
     this.position = position;
     this.limit = limit;
   }
 
   /** The next bytes, as fields of their own. */
-  Fields part(int length) {
+  public Fields part(int length) {
     int start = skip(length);
     return new Fields(body, start, position);
   }
 
   /** Passes over these bytes, if they come next. */
-  boolean skipIf(byte[] expected) {
+  public boolean skipIf(byte[] expected) {
     if (remaining() < expected.length) {
       return false;
     }
@@ -55,27 +55,27 @@ final class Fields {
     return true;
   }
 
-  int int8() {
+  public int int8() {
     return body[skip(1)] & 0xFF;
   }
 
   /** An unsigned 16-bit number. */
-  int count() {
+  public int count() {
     int start = skip(2);
     return (body[start] & 0xFF) << 8 | (body[start + 1] & 0xFF);
   }
 
-  int int32() {
+  public int int32() {
     return (int) INTS.get(body, skip(Integer.BYTES));
   }
 
-  String string() {
+  public String string() {
     int start = position;
     return TextFormat.utf8(body, start, skipString());
   }
 
   /** The name of a statement or a portal, which is mostly empty. */
-  String name() {
+  public String name() {
     int start = position;
     int length = Math.min(skipString(), MAX_NAME_BYTES);
     return length == 0 ? "" : sharedName(start, length);
@@ -117,7 +117,7 @@ final class Fields {
   }
 
   /** Passes over bytes, and gives the position at which they start. */
-  int skip(int length) {
+  public int skip(int length) {
     if (length < 0 || length > remaining()) {
       throw violation("insufficient data left in message");
     }
@@ -125,25 +125,25 @@ final class Fields {
     return position - length;
   }
 
-  void end() {
+  public void end() {
     if (remaining() > 0) {
       throw violation("invalid message format");
     }
   }
 
-  byte[] array() {
+  public byte[] array() {
     return body;
   }
 
-  int position() {
+  public int position() {
     return position;
   }
 
-  int remaining() {
+  public int remaining() {
     return limit - position;
   }
 
-  static SqlException violation(String message) {
+  public static SqlException violation(String message) {
     return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
   }
 }

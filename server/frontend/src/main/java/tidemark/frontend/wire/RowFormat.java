@@ -1,4 +1,4 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.wire;
 
 import java.time.ZoneId;
 import java.util.List;
@@ -13,7 +13,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 
 /** How a result's rows look on the wire. Equal formats give equal bytes for the same rows. */
-final class RowFormat {
+public final class RowFormat {
   /** Results up to this size keep their bytes, so that the next hit is one copy. */
   private static final int MAX_REMEMBERED_BYTES = 64 << 10;
 
@@ -49,12 +49,12 @@ final class RowFormat {
   }
 
   /** A RowDescription, or NoData. */
-  void describe(Output out) {
+  public void describe(Output out) {
     out.raw(description);
   }
 
   /** Writes a whole result, unless it is large enough to need back-pressure. */
-  boolean writeIfSmall(ResultRows result, Output out) {
+  public boolean writeIfSmall(ResultRows result, Output out) {
     byte[] rendered = result.renderedAs(this);
     if (rendered != null) {
       out.raw(rendered);
@@ -74,7 +74,7 @@ final class RowFormat {
   }
 
   /** Writes the next of a result's rows as a DataRow. */
-  void writeRow(ByteReader rows, Output out) {
+  public void writeRow(ByteReader rows, Output out) {
     byte[] row = rows.array();
     int position = rows.skip(rows.varInt());
     out.begin('D').int16(columns.size());
@@ -114,12 +114,12 @@ final class RowFormat {
    * The formats in use, so that each description is encoded once. It is keyed by the identity of a
    * plan's column list, which spares a hit the hashing of every name; a collision only costs time.
    */
-  static final class Recent {
+  public static final class Recent {
     private static final int SLOTS = 4096;
 
     private final @Nullable RowFormat[] slots = new RowFormat[SLOTS];
 
-    RowFormat of(List<ResultColumn> columns, Formats formats, ZoneId zone) {
+    public RowFormat of(List<ResultColumn> columns, Formats formats, ZoneId zone) {
       int hash = System.identityHashCode(columns) + 31 * formats.hashCode() + zone.hashCode();
       int slot = hash & (SLOTS - 1);
       RowFormat format = slots[slot];
