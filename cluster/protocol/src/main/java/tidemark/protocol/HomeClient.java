@@ -1,15 +1,10 @@
 package tidemark.protocol;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
@@ -21,11 +16,12 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.core.Sweeper;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.net.PendingRequest;
+import tidemark.net.PendingRequests;
 import tidemark.origin.Layout;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
@@ -39,7 +35,7 @@ public final class HomeClient {
   /** How long a statement may wait, leaving a margin within the promised five seconds. */
   public static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
-  private static final long SWEEP_NANOS = 20 * Scheduler.MILLIS;
+  private static final long SWEEP_NANOS = PendingRequests.SWEEP_NANOS;
   private static final long RESEND_MARGIN_NANOS = 400 * Scheduler.MILLIS;
 
   /** A link that has been silent for this long, beyond its round trip, is taken to be down. */
@@ -60,29 +56,25 @@ public final class HomeClient {
   private static final int MAX_PENDING = 50_000;
   private static final long MAX_PENDING_BYTES = 256L << 20;
 
-  private static final class Request<T> {
+  private static final class Request<T> extends PendingRequest<T> {
     final int kind;
-    final Supplier<byte[]> message;
-    final Function<ByteReader, T> decoder;
-    final Reply<T> reply;
+    final Consumer<ByteWriter> body;
     byte[] encoded = new byte[0];
     @Nullable Peer target;
     int attempts;
     String lastObjection = "";
-    long deadlineNanos;
     long resendNanos;
 
-    Request(int kind, Supplier<byte[]> message, Function<ByteReader, T> decoder, Reply<T> reply) {
+    Request(int kind, Consumer<ByteWriter> body, Function<ByteReader, T> decoder, Reply<T> reply) {
+      super(decoder, reply);
       this.kind = kind;
-      this.message = message;
-      this.decoder = decoder;
-      this.reply = reply;
+      this.body = body;
     }
 
-    /** Decodes first, so that a malformed reply leaves the request waiting. */
-    Runnable completion(ByteReader in) {
-      T value = decoder.apply(in);
-      return () -> reply.succeed(value);
+    void encode() {
+      ByteWriter out = new ByteWriter(256).int64(id()).int8(kind);
+      body.accept(out);
+      encoded = out.toBytes();
     }
   }
 
@@ -90,15 +82,12 @@ public final class HomeClient {
   private final Network network;
   private final HomeRoute route;
   private final IntSupplier siteSize;
-  private final Map<Long, Request<?>> pending = new LinkedHashMap<>();
+  private final PendingRequests<Request<?>> pending;
   private final Allowance trickle = new Allowance();
   private final Ration ration = new Ration();
   private final Readers readers;
-  private final Sweeper sweeper;
   private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
   private long writesSentNanos;
-  private long pendingBytes;
-  private long nextId;
 
   private String lastLeader = "";
   private @Nullable String obstacle;
@@ -115,8 +104,9 @@ public final class HomeClient {
     this.route = route;
     this.siteSize = siteSize;
     this.readers = new Readers(scheduler, route, network.self().site());
-    // A restarted node must not take a reply that was meant for its former self.
-    this.nextId = random.nextLong();
+    this.pending =
+        new PendingRequests<>(
+            scheduler, random, request -> explained(timeout(request)), this::resendOverdue);
     network.listen(
         Service.HOME_REPLY,
         new Network.Receiver() {
@@ -130,7 +120,6 @@ public final class HomeClient {
             hurry(peer);
           }
         });
-    sweeper = new Sweeper(scheduler, SWEEP_NANOS, this::sweep, pending::isEmpty);
   }
 
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
@@ -265,31 +254,23 @@ public final class HomeClient {
       Function<ByteReader, T> decoder,
       long deadlineNanos,
       Reply<T> reply) {
-    if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES) {
+    if (pending.size() >= MAX_PENDING || pending.bytes() >= MAX_PENDING_BYTES) {
       reply.fail(
           kind != HomeProtocol.WRITE && isLinkDown()
               ? refusal()
               : new SqlException(SqlState.OVERLOADED, "too many requests are waiting for home"));
       return;
     }
-    long id = nextId++;
-    Supplier<byte[]> message =
-        () -> {
-          ByteWriter out = new ByteWriter(256).int64(id).int8(kind);
-          body.accept(out);
-          return out.toBytes();
-        };
-    Request<T> request = new Request<>(kind, message, decoder, reply);
-    request.deadlineNanos = deadlineNanos;
+    Request<T> request = new Request<>(kind, body, decoder, reply);
+    long untilNanos = deadlineNanos;
     if (kind != HomeProtocol.WRITE && isLinkDown() && route.roundTripNanos() > 0) {
       // One try tells whether the link has come back.
-      request.deadlineNanos = Math.min(deadlineNanos, scheduler.nowNanos() + resendDelay(request));
+      untilNanos = Math.min(deadlineNanos, scheduler.nowNanos() + resendDelay(request));
     }
-    if (pending.isEmpty()) {
+    if (pending.size() == 0) {
       lastLeader = route.leader().name();
     }
-    pending.put(id, request);
-    sweeper.wake();
+    pending.add(request, untilNanos);
     maybeSend(request, first);
   }
 
@@ -299,8 +280,8 @@ public final class HomeClient {
       if (request.kind == HomeProtocol.WRITE && (isLinkDown() || route.homeMicros() == 0)) {
         return;
       }
-      request.encoded = request.message.get();
-      pendingBytes += request.encoded.length;
+      request.encode();
+      pending.charge(request, request.encoded.length);
     }
     request.attempts++;
     request.target = target;
@@ -328,19 +309,16 @@ public final class HomeClient {
 
   private void onReply(Peer from, ByteReader in) {
     readers.onReply(from);
-    long id = in.int64();
-    Request<?> request = pending.get(id);
+    Request<?> request = pending.get(in.int64());
     if (request == null) {
       return;
     }
     switch (in.int8()) {
       case HomeProtocol.DONE -> {
-        Runnable completion = request.completion(in);
         obstacle = null;
-        forget(id, request);
-        completion.run();
+        pending.succeed(request, in);
       }
-      case HomeProtocol.FAILED -> onFailure(id, request, SqlException.readFrom(in));
+      case HomeProtocol.FAILED -> onFailure(request, SqlException.readFrom(in));
       case HomeProtocol.ELSEWHERE -> {
         String leader = in.string();
         noteObstacle(in.string());
@@ -348,27 +326,24 @@ public final class HomeClient {
       }
       case HomeProtocol.RUNNING -> {
         request.resendNanos = scheduler.nowNanos() + resendDelay(request);
-        long extendedNanos = scheduler.nowNanos() + Scheduler.SECONDS;
-        request.deadlineNanos = Math.max(request.deadlineNanos, extendedNanos);
+        request.extendTo(scheduler.nowNanos() + Scheduler.SECONDS);
       }
       case HomeProtocol.SHED -> {
         takeGrant(in);
-        forget(id, request);
-        request.reply.fail(overBudget());
+        pending.fail(request, overBudget());
       }
       default -> throw ByteReader.malformed();
     }
   }
 
-  private void onFailure(long id, Request<?> request, SqlException error) {
+  private void onFailure(Request<?> request, SqlException error) {
     // This attempt did nothing, but another copy of it may yet commit. Only an outcome settles it.
     if (request.kind == HomeProtocol.WRITE && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
       request.lastObjection = " (its last answer: " + error.getMessage() + ")";
       request.resendNanos = scheduler.nowNanos() + SWEEP_NANOS * Math.min(request.attempts, 10);
       return;
     }
-    forget(id, request);
-    request.reply.fail(error);
+    pending.fail(request, error);
   }
 
   private void onRedirect(Request<?> request, Peer from, String leader) {
@@ -392,33 +367,26 @@ public final class HomeClient {
       readers.passOver(unreachable);
     }
     long soonNanos = scheduler.nowNanos() + 2 * SWEEP_NANOS;
-    for (Request<?> request : pending.values()) {
+    for (Request<?> request : pending.all()) {
       if (request.target != null && request.target.name().equals(unreachable.name())) {
         request.resendNanos = Math.min(request.resendNanos, soonNanos);
       }
     }
   }
 
-  private void sweep() {
+  private void resendOverdue() {
     long nowNanos = scheduler.nowNanos();
     Peer leader = route.leader();
     boolean newLeader = !leader.name().equals(lastLeader);
     lastLeader = leader.name();
-    List<Runnable> failures = new ArrayList<>();
-    for (Iterator<Request<?>> all = pending.values().iterator(); all.hasNext(); ) {
-      Request<?> request = all.next();
+    for (Request<?> request : pending.all()) {
       Peer target = request.target;
-      if (nowNanos >= request.deadlineNanos) {
-        all.remove();
-        pendingBytes -= request.encoded.length;
-        failures.add(() -> request.reply.fail(explained(timeout(request))));
-      } else if (target == null || (newLeader && !target.name().equals(leader.name()))) {
+      if (target == null || (newLeader && !target.name().equals(leader.name()))) {
         maybeSend(request, leader);
       } else if (nowNanos >= request.resendNanos) {
         resend(request, target, leader);
       }
     }
-    failures.forEach(Runnable::run);
   }
 
   private void resend(Request<?> request, Peer last, Peer leader) {
@@ -439,11 +407,6 @@ public final class HomeClient {
     return request.attempts % 2 == 0
         ? leader
         : replicas.get((replicas.indexOf(leader) + 1 + request.attempts / 2) % replicas.size());
-  }
-
-  private void forget(long id, Request<?> request) {
-    pending.remove(id);
-    pendingBytes -= request.encoded.length;
   }
 
   private static SqlException timeout(Request<?> request) {

@@ -1,8 +1,8 @@
 package tidemark.protocol;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 
@@ -17,31 +17,22 @@ final class Readers {
   private final Scheduler scheduler;
   private final HomeRoute route;
   private final String site;
-  private final Map<Peer, Long> passedOverUntilNanos = new HashMap<>();
-
+  private final ReplicaTurns turns;
   private final Map<String, Long> heardNanos = new HashMap<>();
 
   Readers(Scheduler scheduler, HomeRoute route, String site) {
     this.scheduler = scheduler;
     this.route = route;
     this.site = site;
+    this.turns = new ReplicaTurns(scheduler, route.replicas(), 0);
   }
 
   Peer choose() {
     Peer leader = route.leader();
     // At home a token can arrive before a follower has applied its write.
-    if (leader.site().equals(site)) {
-      return leader;
-    }
-    passedOverUntilNanos.values().removeIf(until -> until <= scheduler.nowNanos());
-    List<Peer> replicas = route.replicas();
-    for (int step = 1; step < replicas.size(); step++) {
-      Peer follower = replicas.get((replicas.indexOf(leader) + step) % replicas.size());
-      if (!passedOverUntilNanos.containsKey(follower)) {
-        return follower;
-      }
-    }
-    return leader;
+    return leader.site().equals(site)
+        ? leader
+        : Objects.requireNonNullElse(turns.after(leader), leader);
   }
 
   void onReply(Peer replica) {
@@ -50,13 +41,11 @@ final class Readers {
 
   boolean isAnswering(Peer replica, long withinNanos) {
     Long heard = heardNanos.get(replica.name());
-    return heard != null
-        && scheduler.nowNanos() - heard < withinNanos
-        && !passedOverUntilNanos.containsKey(replica);
+    return heard != null && scheduler.nowNanos() - heard < withinNanos && !turns.isResting(replica);
   }
 
   /** For a replica that is silent, or too far behind. */
   void passOver(Peer replica) {
-    passedOverUntilNanos.put(replica, scheduler.nowNanos() + PASSED_OVER_NANOS);
+    turns.restFor(replica, PASSED_OVER_NANOS);
   }
 }

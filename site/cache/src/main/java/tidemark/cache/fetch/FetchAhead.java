@@ -15,6 +15,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.origin.Slice;
+import tidemark.protocol.ReplicaTurns;
 import tidemark.rows.HeldRows;
 
 /**

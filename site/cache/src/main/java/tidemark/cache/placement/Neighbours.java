@@ -1,15 +1,12 @@
 package tidemark.cache.placement;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -17,11 +14,12 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.core.Sweeper;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.net.PendingRequest;
+import tidemark.net.PendingRequests;
 
 /**
  * Requests and replies between the caches of a site. A message is its kind, a request id and a
@@ -49,14 +47,17 @@ public final class Neighbours implements Network.Receiver {
   private static final int ANSWER = 0xFE;
   private static final int ERROR = 0xFF;
   private static final int MAX_PENDING = 100_000;
-  private static final long SWEEP_NANOS = 20 * Scheduler.MILLIS;
 
-  private record Pending<T>(
-      Peer peer, long deadlineNanos, Function<ByteReader, T> decoder, Reply<T> reply) {
+  private static final class Request<T> extends PendingRequest<T> {
+    final Peer peer;
 
-    Runnable completion(ByteReader in) {
-      T value = decoder.apply(in);
-      return () -> reply.succeed(value);
+    Request(Peer peer, Function<ByteReader, T> decoder, Reply<T> reply) {
+      super(decoder, reply);
+      this.peer = peer;
+    }
+
+    SqlException unanswered() {
+      return new SqlException(NO_ANSWER, peer.name() + " did not answer");
     }
   }
 
@@ -64,24 +65,15 @@ public final class Neighbours implements Network.Receiver {
   private final Network network;
   private final Placement placement;
   private final Map<Integer, Handler> handlers = new HashMap<>();
-  private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
-  private final Sweeper sweeper;
-  private long nextId;
+  private final PendingRequests<Request<?>> pending;
 
   public Neighbours(
       Scheduler scheduler, Network network, Placement placement, RandomGenerator random) {
     this.scheduler = scheduler;
     this.network = network;
     this.placement = placement;
-    // A restarted node must not take a reply that was meant for its former self.
-    this.nextId = random.nextLong();
+    this.pending = new PendingRequests<>(scheduler, random, Request::unanswered, () -> {});
     network.listen(Service.SITE, this);
-    sweeper =
-        new Sweeper(
-            scheduler,
-            SWEEP_NANOS,
-            () -> abandon(one -> one.deadlineNanos <= scheduler.nowNanos()),
-            pending::isEmpty);
   }
 
   /** How a node that has not yet joined the log declines. Its asker sees {@link #NO_ANSWER}. */
@@ -105,10 +97,9 @@ public final class Neighbours implements Network.Receiver {
       reply.fail(new SqlException(SqlState.OVERLOADED, "too many requests wait for neighbours"));
       return;
     }
-    long id = nextId++;
-    pending.put(id, new Pending<>(peer, scheduler.nowNanos() + timeoutNanos, decoder, reply));
-    sweeper.wake();
-    send(peer, code(ask), id, body);
+    Request<T> request = new Request<>(peer, decoder, reply);
+    pending.add(request, scheduler.nowNanos() + timeoutNanos);
+    send(peer, code(ask), request.id(), body);
   }
 
   @Override
@@ -129,21 +120,18 @@ public final class Neighbours implements Network.Receiver {
       send(from, ERROR, id, notReady()::writeTo);
       return;
     }
-    Pending<?> request = pending.get(id);
+    Request<?> request = pending.get(id);
     if (request == null) {
       return;
     }
     if (kind == ANSWER) {
-      Runnable completion = request.completion(in);
-      pending.remove(id);
-      completion.run();
+      pending.succeed(request, in);
     } else {
       SqlException error = SqlException.readFrom(in);
       if (error.state().equals(NOT_READY)) {
         onUnreachable(from);
       } else {
-        pending.remove(id);
-        request.reply.fail(error);
+        pending.fail(request, error);
       }
     }
   }
@@ -151,21 +139,13 @@ public final class Neighbours implements Network.Receiver {
   @Override
   public void onUnreachable(Peer peer) {
     placement.suspect(peer);
-    abandon(one -> one.peer.name().equals(peer.name()));
+    pending.failAll(one -> one.peer.name().equals(peer.name()), Request::unanswered);
   }
 
   public void onMembers(List<Peer> members) {
     Set<String> live = new HashSet<>();
     members.forEach(member -> live.add(member.name()));
-    abandon(one -> !live.contains(one.peer.name()));
-  }
-
-  private void abandon(Predicate<Pending<?>> isLost) {
-    List<Pending<?>> lost = new ArrayList<>();
-    pending.values().removeIf(one -> isLost.test(one) && lost.add(one));
-    for (Pending<?> one : lost) {
-      one.reply.fail(new SqlException(NO_ANSWER, one.peer.name() + " did not answer"));
-    }
+    pending.failAll(one -> !live.contains(one.peer.name()), Request::unanswered);
   }
 
   private void send(Peer to, int kind, long id, Consumer<ByteWriter> body) {

@@ -1,4 +1,4 @@
-package tidemark.cache.fetch;
+package tidemark.protocol;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
