@@ -78,3 +78,81 @@ the first that broke in each seed.
 No planted bug tries `RECOVERED_WATERMARK`, `ONE_HISTORY` or `WRITES_WAIT_ONLY_FOR_HOME`, and none
 of the three has ever failed, so those checks are the least proven. `confirm-before-durable` is
 caught here without any crash, because the simulator sees the instant at which an entry is durable.
+
+## The session layer, and schemas that change
+
+### The problem
+
+100,000 seeds had passed while a far node with an old schema deleted the wrong rows. There were two
+reasons. Clients handed the backend ready-made calls, so nothing between the socket and the backend
+ran. And a dropped table always came back as it had been, so an old schema was never wrong.
+
+### Design
+
+**Clients speak the protocol, and nothing else.** Calling `Session` directly would have been less
+code, but the look-ahead, the shortcut for prepared reads and `COPY` all live above it. The shipped
+port runs on Netty's embedded channel. That channel runs its pending tasks in the middle of a flush,
+which a real event loop never does, so its tasks and timers go to the simulated node. The old
+clients are gone, and the simulator no longer needs to know what a call looks like.
+
+**One literal, several meanings.** Had a table come back with unrelated types, every old statement
+would just fail. So one column draws its type from a family that shares its literals, and only
+columns of one type change places. The model still holds small numbers; a type says which number it
+makes of a literal.
+
+**A statement is a recipe.** Its meaning depends on its parameters' types, which a client learns only
+from `Describe`. So each statement keeps its two seeds, and is made up again with those types.
+
+**An error must fit a state that the statement may see.** Before, a write's error could come from any
+state since its token, which would have excused every error of an old schema.
+
+### On the code that had the faults
+
+Seeds 1 to 300, with these clients on the product of `ea8e9d5`: 100 failed. That product drew
+transaction ids from the system's randomness, so its seeds need not replay exactly.
+
+| Fault | Seeds, among others | Broke |
+|---|---|---|
+| A noon read as a date, or the reverse, gave the wrong rows; 252 and 269 at `max_staleness = 0` | 66, 252, 269, 271 | `RESULT_MATCHES_LABEL` |
+| A parameter kept its old type, text or integer, and the statement failed | 7, 113, 133, 164 | `ERROR_HAS_CAUSE` |
+| `COPY` committed under an old order or number of columns | 155, 220, 259 | `SERIALIZABLE` |
+| `COPY` failed on an old number of columns, or on a key from the wrong one | 73, 161, 188 | `ERROR_HAS_CAUSE` |
+| A catalog query was answered from an old schema | 5, 22, 37 | `SCHEMA_IS_FRESH` |
+| `22012` or `42P01` from a state that the read may not see | 30, 97 | `ERROR_HAS_CAUSE` |
+| A pipeline outlasted 5 s | 58, 67, 214 | `ANSWER_IN_TIME` |
+
+### What it found in the first fix
+
+| Bug | Broke | Seeds of 1,200 |
+|---|---|---|
+| A read with no token got `22023`: the session had raised its token to a catalog's version, which a restore then lost | `ERROR_HAS_CAUSE` | 9 |
+| A pipelined read's early answer from a new history was accepted after the read before it had raised the token to a lost label | `ONE_HISTORY` | 8 |
+| A whole transaction was split at a statement whose table was missing. The table came back, and the second part got `40001` | `ERROR_HAS_CAUSE` | 3 |
+| A `COPY` that started again on a new schema got its 5 s again | `ANSWER_IN_TIME` | 1 |
+
+And in the fixes of those, again in 1,200 seeds:
+
+| Bug | Broke | Seeds |
+|---|---|---|
+| My advice, to keep the error that split a transaction for its turn, reported it below the token that the first part had raised. The transaction now starts again | `ERROR_HAS_CAUSE` | 14 |
+| A read sent ahead took its token from an earlier one that was then skipped, and got `22023` for it | `ERROR_HAS_CAUSE` | 1 |
+| An early answer from home gave a pipeline its time back, though it had come before the failure in front of it | `ANSWER_IN_TIME` | 1 |
+| A catalog request failed after 4 s unnoticed, because the log had arrived meanwhile, and the next write got 4 s more | `ANSWER_IN_TIME` | 1 |
+
+Three more planted bugs keep these checks proven. Of seeds 1 to 300, `old-schema-trusted` failed about
+90, `frozen-clock-trusted` 18 and `pipeline-wait-restarts` 15.
+
+### Checks that were wrong
+
+- I demanded that `Describe` meet the staleness bound. It is promised never to cross sites unless the
+  token needs it, and an old description costs only a `0A000` at `Execute`.
+- I gave a pipeline a flat 5 s, which no long pipeline can meet, and then one restart for each
+  statement, which a fetched catalog used up. The client cannot see progress either, since answers
+  are held back for the next one. So the deadline watches the backend's replies. A lone statement
+  never gets a restart. With that rule only 1 seed in 300 broke the deadline on the old code, because
+  no fault lasted over 6 s. A site can now be cut for 8 s, and 10 seeds did.
+- I modelled a named statement as PostgreSQL has it, with the types that it was described with. Here
+  its text values are read under the schema that runs it, since a `Parse` on a stale node would
+  otherwise commit `'007'` as 7.
+- A catalog query beside other statements in one `Query` gets `0A000`. Clients here send those by the
+  extended protocol.

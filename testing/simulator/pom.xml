@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-frontend</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-store</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -20,7 +20,9 @@ import tidemark.feed.FeedServer;
 import tidemark.feed.SiteFeed;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
+import tidemark.origin.Backend;
 import tidemark.origin.Database;
+import tidemark.simulator.wire.SimulatedPort;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.rows.Environment;
@@ -182,8 +184,11 @@ final class Cluster {
   private Endpoint startCache(SimNode node) {
     RandomGenerator own = world.newRandom();
     SiteFeed feed = new SiteFeed(node, node, replicas, own, metrics, scenario.feed());
-    return new Endpoint(
-        node, new CacheNode(node, node, feed, own, metrics, scenario.cache()), feed);
+    return serve(node, new CacheNode(node, node, feed, own, metrics, scenario.cache()), feed);
+  }
+
+  private Endpoint serve(SimNode node, Backend backend, @Nullable SiteFeed feed) {
+    return new Endpoint(node, backend, new SimulatedPort(node, backend, world.newRandom()), feed);
   }
 
   private Endpoint startReplica(SimNode node, DatabaseMachine machine) {
@@ -207,7 +212,7 @@ final class Cluster {
     Database watched = new WatchedDatabase(replica, node, onRunning);
     HomeServer server =
         new HomeServer(node, node, watched, metrics, scenario.home(), machine.feed::hurry);
-    return new Endpoint(node, server.backend(replicas, world.newRandom()), null);
+    return serve(node, server.backend(replicas, world.newRandom()), null);
   }
 
   /** Runs tasks in order, each a little late, so that it interleaves with the node's scheduler. */

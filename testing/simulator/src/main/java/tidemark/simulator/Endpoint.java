@@ -3,6 +3,7 @@ package tidemark.simulator;
 import org.jspecify.annotations.Nullable;
 import tidemark.feed.SiteFeed;
 import tidemark.origin.Backend;
+import tidemark.simulator.wire.SimulatedPort;
 import tidemark.testkit.SimNode;
 
 /**
@@ -10,7 +11,7 @@ import tidemark.testkit.SimNode;
  *
  * @param feed null at a database replica
  */
-record Endpoint(SimNode node, Backend backend, @Nullable SiteFeed feed) {
+record Endpoint(SimNode node, Backend backend, SimulatedPort port, @Nullable SiteFeed feed) {
   String name() {
     return node.self().name();
   }

@@ -27,6 +27,8 @@ final class Faults {
     PAUSE_CACHE,
     CUT_CACHE,
     CUT_SITE,
+    /** Outlasts the time in which a pipeline must be answered. */
+    CUT_SITE_FOR_LONG,
     KILL_REPLICA,
     WIPE_REPLICA,
     POWER_LOSS,
@@ -99,7 +101,10 @@ final class Faults {
   private void strike(Kind kind) {
     Peer cache = someCache();
     Peer replica = random.nextInt(3) == 0 ? pick(cluster.replicas()) : cluster.leader();
-    long lastsNanos = random.nextLong(random.nextBoolean() ? SECONDS : 6 * SECONDS);
+    long lastsNanos =
+        kind == Kind.CUT_SITE_FOR_LONG
+            ? 8 * SECONDS
+            : random.nextLong(random.nextBoolean() ? SECONDS : 6 * SECONDS);
     diary.note(
         "fault " + kind,
         () -> "%s or %s, for %d ms".formatted(cache.name(), replica.name(), lastsNanos / MILLIS));
@@ -125,7 +130,7 @@ final class Faults {
       case PAUSE_CACHE -> pause(cache, SimNode::pause);
       case FREEZE_CACHE -> pause(cache, SimNode::freeze);
       case CUT_CACHE -> cut((inside, outside) -> inside.equals(cache) && !outside.equals(cache));
-      case CUT_SITE ->
+      case CUT_SITE, CUT_SITE_FOR_LONG ->
           cut((inside, outside) -> inside.site().equals(site) && !outside.site().equals(site));
       case KILL_REPLICA -> kill(List.of(replica));
       case WIPE_REPLICA -> wipe(replica);

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
-import tidemark.core.SqlException;
 import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
@@ -17,7 +16,7 @@ import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
 import tidemark.origin.History;
 import tidemark.simulator.model.Application;
-import tidemark.simulator.model.Effect;
+import tidemark.simulator.model.Failure;
 import tidemark.simulator.model.State;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
@@ -33,7 +32,6 @@ final class Ledger {
   private final Map<Long, Transaction> byReceipt = new HashMap<>();
   private final TreeMap<Long, State> states = new TreeMap<>(Map.of(0L, State.EMPTY));
   private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
-  private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
   private final List<History.Span> lost = new ArrayList<>();
   private @Nullable Transaction openBare;
   private long transactions;
@@ -77,13 +75,15 @@ final class Ledger {
     return states.floorEntry(ts).getValue();
   }
 
-  long catalogVersionAt(long ts) {
-    return catalogVersions.floorEntry(ts).getValue();
+  State newest() {
+    return at(closedTs);
   }
 
-  /** Every state that the database has been in from a timestamp on. */
-  Collection<State> since(long ts) {
-    return states.tailMap(states.floorKey(ts), true).values();
+  /** Every state that the database has been in during a span of timestamps, both ends included. */
+  Collection<State> between(long fromTs, long throughTs) {
+    return fromTs > throughTs
+        ? List.of()
+        : states.subMap(states.floorKey(fromTs), true, throughTs, true).values();
   }
 
   /** The last commit that was durable by a true time. */
@@ -113,7 +113,6 @@ final class Ledger {
     if (restoredToTs != 0) {
       lost.add(new History.Span(restoredToTs, frame.afterTs() - 1));
       states.put(frame.afterTs(), at(restoredToTs));
-      catalogVersions.put(frame.afterTs(), catalogVersionAt(restoredToTs));
       restoredToTs = 0;
     }
     closedTs = frame.closedTs();
@@ -122,7 +121,7 @@ final class Ledger {
     for (LogRecord record : frame.records()) {
       commits.putIfAbsent(record.commitTs(), null);
       if (record instanceof SchemaChange) {
-        catalogVersions.put(record.commitTs(), record.commitTs());
+        diary.count("schema changes", 1);
       } else if (record instanceof BulkChange) {
         diary.count("bulk changes", 1);
       } else if (record instanceof RowChange change
@@ -147,30 +146,13 @@ final class Ledger {
         () -> transaction + " committed at " + ts + " after " + transaction.failure);
     diary.note("commits", () -> ts + " " + transaction);
     transaction.commitTs = ts;
+    State before = at(ts);
+    Referee.checkSteps(transaction, transaction.earlierReads, before);
     try {
-      State before = at(ts);
-      checkEarlierReads(transaction, before);
-      transaction.effects = run(transaction, before);
-    } catch (SqlException e) {
+      states.put(ts, transaction.run(transaction.steps.size(), before));
+    } catch (Failure e) {
       throw Promise.SERIALIZABLE.broken(transaction + " committed at " + ts + " despite " + e);
     }
-    states.put(ts, transaction.effects.getLast().after());
     commitTsByDurableNanos.put(world.nowNanos(), ts);
-  }
-
-  static List<Effect> run(Transaction transaction, State before) {
-    List<Effect> effects = new ArrayList<>();
-    transaction.steps.forEach(
-        step -> effects.add(step.apply(effects.isEmpty() ? before : effects.getLast().after())));
-    return effects;
-  }
-
-  private static void checkEarlierReads(Transaction transaction, State before) {
-    for (Transaction.EarlierRead read : transaction.earlierReads) {
-      List<List<@Nullable Object>> rows = read.query().apply(before).rows();
-      Promise.SERIALIZABLE.require(
-          read.query().agree(rows, read.rows()),
-          () -> transaction + " committed though " + read + " had become " + rows);
-    }
   }
 }

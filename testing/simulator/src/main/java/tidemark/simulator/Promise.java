@@ -4,12 +4,14 @@ import java.util.function.Supplier;
 
 /** What Tidemark promises, each as the simulator checks it. */
 public enum Promise {
-  /** Rows and catalog are those of the model at the label, a timestamp that home has closed. */
+  /** Rows and columns are those of the model at the label, a timestamp that home has closed. */
   RESULT_MATCHES_LABEL,
   /** A label is at or above the token, and is the pinned snapshot if there is one. */
   LABEL_COVERS_TOKEN,
   /** A label covers every commit that was durable {@code max_staleness} before the read began. */
   STALENESS_BOUND,
+  /** A catalog query covers the token and the staleness bound, and a description the token. */
+  SCHEMA_IS_FRESH,
   /** A cache gives no label below its recovered watermark. */
   RECOVERED_WATERMARK,
   /** A token that a restore has lost is never honoured in the new history. */
@@ -24,9 +26,9 @@ public enum Promise {
   ERROR_MEANS_NOT_COMMITTED,
   /** A transaction saw what it would have seen had it run alone at its commit timestamp. */
   SERIALIZABLE,
-  /** An error is one that the statement, the data or the faults can explain. */
+  /** An error is one that the statement, the faults or a state that it may see can explain. */
   ERROR_HAS_CAUSE,
-  /** A running node answers each request once, within five seconds. */
+  /** A running node answers each pipeline within five seconds. */
   ANSWER_IN_TIME,
   /** After the faults end, every cache takes writes and serves repeated reads in its site. */
   SERVICE_RETURNS;

@@ -1,33 +1,60 @@
 package tidemark.simulator;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.origin.History;
-import tidemark.origin.Read;
-import tidemark.origin.ReadResult;
-import tidemark.origin.WriteOutcome;
 import tidemark.simulator.model.Effect;
+import tidemark.simulator.model.Failure;
 import tidemark.simulator.model.ModelStatement;
+import tidemark.simulator.model.ModelStatement.Kind;
 import tidemark.simulator.model.State;
+import tidemark.simulator.wire.Request.Answer;
+import tidemark.simulator.wire.Request.Form;
+import tidemark.simulator.wire.Request.Named;
+import tidemark.simulator.wire.Request.Refusal;
+import tidemark.simulator.wire.Request.Sent;
 
 /** Holds what clients are told against the {@link Ledger}. */
 final class Referee {
-  /** A read as its client sent it, at a true time. */
-  record Asked(Endpoint endpoint, ModelStatement query, Read read, long beganNanos) {
+  /**
+   * A statement whose turn has come.
+   *
+   * @param request all the statements that came with it, up to one Sync
+   * @param token with what the statements before it have raised it to
+   * @param sentNanos the true time at which the node got it
+   */
+  record Asked(
+      String node,
+      Form form,
+      List<Sent> request,
+      Sent sent,
+      @Nullable Transaction transaction,
+      long token,
+      long stalenessNanos,
+      long sentNanos) {
+    ModelStatement statement() {
+      return sent.statement();
+    }
+
+    long pinnedTs() {
+      return transaction == null ? 0 : transaction.pinnedTs();
+    }
+
     @Override
     public String toString() {
-      return "%s at %s with token %d, pinned %d, staleness %d ms, sent at %.4f"
+      return "%s %s at %s with token %d, pinned %d, staleness %d ms, sent at %.4f"
           .formatted(
-              query,
-              endpoint.name(),
-              read.token(),
-              read.pinnedTs(),
-              read.maxStalenessNanos() / Scheduler.MILLIS,
-              beganNanos / 1e9);
+              form,
+              sent,
+              node,
+              token,
+              pinnedTs(),
+              stalenessNanos / Scheduler.MILLIS,
+              sentNanos / 1e9);
     }
   }
 
@@ -37,50 +64,81 @@ final class Referee {
     this.ledger = ledger;
   }
 
-  void checkResult(Asked asked, ReadResult result) {
-    Read read = asked.read();
-    long label = result.label();
-    Supplier<String> story = () -> asked + " got label " + label + " from " + result.source();
+  /**
+   * @param recoveredTs the node's recovered watermark when it got the read
+   */
+  void checkRead(Asked asked, Answer answer, long recoveredTs) {
+    long label = answer.label();
+    Supplier<String> story = () -> asked + " got label " + label + " from " + answer.source();
     Promise.LABEL_COVERS_TOKEN.require(
-        label >= read.token() && (read.pinnedTs() == 0 || label == read.pinnedTs()), story);
+        label >= asked.token && (asked.pinnedTs() == 0 || label == asked.pinnedTs()), story);
     Promise.STALENESS_BOUND.require(
         label >= dueTs(asked), () -> story.get() + ", below " + dueTs(asked));
-    Promise.RECOVERED_WATERMARK.require(label >= asked.endpoint().recoveredWatermark(), story);
-    History.Span lost = ledger.lostSpan(read.token());
+    Promise.RECOVERED_WATERMARK.require(label >= recoveredTs, story);
+    History.Span lost = ledger.lostSpan(asked.token);
     Promise.ONE_HISTORY.require(lost == null || label <= lost.throughTs(), story);
     Promise.RESULT_MATCHES_LABEL.require(
         label <= ledger.closedTs(), () -> story.get() + ", which is not closed");
-    Promise.RESULT_MATCHES_LABEL.require(
-        result.catalogVersion() == ledger.catalogVersionAt(label),
-        () -> story.get() + " under catalog " + result.catalogVersion());
-    List<List<@Nullable Object>> given = result.rows().decode();
-    List<List<@Nullable Object>> right;
-    try {
-      right = asked.query().apply(ledger.at(label)).rows();
-    } catch (SqlException e) {
-      throw Promise.RESULT_MATCHES_LABEL.broken(story.get() + ", where it fails with " + e);
+    String difference = difference(asked.statement(), ledger.at(label), answer);
+    Promise.RESULT_MATCHES_LABEL.require(difference == null, () -> story.get() + difference);
+  }
+
+  void checkCatalog(Asked asked, Answer answer) {
+    Promise.SCHEMA_IS_FRESH.require(
+        anyAllowed(asked, state -> difference(asked.statement(), state, answer) == null),
+        () -> asked + difference(asked.statement(), ledger.newest(), answer));
+  }
+
+  /**
+   * Describing crosses no sites for freshness, so only the token binds it. A catalog query's own
+   * columns never change.
+   */
+  void checkDescription(Asked asked, Answer answer) {
+    ModelStatement statement = asked.statement();
+    Promise.SCHEMA_IS_FRESH.require(
+        statement.kind() == Kind.CATALOG
+            || ledger.between(asked.token, Long.MAX_VALUE).stream()
+                .anyMatch(
+                    state ->
+                        failure(() -> statement.columns().apply(state)) == null
+                            && statement.columns().apply(state).equals(answer.columns())
+                            && statement.parameterOids(state).equals(answer.parameterOids())),
+        () -> asked + " was described as " + answer.parameterOids() + " " + answer.columns());
+  }
+
+  void checkError(Asked asked, Refusal error) {
+    Transaction transaction = asked.transaction;
+    Supplier<String> story =
+        () -> asked + " failed with " + error + (transaction == null ? "" : " in " + transaction);
+    boolean writes = transaction != null && transaction.writes();
+    if (transaction != null
+        && writes
+        && transaction.commitRequested
+        && error.sqlState().equals("08007")) {
+      return;
     }
-    Promise.RESULT_MATCHES_LABEL.require(
-        asked.query().agree(right, given) && given.size() == result.rows().count(),
-        () -> story.get() + "\n  given " + given + "\n  right " + right);
-  }
-
-  void checkRefusal(Asked asked, SqlException error) {
-    Read read = asked.read();
+    if (transaction != null) {
+      ledger.settle(transaction);
+      transaction.failure = error;
+      Promise.ERROR_MEANS_NOT_COMMITTED.require(
+          transaction.commitTs == 0 || ledger.lostSpan(transaction.commitTs) != null,
+          () -> story.get() + ", but committed at " + transaction.commitTs);
+    }
     boolean explained =
-        switch (error.state()) {
-          case SqlState.READ_REFUSED, SqlState.OVERLOADED -> true;
-          case SqlState.SERIALIZATION_FAILURE -> read.pinnedTs() != 0;
-          case SqlState.INVALID_PARAMETER_VALUE -> isBad(read.token());
-          default ->
-              ledger.since(Math.max(read.token(), dueTs(asked))).stream()
-                  .anyMatch(state -> failsWith(error, () -> asked.query().apply(state)));
+        switch (error.sqlState()) {
+          case "53000" -> true;
+          case "72000" ->
+              !writes
+                  || asked.request.stream().anyMatch(each -> each.statement().kind() == Kind.READ);
+          case "40001" ->
+              transaction != null && (writes ? !transaction.isWhole() : transaction.pinned);
+          case "22023" -> asked.token > ledger.closedTs() || ledger.lostSpan(asked.token) != null;
+          default -> anyAllowed(asked, state -> explains(seenBy(asked, state), asked, error));
         };
-    Promise.ERROR_HAS_CAUSE.require(
-        explained, () -> asked + " failed with " + error.state() + " " + error.getMessage());
+    Promise.ERROR_HAS_CAUSE.require(explained, story);
   }
 
-  /** The transaction's last part succeeded. */
+  /** The transaction's last request succeeded. */
   void checkConfirmation(Transaction transaction, long token, long label) {
     ledger.settle(transaction);
     Promise.LABEL_COVERS_TOKEN.require(
@@ -93,89 +151,142 @@ final class Referee {
         transaction.bare
             && (transaction.commitTs == 0 || ledger.lostSpan(transaction.commitTs) != null)
             && label != transaction.commitTs;
-    List<Effect> effects = changedNothing ? runIdle(transaction, label) : transaction.effects;
+    if (changedNothing) {
+      checkIdle(transaction, label);
+    }
     Promise.CONFIRMED_WRITE_IS_SAVED.require(
         changedNothing || transaction.commitTs == label,
         () -> transaction + " was confirmed at " + label + "; the log has " + transaction.commitTs);
     Promise.SERIALIZABLE.require(
-        effects.size() == transaction.results.size(), () -> transaction + " lacks results");
-    for (int i = 0; i < effects.size(); i++) {
-      checkStep(transaction.steps.get(i), effects.get(i), transaction.results.get(i), label);
-    }
+        transaction.steps.size() == transaction.answers.size(),
+        () -> transaction + " lacks answers");
+    checkSteps(
+        transaction, transaction.steps.size(), ledger.at(changedNothing ? label : label - 1));
   }
 
-  /**
-   * The transaction was given an error that says that it did not commit.
-   *
-   * @param whole whether it was sent in one part with no earlier reads, so that home retries it
-   */
-  void checkFailure(Transaction transaction, long token, boolean whole, SqlException error) {
-    ledger.settle(transaction);
-    transaction.failure = error;
-    Supplier<String> story =
-        () -> transaction + " failed with " + error.state() + " " + error.getMessage();
-    Promise.ERROR_MEANS_NOT_COMMITTED.require(
-        transaction.commitTs == 0 || ledger.lostSpan(transaction.commitTs) != null,
-        () -> story.get() + ", but committed at " + transaction.commitTs);
-    boolean explained =
-        switch (error.state()) {
-          case SqlState.OVERLOADED -> true;
-          case SqlState.SERIALIZATION_FAILURE -> !whole;
-          case SqlState.INVALID_PARAMETER_VALUE -> isBad(token);
-          default ->
-              ledger.since(token).stream()
-                  .anyMatch(state -> failsWith(error, () -> runWithReads(transaction, state)));
-        };
-    Promise.ERROR_HAS_CAUSE.require(explained, story);
+  /** The first steps of a transaction gave what they would have, had it run alone on a state. */
+  static void checkSteps(Transaction transaction, int count, State before) {
+    State state = before;
+    for (int i = 0; i < count; i++) {
+      ModelStatement step = transaction.steps.get(i);
+      String difference = difference(step, state, transaction.answers.get(i));
+      Promise.SERIALIZABLE.require(
+          difference == null,
+          () ->
+              step
+                  + " of transaction "
+                  + transaction.id
+                  + ", committed at "
+                  + transaction.commitTs
+                  + difference);
+      state = step.apply(state).after();
+    }
   }
 
   /** A confirmed write that is not in the log must be one that had nothing to change. */
-  private List<Effect> runIdle(Transaction transaction, long label) {
+  private void checkIdle(Transaction transaction, long label) {
     State state = ledger.at(label);
-    String story = transaction + " was confirmed at " + label + " but is not in the log";
+    Supplier<String> story =
+        () -> transaction + " was confirmed at " + label + " but is not in the log";
     try {
-      List<Effect> effects = Ledger.run(transaction, state);
       Promise.CONFIRMED_WRITE_IS_SAVED.require(
-          label <= ledger.closedTs() && effects.getLast().after().hasSameData(state), () -> story);
-      return effects;
-    } catch (SqlException e) {
-      throw Promise.CONFIRMED_WRITE_IS_SAVED.broken(story + ", and fails with " + e);
+          label <= ledger.closedTs()
+              && transaction.run(transaction.steps.size(), state).hasSameData(state),
+          story);
+    } catch (Failure e) {
+      throw Promise.CONFIRMED_WRITE_IS_SAVED.broken(story.get() + ", and fails with " + e);
     }
   }
 
-  private static void runWithReads(Transaction transaction, State state) {
-    transaction.earlierReads.forEach(read -> read.query().apply(state));
-    Ledger.run(transaction, state);
+  /** Null if the answer is the right one in this state. */
+  private static @Nullable String difference(ModelStatement statement, State state, Answer answer) {
+    Effect effect;
+    try {
+      effect = statement.apply(state);
+    } catch (Failure e) {
+      return ", where it fails with " + e;
+    }
+    boolean same =
+        statement.columns().apply(state).equals(answer.columns())
+            && (effect.rowCount() == Effect.UNCOUNTED || effect.rowCount() == answer.count())
+            && statement.agree(effect.rows(), answer.rows());
+    return same
+        ? null
+        : "\n  given %s %d %s\n  right %s %d %s"
+            .formatted(
+                answer.columns(),
+                answer.count(),
+                answer.rows(),
+                statement.columns().apply(state),
+                effect.rowCount(),
+                effect.rows());
   }
 
-  private static void checkStep(
-      ModelStatement step, Effect effect, WriteOutcome.StepResult result, long label) {
-    List<List<@Nullable Object>> given = result.rows().decode();
-    Promise.SERIALIZABLE.require(
-        (effect.rowCount() == Effect.UNCOUNTED || effect.rowCount() == result.rowCount())
-            && step.agree(effect.rows(), given),
-        () ->
-            "%s, committed at %d\n  given %d %s\n  right %d %s"
-                .formatted(
-                    step, label, result.rowCount(), given, effect.rowCount(), effect.rows()));
+  /** Whether a state that the statement may see passes a test. */
+  private boolean anyAllowed(Asked asked, Predicate<State> test) {
+    if (asked.token > ledger.closedTs()) {
+      return false;
+    }
+    Transaction transaction = asked.transaction;
+    boolean atHome =
+        transaction != null
+            && transaction.steps.stream()
+                .limit(transaction.answers.size() + 1L)
+                .anyMatch(step -> step.kind() == Kind.WRITE);
+    long dueTs =
+        transaction != null && atHome
+            ? ledger.lastCommitBy(transaction.firstWriteNanos)
+            : dueTs(asked);
+    History.Span lost = ledger.lostSpan(asked.token);
+    Collection<State> allowed =
+        ledger.between(
+            Math.max(asked.token, dueTs), lost == null ? Long.MAX_VALUE : lost.throughTs());
+    return allowed.stream().anyMatch(test);
+  }
+
+  /** A state with the changes that the statement's own transaction has made so far. */
+  private static State seenBy(Asked asked, State committed) {
+    Transaction transaction = asked.transaction;
+    try {
+      return transaction == null
+          ? committed
+          : transaction.run(transaction.answers.size(), committed);
+    } catch (Failure _) {
+      // The earlier steps ran on an earlier state, so the transaction could not have committed.
+      return committed;
+    }
+  }
+
+  private static boolean explains(State state, Asked asked, Refusal error) {
+    ModelStatement statement = asked.statement();
+    Named named = asked.sent.named();
+    if (named != null
+        && asked.form == Form.BINARY_PARAMETERS
+        && error.sqlState().equals("0A000")
+        && !named.parameterOids().equals(statement.parameterOids(state))) {
+      return true;
+    }
+    Failure unfit = failure(() -> statement.columns().apply(state));
+    if (unfit != null || asked.form == Form.PREPARE) {
+      return unfit != null && unfit.allows(error.sqlState());
+    }
+    if (named != null && !named.columns().equals(statement.columns().apply(state))) {
+      return error.sqlState().equals("0A000");
+    }
+    Failure failure = failure(() -> statement.apply(state));
+    return failure != null && failure.allows(error.sqlState());
   }
 
   private long dueTs(Asked asked) {
-    return asked.read().pinnedTs() != 0
-        ? 0
-        : ledger.lastCommitBy(asked.beganNanos() - asked.read().maxStalenessNanos());
+    return asked.pinnedTs() != 0 ? 0 : ledger.lastCommitBy(asked.sentNanos - asked.stalenessNanos);
   }
 
-  private boolean isBad(long token) {
-    return token > ledger.closedTs() || ledger.lostSpan(token) != null;
-  }
-
-  private static boolean failsWith(SqlException error, Runnable statement) {
+  private static @Nullable Failure failure(Supplier<?> attempt) {
     try {
-      statement.run();
-      return false;
-    } catch (SqlException e) {
-      return e.state().equals(error.state());
+      var _ = attempt.get();
+      return null;
+    } catch (Failure e) {
+      return e;
     }
   }
 }

@@ -9,14 +9,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import tidemark.core.Reply;
 import tidemark.net.Peer;
-import tidemark.origin.Read;
-import tidemark.origin.ReadResult;
-import tidemark.origin.Write;
-import tidemark.results.Source;
 import tidemark.simulator.model.Application;
 import tidemark.simulator.model.ModelStatement;
+import tidemark.simulator.wire.Request.Answer;
 import tidemark.testkit.World;
 
 /**
@@ -44,7 +40,8 @@ public final class Simulation {
   private final Diary diary;
   private final Ledger ledger;
   private final Cluster cluster;
-  private final Calls calls;
+  private final Deadlines deadlines;
+  private final Driver.Context context;
   private final Application application;
   private int outstanding;
 
@@ -54,8 +51,10 @@ public final class Simulation {
     diary = new Diary(world);
     diary.note("runs", scenario::toString);
     ledger = new Ledger(world, diary);
-    calls = new Calls(world, ledger, diary);
-    cluster = new Cluster(world, scenario, ledger, diary, calls::onRunningAtHome);
+    deadlines = new Deadlines(world);
+    RandomGenerator random = world.newRandom();
+    context = new Driver.Context(world, ledger, deadlines, diary, random, random.nextLong());
+    cluster = new Cluster(world, scenario, ledger, diary, deadlines::onRunningAtHome);
     application = new Application(world.newRandom());
   }
 
@@ -71,7 +70,7 @@ public final class Simulation {
 
   private Map<String, Long> run() {
     Faults faults = new Faults(world, scenario, cluster, diary);
-    Clients clients = new Clients(world, scenario, cluster, ledger, calls, application);
+    Clients clients = new Clients(context, scenario, cluster, application);
     application.setUp().forEach(this::define);
     clients.start();
     world.runFor(SECONDS);
@@ -86,7 +85,7 @@ public final class Simulation {
           cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
     }
     Promise.ANSWER_IN_TIME.require(
-        world.runUntil(calls::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
+        world.runUntil(deadlines::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
     checkService();
     checkWritesWithoutCaches();
     diary.count("events", world.eventCount());
@@ -97,22 +96,22 @@ public final class Simulation {
 
   private void define(ModelStatement statement) {
     Transaction transaction = Objects.requireNonNull(ledger.beginBare());
-    transaction.steps.add(statement);
-    write(cluster.endpoint(cluster.leader()), transaction, _ -> {});
+    Driver driver = connect(cluster.endpoint(cluster.leader()), 0);
+    succeed(driver.add(List.of(statement), transaction, true), _ -> {});
     await();
   }
 
   private void checkService() {
     Endpoint leader = cluster.endpoint(cluster.leader());
-    for (ModelStatement create : application.createMissing(ledger.at(ledger.closedTs()))) {
-      write(leader, withReceipt(create), _ -> {});
+    for (ModelStatement create : application.createMissing(ledger.newest())) {
+      write(leader, create);
       await();
     }
     for (ModelStatement query : application.readEverything()) {
       read(leader, query, ledger.closedTs(), _ -> {});
     }
     for (Peer cache : cluster.caches()) {
-      write(cluster.endpoint(cache), withReceipt(application.touch()), _ -> {});
+      write(cluster.endpoint(cache), application.touch());
     }
     await();
     ModelStatement query = application.pointQuery();
@@ -123,7 +122,7 @@ public final class Simulation {
 
   private void checkWritesWithoutCaches() {
     cluster.caches().forEach(cache -> cluster.endpoint(cache).node().pause());
-    write(cluster.endpoint(cluster.leader()), withReceipt(application.touch()), _ -> {});
+    write(cluster.endpoint(cluster.leader()), application.touch());
     Promise.WRITES_WAIT_ONLY_FOR_HOME.require(
         world.runUntil(() -> outstanding == 0, COMMIT_NANOS), () -> "a write at home is held up");
   }
@@ -134,7 +133,7 @@ public final class Simulation {
         query,
         token,
         result -> {
-          if (result.source() == Source.HOME && scenario.cache().memoryBytes() >= ROOM_FOR_A_ROW) {
+          if (result.source().equals("home") && scenario.cache().memoryBytes() >= ROOM_FOR_A_ROW) {
             Promise.SERVICE_RETURNS.require(
                 attempt < READS_TO_WARM, () -> endpoint.name() + " still forwards " + query);
             outstanding++;
@@ -148,33 +147,30 @@ public final class Simulation {
         });
   }
 
-  private Transaction withReceipt(ModelStatement statement) {
+  private void write(Endpoint endpoint, ModelStatement statement) {
     Transaction transaction = ledger.begin();
-    transaction.steps.addAll(List.of(statement, Application.receipt(transaction.id)));
-    return transaction;
+    List<ModelStatement> steps = List.of(statement, Application.receipt(transaction.id));
+    succeed(connect(endpoint, 0).add(steps, transaction, true), _ -> {});
   }
 
-  private void write(Endpoint endpoint, Transaction transaction, Consumer<Long> then) {
-    List<Integer> onePart = List.of(transaction.steps.size());
-    calls.write(endpoint, transaction, 0, onePart, Write.Ending.COMMIT, succeed(endpoint, then));
+  private void read(Endpoint endpoint, ModelStatement query, long token, Consumer<Answer> then) {
+    succeed(connect(endpoint, token).read(List.of(query)), then);
   }
 
-  private void read(
-      Endpoint endpoint, ModelStatement query, long token, Consumer<ReadResult> then) {
-    Read read = new Read(query.call(), token, Read.MAX_STALENESS_NANOS, 0);
-    calls.read(endpoint, query, read, succeed(endpoint, then));
+  private Driver connect(Endpoint endpoint, long token) {
+    return new Driver(context, endpoint, false).begin(token, Clients.MAX_STALENESS_MILLIS);
   }
 
-  /** A reply that must be a success, as there are no faults. */
-  private <T> Reply<T> succeed(Endpoint endpoint, Consumer<T> then) {
+  /** Sends a request that must succeed, as there are no faults. */
+  private void succeed(Driver driver, Consumer<Answer> then) {
     outstanding++;
-    return Reply.of(
-        value -> {
+    driver.send(
+        outcome -> {
+          Promise.SERVICE_RETURNS.require(
+              outcome.error() == null,
+              () -> driver.endpoint.name() + " fails with " + outcome.error());
           outstanding--;
-          then.accept(value);
-        },
-        error -> {
-          throw Promise.SERVICE_RETURNS.broken(endpoint.name() + " fails with " + error);
+          then.accept(Objects.requireNonNull(outcome.answer()));
         });
   }
 

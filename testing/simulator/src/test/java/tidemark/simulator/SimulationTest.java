@@ -31,11 +31,21 @@ class SimulationTest {
             "elections",
             "restores",
             "snapshots installed",
-            "reads from NODE",
-            "reads from SITE",
-            "reads from HOME",
+            "reads from node",
+            "reads from site",
+            "reads from home",
             "reads failed with 72000",
             "reads failed with 22023",
+            "reads failed with 22012",
+            "reads failed with 42P01",
+            "reads failed with 0A000",
+            "schema changes",
+            "pipelines",
+            "copies",
+            "catalog queries",
+            "answers by name",
+            "answers to SIMPLE",
+            "answers to BINARY_PARAMETERS",
             "writes confirmed",
             "writes failed with 40001",
             "writes failed with 08007",
@@ -45,7 +55,7 @@ class SimulationTest {
             "tidemark_rejoins_total")) {
       assertTrue(totals.getOrDefault(what, 0L) >= 10, what + " in " + totals);
     }
-    assertTrue(totals.get("reads from NODE") > 5 * totals.get("reads failed with 72000"));
+    assertTrue(totals.get("reads from node") > 5 * totals.get("reads failed with 72000"));
   }
 
   static LongStream someSeeds() {
@@ -60,6 +70,6 @@ class SimulationTest {
 
   @Test
   void sitesDeepEnoughToHaveInnerNodesKeepThePromises() {
-    assertTrue(Simulation.run(1, 15).get("reads from SITE") > 0);
+    assertTrue(Simulation.run(1, 15).get("reads from site") > 0);
   }
 }

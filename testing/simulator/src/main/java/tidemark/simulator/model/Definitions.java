@@ -1,13 +1,17 @@
 package tidemark.simulator.model;
 
+import static tidemark.simulator.model.TableShape.COLUMNS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.simulator.model.ModelStatement.Kind;
 import tidemark.simulator.model.State.Contents;
 
-/** Makes up statements that change the schema. */
+/** Makes up statements that change the schema, or ask about it. */
 final class Definitions {
   private static final List<String> INDEXES = List.of("ref", "ref, a", "a", "b, s", "s", "k, b");
 
@@ -22,15 +26,20 @@ final class Definitions {
               state -> state);
       case 5, 6 -> addColumn(table, serial);
       case 7 -> of("TRUNCATE " + table.name(), state -> state.withRows(table, List.of()));
-      default -> of("DROP TABLE IF EXISTS " + table.name(), state -> state.with(table, null));
+      default -> drop(table);
     };
   }
 
-  static ModelStatement create(TableShape table) {
+  static ModelStatement drop(TableShape table) {
+    return of("DROP TABLE IF EXISTS " + table.name(), state -> state.with(table, null));
+  }
+
+  static ModelStatement create(TableShape table, RandomGenerator random) {
+    Layout layout = Layout.any(table, random);
     return of(
-        table.createSql(),
+        table.createSql(layout),
         state ->
-            state.has(table) ? state : state.with(table, new Contents(new TreeMap<>(), List.of())));
+            state.has(table) ? state : state.with(table, new Contents(new TreeMap<>(), layout)));
   }
 
   static ModelStatement createIndex(TableShape table, RandomGenerator random) {
@@ -42,20 +51,38 @@ final class Definitions {
   }
 
   static ModelStatement of(String sql, UnaryOperator<State> meaning) {
-    return new ModelStatement(
-        sql,
-        List.of(List.of()),
-        false,
-        state -> new Effect(meaning.apply(state), Effect.UNCOUNTED, List.of()));
+    return ModelStatement.plain(Kind.WRITE, sql, meaning);
+  }
+
+  static ModelStatement listColumns(TableShape table, Draft draft) {
+    int text = ValueType.TEXT.oid;
+    return draft.finish(
+        Kind.CATALOG,
+        "SELECT column_name::text, data_type::text FROM information_schema.columns"
+            + " WHERE table_name = '%s' ORDER BY ordinal_position".formatted(table.name()),
+        true,
+        _ -> List.of(new Column("column_name", text), new Column("data_type", text)),
+        state -> {
+          List<List<@Nullable String>> rows = new ArrayList<>();
+          if (state.has(table)) {
+            Layout layout = state.of(table).layout();
+            layout
+                .order()
+                .forEach(at -> rows.add(List.of(COLUMNS.get(at), state.type(table, at).sql)));
+            layout.added().forEach(name -> rows.add(List.of(name, ValueType.INTEGER.sql)));
+          }
+          return new Effect(state, rows.size(), rows);
+        });
   }
 
   private static ModelStatement addColumn(TableShape table, long serial) {
     return of(
-        "ALTER TABLE %s ADD COLUMN c%d integer DEFAULT %d".formatted(table.name(), serial, serial),
+        "ALTER TABLE %s ADD COLUMN c%d integer DEFAULT %d"
+            .formatted(table.name(), serial, Layout.ADDED_VALUE),
         state -> {
-          List<Long> defaults = new ArrayList<>(state.of(table).addedDefaults());
-          defaults.add(serial);
-          return state.with(table, new Contents(state.of(table).rows(), defaults));
+          Contents contents = state.of(table);
+          return state.with(
+              table, new Contents(contents.rows(), contents.layout().with("c" + serial)));
         });
   }
 }

@@ -3,53 +3,91 @@ package tidemark.simulator.model;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Rows;
-import tidemark.origin.Write;
-import tidemark.sql.Call;
-import tidemark.sql.Shape;
 
 /**
  * A statement both as SQL and as plain Java over a {@link State}. The two share no code, so the
  * product's planner and executor are checked too.
  *
- * @param arguments one row of them for each time that it runs
- * @param meaning throws {@code SqlException} where the statement must fail
+ * @param columns throws {@link Failure} where the statement does not fit the schema
+ * @param meaning throws {@link Failure} where it does not fit the data
+ * @param typing gives the same statement with parameters of these types; null if it has no use for
+ *     being prepared
+ * @param copyData what follows a {@code COPY}
  */
 public record ModelStatement(
+    Kind kind,
     String sql,
-    List<List<@Nullable Object>> arguments,
+    List<Parameter> parameters,
     boolean ordered,
-    Function<State, Effect> meaning) {
+    Function<State, List<Column>> columns,
+    Function<State, Effect> meaning,
+    @Nullable Function<List<Integer>, ModelStatement> typing,
+    @Nullable String copyData) {
 
-  public Call call() {
-    return new Call(new Shape(sql, List.of()), encode(arguments.getFirst()), "UTC", 0);
+  /** What a statement touches. */
+  public enum Kind {
+    READ,
+    /** A read of the system catalogs, which has no label. */
+    CATALOG,
+    WRITE,
+    /** Only the session: {@code BEGIN}, {@code SET} and the like. */
+    CONTROL
   }
 
-  public Write.Step step() {
-    return new Write.Step(call(), arguments.stream().skip(1).map(ModelStatement::encode).toList());
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$(\\d+)");
+
+  public static ModelStatement control(String sql) {
+    return plain(Kind.CONTROL, sql, state -> state);
+  }
+
+  static ModelStatement plain(Kind kind, String sql, UnaryOperator<State> meaning) {
+    return new ModelStatement(
+        kind,
+        sql,
+        List.of(),
+        false,
+        _ -> List.of(),
+        state -> new Effect(meaning.apply(state), Effect.UNCOUNTED, List.of()),
+        null,
+        null);
   }
 
   public Effect apply(State state) {
+    var _ = columns.apply(state);
     return meaning.apply(state);
   }
 
+  /** The types that its parameters would be given under a schema. */
+  public List<Integer> parameterOids(State state) {
+    return parameters.stream().map(each -> each.inferred.apply(state).oid).toList();
+  }
+
+  /** Types that a client has declared, or been told, stay as they are when the schema changes. */
+  public ModelStatement typedAs(List<Integer> oids) {
+    return typing == null ? this : typing.apply(oids);
+  }
+
+  public String sqlWithLiterals() {
+    return PLACEHOLDER
+        .matcher(sql)
+        .replaceAll(match -> parameters.get(Integer.parseInt(match.group(1)) - 1).sqlLiteral());
+  }
+
   /** Whether two results are the same, in order if the statement has one. */
-  public boolean agree(List<List<@Nullable Object>> some, List<List<@Nullable Object>> others) {
+  public boolean agree(List<List<@Nullable String>> some, List<List<@Nullable String>> others) {
     return ordered ? some.equals(others) : tally(some).equals(tally(others));
   }
 
   @Override
   public String toString() {
-    return sql + " " + (arguments.size() == 1 ? arguments.getFirst() : arguments);
+    return sql + " " + (copyData == null ? parameters : copyData.lines().toList());
   }
 
-  private static Map<List<@Nullable Object>, Long> tally(List<List<@Nullable Object>> rows) {
+  private static Map<List<@Nullable String>, Long> tally(List<List<@Nullable String>> rows) {
     return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
-  }
-
-  private static byte[] encode(List<@Nullable Object> values) {
-    return Rows.encode(values.toArray());
   }
 }

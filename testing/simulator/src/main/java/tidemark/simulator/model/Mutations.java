@@ -1,5 +1,6 @@
 package tidemark.simulator.model;
 
+import static java.util.stream.Collectors.joining;
 import static tidemark.simulator.model.TableShape.A;
 import static tidemark.simulator.model.TableShape.B;
 import static tidemark.simulator.model.TableShape.COLUMNS;
@@ -15,12 +16,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.SqlException;
 import tidemark.simulator.model.Draft.Condition;
+import tidemark.simulator.model.Draft.Operand;
+import tidemark.simulator.model.ModelStatement.Kind;
 
 /** Makes up statements that change rows. */
 final class Mutations {
@@ -32,7 +38,11 @@ final class Mutations {
   }
 
   private record Assignment(
-      String sql, int column, Function<@Nullable Long[], @Nullable Long> value) {}
+      String sql, int column, BiFunction<State, @Nullable Long[], @Nullable Long> value) {}
+
+  private static final String COLUMN_LIST = " (" + String.join(", ", COLUMNS) + ")";
+  private static final List<Column> RETURNED =
+      List.of(new Column("a", ValueType.INTEGER.oid), new Column("b", ValueType.INTEGER.oid));
 
   private Mutations() {}
 
@@ -59,34 +69,114 @@ final class Mutations {
     return update(table, draft.point(table, ""), rotate(draft), draft);
   }
 
-  /** Several rows go as several runs of one statement, as {@code COPY} sends them. */
+  /** One that names no columns fills them in the order in which the table has them. */
   private static ModelStatement insert(
       TableShape table, Draft draft, int rowCount, OnConflict onConflict) {
-    List<@Nullable Long[]> fresh = new ArrayList<>();
-    List<List<@Nullable Object>> arguments = new ArrayList<>();
+    boolean positional = draft.shape.nextInt(3) == 0;
+    List<List<Operand>> fresh = new ArrayList<>();
+    StringJoiner values = new StringJoiner(", ");
     for (int i = 0; i < rowCount; i++) {
-      @Nullable Long[] row = new Long[WIDTH];
-      List<@Nullable Object> values = new ArrayList<>();
+      @Nullable Long[] row = someRow(table, draft.values, positional, rowCount > 1);
+      List<Operand> operands = new ArrayList<>();
       for (int column = 0; column < WIDTH; column++) {
-        row[column] = column == U && rowCount > 1 ? null : table.someCell(column, draft.values);
-        values.add(table.type(column).value(row[column]));
+        operands.add(draft.assigned(table, column, row[column]));
       }
-      fresh.add(row);
-      arguments.add(values);
+      fresh.add(operands);
+      values.add(operands.stream().map(Operand::sql).collect(joining(", ", "(", ")")));
     }
     String sql =
-        "INSERT INTO %s (%s) VALUES ($1, $2, $3, $4, $5, $6, $7)%s"
+        "INSERT INTO %s%s VALUES %s%s"
             .formatted(
-                table.name(),
-                String.join(", ", COLUMNS),
+                draft.name(table),
+                positional ? "" : COLUMN_LIST,
+                values,
                 switch (onConflict) {
                   case FAIL -> "";
                   case SKIP -> " ON CONFLICT (" + table.keySql() + ") DO NOTHING";
                   case UPDATE ->
                       " ON CONFLICT (" + table.keySql() + ") DO UPDATE SET a = excluded.a";
                 });
+    return draft.finish(
+        Kind.WRITE,
+        sql,
+        false,
+        _ -> List.of(),
+        state -> {
+          List<@Nullable Long[]> rows = new ArrayList<>();
+          for (List<Operand> operands : fresh) {
+            rows.add(placed(state, table, positional, at -> operands.get(at).value().apply(state)));
+          }
+          return inserted(state, table, rows, onConflict);
+        });
+  }
+
+  /** Has as many fields as the table has in a state, and mostly keys that are free there. */
+  static ModelStatement copy(TableShape table, RandomGenerator random, State seen) {
+    boolean positional = random.nextInt(4) != 0;
+    List<String> added =
+        positional && seen.has(table) ? seen.of(table).layout().addedValues() : List.of();
+    List<@Nullable Long[]> fresh = new ArrayList<>();
+    StringBuilder data = new StringBuilder();
+    for (int tries = random.nextInt(1, 8); tries > 0; tries--) {
+      @Nullable Long[] row = someRow(table, random, positional, true);
+      boolean taken =
+          seen.has(table)
+              && seen.of(table)
+                  .rows()
+                  .containsKey(table.key(placed(seen, table, positional, at -> row[at])));
+      if (!taken || (tries == 1 && fresh.isEmpty())) {
+        fresh.add(row);
+        StringJoiner line = new StringJoiner("\t", "", "\n");
+        for (int column = 0; column < WIDTH; column++) {
+          Long cell = row[column];
+          line.add(cell == null ? "\\N" : table.spelling(column).literal(cell));
+        }
+        added.forEach(line::add);
+        data.append(line);
+      }
+    }
+    Function<State, Effect> meaning =
+        state -> {
+          if (positional && state.of(table).layout().added().size() != added.size()) {
+            throw new Failure("22P04");
+          }
+          List<@Nullable Long[]> rows = new ArrayList<>();
+          for (@Nullable Long[] row : fresh) {
+            rows.add(
+                placed(
+                    state,
+                    table,
+                    positional,
+                    at -> row[at] == null ? null : state.type(table, at).read(row[at])));
+          }
+          return inserted(state, table, rows, OnConflict.FAIL);
+        };
+    String sql = "COPY " + table.name() + (positional ? "" : COLUMN_LIST) + " FROM STDIN";
     return new ModelStatement(
-        sql, arguments, false, state -> inserted(state, table, fresh, onConflict));
+        Kind.WRITE, sql, List.of(), false, _ -> List.of(), meaning, null, data.toString());
+  }
+
+  /** Cells that go by position are not null where they might land in a column that forbids it. */
+  private static @Nullable Long[] someRow(
+      TableShape table, RandomGenerator random, boolean positional, boolean oneOfMany) {
+    @Nullable Long[] row = new Long[WIDTH];
+    for (int column = 0; column < WIDTH; column++) {
+      if (positional && column < S) {
+        row[column] = table.someValue(column, random);
+      } else if (column != U || !oneOfMany) {
+        row[column] = table.someCell(column, random);
+      }
+    }
+    return row;
+  }
+
+  private static @Nullable Long[] placed(
+      State state, TableShape table, boolean positional, IntFunction<@Nullable Long> fields) {
+    @Nullable Long[] row = new Long[WIDTH];
+    for (int at = 0; at < WIDTH; at++) {
+      row[positional ? state.of(table).layout().order().get(at) : at] = fields.apply(at);
+    }
+    return row;
   }
 
   private static Effect inserted(
@@ -96,7 +186,7 @@ final class Mutations {
     for (@Nullable Long[] row : fresh) {
       @Nullable Long[] taken = rows.putIfAbsent(table.key(row), row);
       if (taken != null && onConflict == OnConflict.FAIL) {
-        throw new SqlException("23505", "duplicate key in " + table.name());
+        throw new Failure("23505");
       }
       if (taken != null && onConflict == OnConflict.UPDATE) {
         rows.put(table.key(row), with(taken, A, row[A]));
@@ -107,34 +197,38 @@ final class Mutations {
   }
 
   private static ModelStatement delete(TableShape table, Condition where, Draft draft) {
-    return rewrite(table, "DELETE FROM " + table.name(), where, null, draft);
+    return rewrite(table, "DELETE FROM " + draft.name(table), where, null, draft);
   }
 
   private static ModelStatement update(
       TableShape table, Condition where, Assignment set, Draft draft) {
-    String sql = "UPDATE " + table.name() + " SET " + set.sql;
-    return rewrite(table, sql, where, row -> with(row, set.column, set.value.apply(row)), draft);
+    String sql = "UPDATE " + draft.name(table) + " SET " + set.sql;
+    return rewrite(table, sql, where, set, draft);
   }
 
   /** A null change deletes. */
   private static ModelStatement rewrite(
-      TableShape table,
-      String sql,
-      Condition where,
-      @Nullable UnaryOperator<@Nullable Long[]> change,
-      Draft draft) {
+      TableShape table, String sql, Condition where, @Nullable Assignment change, Draft draft) {
     boolean returning = draft.shape.nextInt(5) == 0;
     return draft.finish(
+        Kind.WRITE,
         sql + " WHERE " + where.sql() + (returning ? " RETURNING a, b" : ""),
         false,
+        _ -> returning ? RETURNED : List.of(),
         state -> {
+          Predicate<@Nullable Long[]> holds = where.in(state);
           List<@Nullable Long[]> kept = new ArrayList<>();
-          List<List<@Nullable Object>> touched = new ArrayList<>();
+          List<List<@Nullable String>> touched = new ArrayList<>();
           for (@Nullable Long[] row : state.of(table).rows().values()) {
-            boolean matches = where.holds().test(row);
-            @Nullable Long[] after = matches && change != null ? change.apply(row) : row;
+            boolean matches = holds.test(row);
+            @Nullable Long[] after =
+                matches && change != null
+                    ? with(row, change.column, change.value.apply(state, row))
+                    : row;
             if (matches) {
-              touched.add(Arrays.<@Nullable Object>asList(after[A], after[B]));
+              touched.add(
+                  Arrays.<@Nullable String>asList(
+                      Objects.toString(after[A], null), Objects.toString(after[B], null)));
             }
             if (!matches || change != null) {
               kept.add(after);
@@ -148,24 +242,24 @@ final class Mutations {
   private static Assignment assignment(TableShape table, Draft draft) {
     return switch (draft.shape.nextInt(4)) {
       case 0 -> rotate(draft);
-      case 1 -> new Assignment("a = 7 - a", A, row -> row[A] == null ? null : 7 - row[A]);
-      default -> constant(table, draft, REF, A, S);
+      case 1 -> new Assignment("a = 7 - a", A, (_, row) -> row[A] == null ? null : 7 - row[A]);
+      default -> constant(table, draft, REF, A, S, S);
     };
   }
 
   private static Assignment rotate(Draft draft) {
     long step = draft.values.nextInt(1, SPREAD);
     return new Assignment(
-        "b = (b + " + draft.parameter(ValueType.INTEGER, step) + ") % " + SPREAD,
+        "b = (b + " + draft.integer(step) + ") % " + SPREAD,
         B,
-        row -> (Objects.requireNonNull(row[B]) + step) % SPREAD);
+        (_, row) -> (Objects.requireNonNull(row[B]) + step) % SPREAD);
   }
 
   private static Assignment constant(TableShape table, Draft draft, Integer... columns) {
     int column = draft.choose(List.of(columns));
-    Long value = table.someCell(column, draft.values);
-    String sql = COLUMNS.get(column) + " = " + draft.parameter(table.type(column), value);
-    return new Assignment(sql, column, _ -> value);
+    Operand operand = draft.assigned(table, column, table.someCell(column, draft.values));
+    String sql = COLUMNS.get(column) + " = " + operand.sql();
+    return new Assignment(sql, column, (state, _) -> operand.value().apply(state));
   }
 
   private static @Nullable Long[] with(@Nullable Long[] row, int column, @Nullable Long value) {

@@ -10,20 +10,20 @@ import static tidemark.simulator.model.TableShape.WIDTH;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.simulator.model.Draft.Condition;
+import tidemark.simulator.model.ModelStatement.Kind;
 
 /** Makes up queries: one table or a join, then a projection, a top-N or an aggregate. */
 final class Queries {
@@ -38,14 +38,26 @@ final class Queries {
       return columns.stream().map(this::name).collect(Collectors.joining(", "));
     }
 
-    List<@Nullable Object> values(@Nullable Long[] row, List<Integer> columns) {
-      List<@Nullable Object> values = new ArrayList<>();
-      columns.forEach(at -> values.add(tables.get(at / WIDTH).type(at % WIDTH).value(row[at])));
+    ValueType type(State state, int column) {
+      return state.type(tables.get(column / WIDTH), column % WIDTH);
+    }
+
+    List<Column> describe(State state, List<Integer> columns) {
+      List<Column> described = new ArrayList<>();
+      columns.forEach(
+          at -> described.add(new Column(COLUMNS.get(at % WIDTH), type(state, at).oid)));
+      return described;
+    }
+
+    List<@Nullable String> values(State state, @Nullable Long[] row, List<Integer> columns) {
+      List<@Nullable String> values = new ArrayList<>();
+      for (int column : columns) {
+        Long cell = row[column];
+        values.add(cell == null ? null : type(state, column).text(cell));
+      }
       return values;
     }
   }
-
-  private static final List<Integer> ALL_COLUMNS = IntStream.range(0, WIDTH).boxed().toList();
 
   private Queries() {}
 
@@ -55,33 +67,38 @@ final class Queries {
         switch (draft.shape.nextInt(10)) {
           case 0, 1, 2 -> join(draft, first, draft.choose(tables));
           case 3 -> semiJoin(draft, first, draft.choose(tables));
-          default -> from(first, draft.where(first, "x."));
+          default -> from(draft, first, draft.where(first, "x."));
         };
-    return switch (draft.shape.nextInt(7)) {
+    return switch (draft.shape.nextInt(8)) {
       case 0 -> from.tables.size() == 1 ? star(draft, from) : project(draft, from);
       case 1, 2 -> project(draft, from);
       case 3, 4 -> top(draft, from);
+      case 5 -> share(draft, from);
       default -> aggregate(draft, from);
     };
   }
 
   static ModelStatement point(TableShape table, Draft draft) {
-    return star(draft, from(table, draft.point(table, "x.")));
+    return star(draft, from(draft, table, draft.point(table, "x.")));
   }
 
   static ModelStatement everything(TableShape table, Draft draft) {
-    return star(draft, from(table, new Condition("true", _ -> true)));
+    return star(draft, from(draft, table, Condition.TRUE));
   }
 
-  private static From from(TableShape table, Condition where) {
+  private static From from(Draft draft, TableShape table, Condition where) {
     return new From(
-        " FROM " + table.name() + " x WHERE " + where.sql(),
+        " FROM " + draft.name(table) + " x WHERE " + where.sql(),
         List.of(table),
-        state -> state.of(table).rows().values().stream().filter(where.holds()).toList());
+        state -> matching(state, table, where));
+  }
+
+  private static List<@Nullable Long[]> matching(State state, TableShape table, Condition where) {
+    return state.of(table).rows().values().stream().filter(where.in(state)).toList();
   }
 
   private static From semiJoin(Draft draft, TableShape outer, TableShape inner) {
-    From candidates = from(outer, draft.where(outer, "x."));
+    From candidates = from(draft, outer, draft.where(outer, "x."));
     Condition where = draft.where(inner, "y.");
     String test =
         draft.choose(
@@ -89,11 +106,11 @@ final class Queries {
                 " AND x.ref IN (SELECT y.k FROM %s y WHERE %s)",
                 " AND EXISTS (SELECT 1 FROM %s y WHERE y.k = x.ref AND %s)"));
     return new From(
-        candidates.sql + test.formatted(inner.name(), where.sql()),
+        candidates.sql + test.formatted(draft.name(inner), where.sql()),
         List.of(outer),
         state -> {
           Set<Long> keys = new HashSet<>();
-          from(inner, where).rows.apply(state).forEach(y -> keys.add(y[K]));
+          matching(state, inner, where).forEach(y -> keys.add(y[K]));
           return candidates.rows.apply(state).stream().filter(x -> keys.contains(x[REF])).toList();
         });
   }
@@ -105,14 +122,14 @@ final class Queries {
     Condition on =
         draft.shape.nextBoolean()
             ? draft.any(right, "y.", draft.choose(List.of(N, A, B)))
-            : new Condition("true", _ -> true);
+            : Condition.TRUE;
     Condition where = draft.where(left, "x.");
     String sql =
         " FROM %s x %s %s y ON y.%s = x.%s AND %s WHERE %s"
             .formatted(
-                left.name(),
+                draft.name(left),
                 outer ? "LEFT JOIN" : "JOIN",
-                right.name(),
+                draft.name(right),
                 COLUMNS.get(rightColumn),
                 COLUMNS.get(leftColumn),
                 on.sql(),
@@ -120,13 +137,11 @@ final class Queries {
     Function<State, List<@Nullable Long[]>> rows =
         state -> {
           List<@Nullable Long[]> joined = new ArrayList<>();
-          Collection<@Nullable Long[]> partners = state.of(right).rows().values();
-          for (@Nullable Long[] x : from(left, where).rows.apply(state)) {
+          List<@Nullable Long[]> partners = matching(state, right, on);
+          for (@Nullable Long[] x : matching(state, left, where)) {
             int before = joined.size();
             for (@Nullable Long[] y : partners) {
-              if (x[leftColumn] != null
-                  && x[leftColumn].equals(y[rightColumn])
-                  && on.holds().test(y)) {
+              if (x[leftColumn] != null && x[leftColumn].equals(y[rightColumn])) {
                 joined.add(Arrays.copyOf(x, 2 * WIDTH));
                 System.arraycopy(y, 0, joined.getLast(), WIDTH, WIDTH);
               }
@@ -141,13 +156,40 @@ final class Queries {
   }
 
   private static ModelStatement star(Draft draft, From from) {
+    Function<State, Layout> layout = state -> state.of(from.tables.getFirst()).layout();
     return draft.finish(
+        Kind.READ,
         "SELECT *" + from.sql,
         false,
         state -> {
-          List<List<@Nullable Object>> rows = select(from, from.rows.apply(state), ALL_COLUMNS);
-          rows.forEach(row -> row.addAll(state.of(from.tables.getFirst()).addedDefaults()));
+          List<Column> columns = from.describe(state, layout.apply(state).order());
+          layout
+              .apply(state)
+              .added()
+              .forEach(name -> columns.add(new Column(name, ValueType.INTEGER.oid)));
+          return columns;
+        },
+        state -> {
+          List<List<@Nullable String>> rows =
+              select(state, from, from.rows.apply(state), layout.apply(state).order());
+          rows.forEach(row -> row.addAll(layout.apply(state).addedValues()));
           return selected(state, rows);
+        });
+  }
+
+  /** Fails when no row matches, so that an error too can be out of date. */
+  private static ModelStatement share(Draft draft, From from) {
+    return draft.finish(
+        Kind.READ,
+        "SELECT 1000 / count(*) AS share" + from.sql,
+        false,
+        _ -> List.of(new Column("share", ValueType.BIGINT.oid)),
+        state -> {
+          int count = from.rows.apply(state).size();
+          if (count == 0) {
+            throw new Failure("22012");
+          }
+          return selected(state, List.of(List.of(Integer.toString(1000 / count))));
         });
   }
 
@@ -155,10 +197,12 @@ final class Queries {
     List<Integer> columns = someColumns(draft, from);
     boolean distinct = draft.shape.nextInt(5) == 0;
     return draft.finish(
+        Kind.READ,
         (distinct ? "SELECT DISTINCT " : "SELECT ") + from.names(columns) + from.sql,
         false,
+        state -> from.describe(state, columns),
         state -> {
-          List<List<@Nullable Object>> rows = select(from, from.rows.apply(state), columns);
+          List<List<@Nullable String>> rows = select(state, from, from.rows.apply(state), columns);
           return selected(state, distinct ? rows.stream().distinct().toList() : rows);
         });
   }
@@ -181,15 +225,18 @@ final class Queries {
             .collect(Collectors.joining(", "));
     Comparator<@Nullable Long[]> ascending = by(List.copyOf(order));
     return draft.finish(
+        Kind.READ,
         "SELECT %s%s ORDER BY %s LIMIT %d%s"
             .formatted(
                 from.names(columns), from.sql, orderSql, limit, offset > 0 ? " OFFSET 2" : ""),
         true,
+        state -> from.describe(state, columns),
         state -> {
           List<@Nullable Long[]> rows = new ArrayList<>(from.rows.apply(state));
           rows.sort(descending ? ascending.reversed() : ascending);
           return selected(
-              state, select(from, rows.stream().skip(offset).limit(limit).toList(), columns));
+              state,
+              select(state, from, rows.stream().skip(offset).limit(limit).toList(), columns));
         });
   }
 
@@ -209,8 +256,16 @@ final class Queries {
                 group.isEmpty() ? "" : " GROUP BY " + from.names(group),
                 cheapest ? " ORDER BY min(" + name + "), " + from.names(group) + " LIMIT 3" : "");
     return draft.finish(
+        Kind.READ,
         sql,
         cheapest,
+        state -> {
+          List<Column> columns = from.describe(state, group);
+          columns.add(new Column("count", ValueType.BIGINT.oid));
+          columns.add(new Column("sum", ValueType.BIGINT.oid));
+          columns.add(new Column("min", ValueType.INTEGER.oid));
+          return columns;
+        },
         state -> {
           Map<@Nullable Long[], List<@Nullable Long[]>> groups = new TreeMap<>(by(group));
           if (group.isEmpty()) {
@@ -219,23 +274,27 @@ final class Queries {
           for (@Nullable Long[] row : from.rows.apply(state)) {
             groups.computeIfAbsent(row, _ -> new ArrayList<>()).add(row);
           }
-          List<List<@Nullable Object>> rows = new ArrayList<>();
+          List<List<@Nullable String>> rows = new ArrayList<>();
           groups.forEach(
-              (first, members) -> rows.add(summarize(from.values(first, group), members, measure)));
+              (first, members) ->
+                  rows.add(summarize(from.values(state, first, group), members, measure)));
           if (cheapest) {
-            rows.sort(Comparator.comparingLong(row -> rank((Long) row.getLast())));
+            rows.sort(
+                Comparator.comparingLong(
+                    row ->
+                        rank(Optional.ofNullable(row.getLast()).map(Long::valueOf).orElse(null))));
           }
           return selected(state, cheapest ? rows.subList(0, Math.min(3, rows.size())) : rows);
         });
   }
 
-  private static List<@Nullable Object> summarize(
-      List<@Nullable Object> row, List<@Nullable Long[]> members, int measure) {
+  private static List<@Nullable String> summarize(
+      List<@Nullable String> row, List<@Nullable Long[]> members, int measure) {
     List<Long> cells =
         members.stream().map(each -> each[measure]).filter(Objects::nonNull).toList();
-    row.add((long) members.size());
-    row.add(cells.stream().reduce(Long::sum).orElse(null));
-    row.add(cells.stream().reduce(Math::min).orElse(null));
+    row.add(Integer.toString(members.size()));
+    row.add(cells.stream().reduce(Long::sum).map(String::valueOf).orElse(null));
+    row.add(cells.stream().reduce(Math::min).map(String::valueOf).orElse(null));
     return row;
   }
 
@@ -265,12 +324,12 @@ final class Queries {
         .toList();
   }
 
-  private static List<List<@Nullable Object>> select(
-      From from, List<@Nullable Long[]> rows, List<Integer> columns) {
-    return rows.stream().map(row -> from.values(row, columns)).toList();
+  private static List<List<@Nullable String>> select(
+      State state, From from, List<@Nullable Long[]> rows, List<Integer> columns) {
+    return rows.stream().map(row -> from.values(state, row, columns)).toList();
   }
 
-  private static Effect selected(State state, List<List<@Nullable Object>> rows) {
+  private static Effect selected(State state, List<List<@Nullable String>> rows) {
     return new Effect(state, rows.size(), rows);
   }
 }

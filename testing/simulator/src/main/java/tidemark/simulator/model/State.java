@@ -10,18 +10,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.SqlException;
 
 /** The model's whole database at one time. It is immutable. */
 public final class State {
   public static final State EMPTY = new State(Map.of());
 
-  /**
-   * A table's rows, by key.
-   *
-   * @param addedDefaults the value that every row has in each column added since its creation
-   */
-  record Contents(NavigableMap<Long, @Nullable Long[]> rows, List<Long> addedDefaults) {}
+  /** A table's rows, by key. A row's cells are in the order of {@link TableShape#COLUMNS}. */
+  record Contents(NavigableMap<Long, @Nullable Long[]> rows, Layout layout) {}
 
   private final Map<String, Contents> tables;
 
@@ -36,9 +31,14 @@ public final class State {
   Contents of(TableShape table) {
     Contents contents = tables.get(table.name());
     if (contents == null) {
-      throw new SqlException("42P01", "no table " + table.name());
+      throw new Failure("42P01");
     }
     return contents;
+  }
+
+  /** For a table that is missing, any type that the column can have. */
+  ValueType type(TableShape table, int column) {
+    return has(table) ? table.type(column, of(table).layout()) : table.spelling(column);
   }
 
   /** Null drops the table. */
@@ -55,10 +55,10 @@ public final class State {
     for (@Nullable Long[] row : rows) {
       Long unique = table.unique() ? row[TableShape.U] : null;
       if (byKey.put(table.key(row), row) != null || (unique != null && !uniques.add(unique))) {
-        throw new SqlException("23505", "duplicate key in " + table.name());
+        throw new Failure("23505");
       }
     }
-    return with(table, new Contents(byKey, of(table).addedDefaults()));
+    return with(table, new Contents(byKey, of(table).layout()));
   }
 
   public boolean hasSameData(State other) {
@@ -72,7 +72,7 @@ public final class State {
             description.put(
                 name,
                 List.of(
-                    contents.addedDefaults,
+                    contents.layout,
                     contents.rows.values().stream().map(Arrays::asList).toList())));
     return description;
   }

@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table as it is created. All have the same columns, so that any two can be joined; their types,
- * keys and sizes vary.
+ * What stays the same when a table is dropped and made again. All have the same columns, so that
+ * any two can be joined; their types, keys and sizes vary.
  *
  * @param keyCount how many values {@code k} and {@code ref} take
  * @param compositeKey whether the primary key is {@code (k, n)} rather than {@code k}
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record TableShape(
     String name,
     ValueType keyType,
-    ValueType textType,
+    ValueType familyOfS,
     int keyCount,
     boolean compositeKey,
     boolean unique) {
@@ -33,10 +33,14 @@ record TableShape(
   /** How many values the other columns take. */
   static final int SPREAD = 8;
 
-  String createSql() {
-    return ("CREATE TABLE IF NOT EXISTS %s (k %s, n integer NOT NULL, ref %s, a integer,"
-            + " b integer NOT NULL, s text, u integer%s, PRIMARY KEY (%s))")
-        .formatted(name, keyType.sql(), keyType.sql(), unique ? " UNIQUE" : "", keySql());
+  String createSql(Layout layout) {
+    StringBuilder sql = new StringBuilder("CREATE TABLE IF NOT EXISTS " + name + " (");
+    for (int column : layout.order()) {
+      sql.append(COLUMNS.get(column)).append(' ').append(type(column, layout).sql);
+      sql.append(column == N || column == B ? " NOT NULL" : "");
+      sql.append(column == U && unique ? " UNIQUE, " : ", ");
+    }
+    return sql + "PRIMARY KEY (" + keySql() + "))";
   }
 
   String keySql() {
@@ -47,10 +51,15 @@ record TableShape(
     return compositeKey ? List.of(K, N) : List.of(K);
   }
 
-  ValueType type(int column) {
+  ValueType type(int column, Layout layout) {
+    return column == S ? layout.typeOfS() : spelling(column);
+  }
+
+  /** A type whose literals the column takes, whatever its layout. */
+  ValueType spelling(int column) {
     return switch (column) {
       case K, REF -> keyType;
-      case S -> textType;
+      case S -> familyOfS;
       default -> ValueType.INTEGER;
     };
   }
