@@ -2,8 +2,8 @@ package tidemark.frontend.session;
 
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -34,6 +34,7 @@ public final class Scope {
   final Parameters parameters;
 
   final CatalogFetch fetch;
+  private final LongSupplier wallMicros;
 
   private @Nullable Definitions definitions;
   private long nowMicros;
@@ -46,15 +47,21 @@ public final class Scope {
   /** Whether the transaction has gone home, where statements see the newest catalog. */
   boolean writes;
 
-  Scope(Backend backend, Schemas schemas, Parameters parameters, CatalogFetch fetch) {
+  Scope(
+      Backend backend,
+      LongSupplier wallMicros,
+      Schemas schemas,
+      Parameters parameters,
+      CatalogFetch fetch) {
     this.backend = backend;
+    this.wallMicros = wallMicros;
     this.schemas = schemas;
     this.parameters = parameters;
     this.fetch = fetch;
   }
 
   Scope fork() {
-    Scope fork = new Scope(backend, schemas, parameters.copy(), fetch);
+    Scope fork = new Scope(backend, wallMicros, schemas, parameters.copy(), fetch);
     fork.definitions = definitions;
     fork.nowMicros = nowMicros;
     fork.explicit = explicit;
@@ -81,7 +88,7 @@ public final class Scope {
     }
     if (nowMicros == 0) {
       // The node has not heard from home yet.
-      nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+      nowMicros = wallMicros.getAsLong();
     }
     return nowMicros;
   }

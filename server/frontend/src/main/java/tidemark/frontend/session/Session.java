@@ -47,6 +47,7 @@ public final class Session {
     scope =
         new Scope(
             sessions.backend,
+            sessions.wallMicros,
             sessions.schemas,
             parameters,
             new CatalogFetch(sessions.backend, clock, wake));

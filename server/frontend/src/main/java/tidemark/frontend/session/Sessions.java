@@ -2,6 +2,7 @@ package tidemark.frontend.session;
 
 import java.security.SecureRandom;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import tidemark.origin.Backend;
@@ -10,19 +11,26 @@ import tidemark.origin.Backend;
 public final class Sessions {
   final Backend backend;
   final LongSupplier nanoTime;
+  final LongSupplier wallMicros;
   final Schemas schemas = new Schemas();
   private final long nodeId;
   private long nextTransaction;
 
   public Sessions(Backend backend, LongSupplier nanoTime) {
-    this(backend, nanoTime, new SecureRandom());
+    this(
+        backend,
+        nanoTime,
+        () -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+        new SecureRandom());
   }
 
-  public Sessions(Backend backend, LongSupplier nanoTime, RandomGenerator random) {
+  public Sessions(
+      Backend backend, LongSupplier nanoTime, LongSupplier wallMicros, RandomGenerator random) {
     this.nodeId = random.nextLong();
     this.nextTransaction = random.nextLong();
     this.backend = backend;
     this.nanoTime = nanoTime;
+    this.wallMicros = wallMicros;
   }
 
   /**

@@ -38,7 +38,7 @@ public final class SimulatedPort {
             });
     sqlPort =
         new SqlPort(
-            new Sessions(watched, node::nowNanos, random),
+            new Sessions(watched, node::nowNanos, node::wallMicros, random),
             new Clients(Integer.MAX_VALUE, Long.MAX_VALUE, Metrics.NONE),
             null);
   }
