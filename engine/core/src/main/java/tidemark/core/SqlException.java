@@ -24,6 +24,15 @@ public final class SqlException extends RuntimeException {
     this.argumentRow = argumentRow;
   }
 
+  /** The outcome of work that was stopped because nobody wanted it any more. */
+  public static SqlException cancelled() {
+    return new SqlException(SqlState.CANCELLED, "canceling statement due to user request");
+  }
+
+  public boolean is(String otherState) {
+    return state.equals(otherState);
+  }
+
   /** The same error, as raised while a statement ran with this of its rows of arguments, from 0. */
   public SqlException inArgumentRow(int row) {
     return new SqlException(state, getMessage(), row);

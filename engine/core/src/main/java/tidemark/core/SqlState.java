@@ -15,6 +15,10 @@ public final class SqlState {
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String PROTOCOL_VIOLATION = "08P01";
   public static final String INTERNAL_ERROR = "XX000";
+  public static final String CANCELLED = "57014";
+
+  /** A result is too large for one message, and is to be asked for in pages. No client sees it. */
+  public static final String NEEDS_PAGES = "54T01";
 
   private SqlState() {}
 }

@@ -26,4 +26,13 @@ public interface RowSource {
    * throw to end the statement.
    */
   default void checkpoint() {}
+
+  /** Called far more often than that. It may throw, or let other statements have a turn. */
+  default void pulse() {}
+
+  /** Told now and then what the statement's sorts, groups and joins hold. It may throw. */
+  default void onWorkingBytes(long bytes) {}
+
+  /** Told now and then how large the result has grown, unless that is small. It may throw. */
+  default void onResultBytes(long bytes) {}
 }

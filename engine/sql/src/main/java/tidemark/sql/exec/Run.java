@@ -23,6 +23,8 @@ import tidemark.sql.SessionFunctions;
  */
 public final class Run {
   private static final int ROWS_PER_CHECKPOINT = 4096;
+  private static final int ROWS_PER_PULSE = 32;
+  private static final int BYTES_PER_REPORT = 256 << 10;
 
   /** For what reads no table: defaults, filters and rewrites. */
   static final RowSource NO_ROWS =
@@ -49,6 +51,7 @@ public final class Run {
   private @Nullable SessionFunctions session;
   private @Nullable ZoneId zone;
   private long workingBytes;
+  private long reportedBytes;
   private long rowsVisited;
 
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
@@ -96,7 +99,11 @@ public final class Run {
 
   /** Counts a row against the limit on work, and lets the source end a long statement. */
   void visitRow() {
-    if (++rowsVisited % ROWS_PER_CHECKPOINT == 0) {
+    if (++rowsVisited % ROWS_PER_PULSE != 0) {
+      return;
+    }
+    source.pulse();
+    if (rowsVisited % ROWS_PER_CHECKPOINT == 0) {
       source.checkpoint();
       if (rowsVisited > Limits.ROWS_VISITED) {
         throw Errors.limit("statement visits more than " + Limits.ROWS_VISITED + " rows");
@@ -165,6 +172,10 @@ public final class Run {
     void hold(long bytes) {
       heldBytes += bytes;
       workingBytes += bytes;
+      if (Math.abs(workingBytes - reportedBytes) >= BYTES_PER_REPORT) {
+        reportedBytes = workingBytes;
+        source.onWorkingBytes(workingBytes);
+      }
       if (workingBytes > Limits.WORKING_BYTES) {
         throw Errors.limit(
             "statement needs more than %d MB to sort, group or join"

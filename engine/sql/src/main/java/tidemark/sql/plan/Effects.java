@@ -2,6 +2,7 @@ package tidemark.sql.plan;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.ResultRows;
+import tidemark.sql.RowSource;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.ResultWriter;
 import tidemark.sql.exec.Run;
@@ -14,9 +15,9 @@ final class Effects {
   private final @Nullable ResultWriter returned;
   private long rowCount;
 
-  Effects(Outputs outputs) {
+  Effects(Outputs outputs, RowSource source) {
     returning = outputs.values().toArray(Expr[]::new);
-    returned = returning.length == 0 ? null : new ResultWriter(returning.length);
+    returned = returning.length == 0 ? null : new ResultWriter(returning.length, source);
   }
 
   /** Notes the target's current row. */

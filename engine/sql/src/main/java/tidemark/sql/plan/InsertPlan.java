@@ -91,7 +91,7 @@ final class InsertPlan implements Mutation {
   @Override
   public Effect execute(Call call, Workspace workspace, List<Scanned> scanned) {
     Run run = new Run(program, call, workspace, scanned);
-    Effects effects = new Effects(returning);
+    Effects effects = new Effects(returning, workspace);
     Set<ByteBuffer> touched = upsert == null ? Set.of() : new HashSet<>();
     if (readsTables) {
       PendingRows pending = new PendingRows();

@@ -89,7 +89,7 @@ final class ModifyPlan implements Mutation {
   @Override
   public Effect execute(Call call, Workspace workspace, List<Scanned> scanned) {
     Run run = new Run(program, call, workspace, scanned);
-    Effects effects = new Effects(returning);
+    Effects effects = new Effects(returning, workspace);
     PendingRows pending = new PendingRows();
     selected.forEach(
         run,

@@ -1,6 +1,7 @@
 package tidemark.sql.plan;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.Call;
@@ -15,6 +16,14 @@ import tidemark.sql.patch.Ranker;
 public non-sealed interface Query extends Plan {
   /** Runs the query, and adds each range that it reads to {@code scanned}. */
   ResultRows execute(Call call, RowSource source, List<Scanned> scanned);
+
+  /**
+   * Runs the query, and hands its rows over whenever they come to {@code pageBytes}, so that the
+   * result may be of any size.
+   *
+   * @return the last page, which may be empty
+   */
+  ResultRows executeInPages(Call call, RowSource source, int pageBytes, Consumer<ResultRows> pages);
 
   /** Runs a query that reads no table, which alone may call the session's functions. */
   ResultRows executeInSession(Call call, SessionFunctions session);

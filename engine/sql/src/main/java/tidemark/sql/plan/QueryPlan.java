@@ -1,6 +1,8 @@
 package tidemark.sql.plan;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
@@ -62,6 +64,22 @@ final class QueryPlan implements Query {
   }
 
   @Override
+  public ResultRows executeInPages(
+      Call call, RowSource source, int pageBytes, Consumer<ResultRows> pages) {
+    ResultWriter page = new ResultWriter(selection.columns().size(), source);
+    selection.forEach(
+        new Run(program, call, source, new ArrayList<>()),
+        row -> {
+          page.accept(row);
+          if (page.size() >= pageBytes) {
+            pages.accept(page.finish());
+          }
+          return true;
+        });
+    return page.finish();
+  }
+
+  @Override
   public ResultRows executeInSession(Call call, SessionFunctions session) {
     Run run = new Run(program, call);
     run.useSession(session);
@@ -109,7 +127,7 @@ final class QueryPlan implements Query {
   }
 
   private ResultRows execute(Run run) {
-    ResultWriter result = new ResultWriter(selection.columns().size());
+    ResultWriter result = new ResultWriter(selection.columns().size(), run.source);
     selection.forEach(run, result);
     return result.finish();
   }
