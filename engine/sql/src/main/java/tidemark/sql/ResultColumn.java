@@ -4,7 +4,6 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
-import tidemark.sql.catalog.Column;
 
 /** A column of a statement's result. An array's modifier is that of its elements. */
 public record ResultColumn(String name, SqlType type, TypeModifier modifier) {
@@ -15,10 +14,6 @@ public record ResultColumn(String name, SqlType type, TypeModifier modifier) {
 
   public ResultColumn(String name, SqlType type) {
     this(name, type, TypeModifier.NONE);
-  }
-
-  public static ResultColumn of(Column column) {
-    return new ResultColumn(column.name(), column.type(), column.declared().modifier());
   }
 
   public ResultColumn named(String alias) {

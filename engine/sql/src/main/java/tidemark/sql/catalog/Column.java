@@ -2,6 +2,7 @@ package tidemark.sql.catalog;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.sql.ResultColumn;
 
 /**
  * A column of a table.
@@ -49,5 +50,9 @@ public record Column(
 
   public Column withMissingValue(@Nullable Object value) {
     return new Column(name, declared, notNull, defaultValue, generation, sequenceId, value);
+  }
+
+  public ResultColumn asResult() {
+    return new ResultColumn(name(), type(), declared().modifier());
   }
 }

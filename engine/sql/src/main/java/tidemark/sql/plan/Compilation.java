@@ -11,6 +11,7 @@ import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
@@ -68,7 +69,7 @@ public final class Compilation {
   }
 
   Relation relation(Table table, String alias) {
-    List<ResultColumn> columns = table.columns().stream().map(ResultColumn::of).toList();
+    List<ResultColumn> columns = table.columns().stream().map(Column::asResult).toList();
     return new Relation(alias, newSlots(columns.size() + 1), columns, table, null);
   }
 
