@@ -139,6 +139,9 @@ And in the fixes of those, again in 1,200 seeds:
 | An early answer from home gave a pipeline its time back, though it had come before the failure in front of it | `ANSWER_IN_TIME` | 1 |
 | A catalog request failed after 4 s unnoticed, because the log had arrived meanwhile, and the next write got 4 s more | `ANSWER_IN_TIME` | 1 |
 
+The next 4,000 seeds found one more, twice. A read that was bound again after a restore sent the new
+catalog's version in place of its token, which hid that the token was lost. The two now travel apart.
+
 Three more planted bugs keep these checks proven. Of seeds 1 to 300, `old-schema-trusted` failed about
 90, `frozen-clock-trusted` 18 and `pipeline-wait-restarts` 15.
 

@@ -2,8 +2,8 @@ package tidemark.feed;
 
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import tidemark.feed.FeedMessage.Proof;
-import tidemark.protocol.Feed;
 import tidemark.protocol.ProbeClock;
 
 /**
@@ -15,9 +15,6 @@ final class Freshness {
   /** Enough for the longest staleness bound plus the longest that a read waits. */
   private static final int CAPACITY = 256;
 
-  /** The part of a bound that is held back, in case this clock runs slow. */
-  private static final int MARGIN_DIVISOR = 64;
-
   private final long incarnation;
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] closedTs = new long[CAPACITY];
@@ -26,8 +23,7 @@ final class Freshness {
   private long historyAdoptedNanos;
   private long oldest;
   private long end;
-  private long cursor;
-  private long heardNanos;
+  private volatile Proofs proofs = Proofs.NONE;
 
   /**
    * @param incarnation tells this process's probes from those of others that had its name, whose
@@ -68,8 +64,8 @@ final class Freshness {
     homeWallMicros[slot(end)] = proof.homeWallMicros();
     end++;
     oldest = Math.max(oldest, end - CAPACITY);
-    heardNanos = elapsedNanos;
     ageByHomeClock(nowNanos);
+    proofs = new Proofs(history, inOrder(sentNanos), inOrder(closedTs), elapsedNanos);
     return true;
   }
 
@@ -92,34 +88,13 @@ final class Freshness {
     return history;
   }
 
-  /** The answer to the oldest probe sent within the bound. Successive calls move a step at most. */
-  long floor(long arrivalNanos, long maxStalenessNanos) {
-    long boundNanos = arrivalNanos - (maxStalenessNanos - maxStalenessNanos / MARGIN_DIVISOR);
-    if (oldest == end || sentNanos[slot(end - 1)] <= boundNanos) {
-      return Feed.UNPROVED;
-    }
-    long at = Math.max(cursor, oldest);
-    while (sentNanos[slot(at)] <= boundNanos) {
-      at++;
-    }
-    while (at > oldest && sentNanos[slot(at - 1)] > boundNanos) {
-      at--;
-    }
-    cursor = at;
-    return closedTs[slot(at)];
+  /** Any thread may ask. */
+  Proofs proofs() {
+    return proofs;
   }
 
-  /** The newest answer, or 0. */
-  long newestTs() {
-    return end == 0 ? 0 : closedTs[slot(end - 1)];
-  }
-
-  long silenceNanos(long elapsedNanos) {
-    return end == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
-  }
-
-  long homeMicros(long elapsedNanos) {
-    return end == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
+  private long[] inOrder(long[] ring) {
+    return LongStream.range(oldest, end).map(at -> ring[slot(at)]).toArray();
   }
 
   private static int slot(long index) {

@@ -110,8 +110,12 @@ public final class SiteFeed implements Feed {
   }
 
   @Override
-  public long freshnessFloor(long arrivalNanos, long maxStalenessNanos) {
-    return proofsApply ? freshness.floor(probeClock.at(arrivalNanos), maxStalenessNanos) : UNPROVED;
+  public long freshnessFloor(UUID history, long arrivalNanos, long maxStalenessNanos) {
+    // The proofs first, so that the clock has had every jump that they have.
+    Proofs proofs = freshness.proofs();
+    return proofs.history().equals(history)
+        ? proofs.floor(probeClock.at(arrivalNanos), maxStalenessNanos)
+        : UNPROVED;
   }
 
   @Override
@@ -165,18 +169,18 @@ public final class SiteFeed implements Feed {
 
   @Override
   public long silenceNanos() {
-    return freshness.silenceNanos(scheduler.nowNanos());
+    return freshness.proofs().silenceNanos(scheduler.nowNanos());
   }
 
   @Override
   public boolean hasFreshProof() {
-    return freshness.floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS)
+    return freshness.proofs().floor(probeClock.at(scheduler.nowNanos()), Read.MAX_STALENESS_NANOS)
         != UNPROVED;
   }
 
   @Override
   public long homeMicros() {
-    return freshness.homeMicros(scheduler.nowNanos());
+    return freshness.proofs().homeMicros(scheduler.nowNanos());
   }
 
   private void tick() {
@@ -256,7 +260,7 @@ public final class SiteFeed implements Feed {
 
   private void wantJoin(String cause) {
     joinCause = cause;
-    joinFloorTs = freshness.newestTs();
+    joinFloorTs = freshness.proofs().newestTs();
     nextJoinNanos = 0;
     if (log != null) {
       log.stop();

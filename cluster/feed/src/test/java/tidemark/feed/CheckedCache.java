@@ -107,7 +107,10 @@ final class CheckedCache implements Feed.Listener {
   }
 
   long checkedFloor(long maxStalenessNanos) {
-    long floor = feed.freshnessFloor(node.nowNanos(), maxStalenessNanos);
+    long floor =
+        joins.isEmpty()
+            ? Feed.UNPROVED
+            : feed.freshnessFloor(joins.getLast(), node.nowNanos(), maxStalenessNanos);
     if (floor != Feed.UNPROVED && joins.getLast().equals(home.history.id())) {
       long dueTs = home.confirmed.floorEntry(world.nowNanos() - maxStalenessNanos).getValue();
       boolean sameHistory = !home.records(home.history.id(), dueTs - 1, dueTs).isEmpty();

@@ -21,8 +21,8 @@ class FreshnessTest {
   @Test
   void theBoundCountsFromWhenTheProbeWasSent() {
     accept(OLD, SECONDS, 100, 2 * SECONDS);
-    assertEquals(100, freshness.floor(2950 * MILLIS, 2 * SECONDS));
-    assertEquals(Feed.UNPROVED, freshness.floor(2990 * MILLIS, 2 * SECONDS));
+    assertEquals(100, freshness.proofs().floor(2950 * MILLIS, 2 * SECONDS));
+    assertEquals(Feed.UNPROVED, freshness.proofs().floor(2990 * MILLIS, 2 * SECONDS));
   }
 
   @Test
@@ -31,17 +31,17 @@ class FreshnessTest {
       accept(OLD, i * 100 * MILLIS, i, i * 100 * MILLIS + 1);
     }
     long nowNanos = 100 * SECONDS + 1;
-    assertEquals(981, freshness.floor(nowNanos, 2 * SECONDS));
-    assertEquals(998, freshness.floor(nowNanos, 250 * MILLIS));
-    assertEquals(971, freshness.floor(nowNanos - SECONDS, 2 * SECONDS));
-    assertEquals(Feed.UNPROVED, freshness.floor(nowNanos, 0));
+    assertEquals(981, freshness.proofs().floor(nowNanos, 2 * SECONDS));
+    assertEquals(998, freshness.proofs().floor(nowNanos, 250 * MILLIS));
+    assertEquals(971, freshness.proofs().floor(nowNanos - SECONDS, 2 * SECONDS));
+    assertEquals(Feed.UNPROVED, freshness.proofs().floor(nowNanos, 0));
   }
 
   @Test
   void anAnswerMeantForAnEarlierProcessOfTheSameNameProvesNothing() {
     assertFalse(
         freshness.accept(new Proof(7, SECONDS, OLD, 100, 0, "db", 0), 2 * SECONDS, 2 * SECONDS));
-    assertEquals(Feed.UNPROVED, freshness.floor(2 * SECONDS, 2 * SECONDS));
+    assertEquals(Feed.UNPROVED, freshness.proofs().floor(2 * SECONDS, 2 * SECONDS));
   }
 
   @Test
@@ -50,7 +50,7 @@ class FreshnessTest {
     assertTrue(accept(NEW, 3 * SECONDS, 100, 4 * SECONDS));
     assertFalse(accept(OLD, 3500 * MILLIS, 950, 4100 * MILLIS));
     assertEquals(NEW, freshness.history());
-    assertEquals(100, freshness.floor(SECONDS, 2 * SECONDS));
+    assertEquals(100, freshness.proofs().floor(SECONDS, 2 * SECONDS));
   }
 
   private boolean accept(UUID history, long sentNanos, long closedTs, long nowNanos) {

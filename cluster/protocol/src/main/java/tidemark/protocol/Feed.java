@@ -1,6 +1,7 @@
 package tidemark.protocol;
 
 import java.util.List;
+import java.util.UUID;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.History;
@@ -30,9 +31,10 @@ public interface Feed extends HomeRoute {
 
   /**
    * The lowest timestamp known to cover every write that was confirmed {@code maxStalenessNanos}
-   * before {@code arrivalNanos}, in the history last joined; or {@link #UNPROVED}.
+   * before {@code arrivalNanos}, in a history; or {@link #UNPROVED}. Any thread may ask this, the
+   * time at home, and whether there is a fresh proof.
    */
-  long freshnessFloor(long arrivalNanos, long maxStalenessNanos);
+  long freshnessFloor(UUID history, long arrivalNanos, long maxStalenessNanos);
 
   /** The highest timestamp up to which this node has had a partition's records in full. */
   long watermark(int partition);

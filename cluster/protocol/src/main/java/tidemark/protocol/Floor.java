@@ -23,6 +23,10 @@ public record Floor(UUID history, long token, long ts, boolean proved) {
         "token " + token + " names a write that was lost when the database was restored");
   }
 
+  public Floor atLeast(long lowestTs) {
+    return lowestTs <= ts ? this : new Floor(history, token, lowestTs, proved);
+  }
+
   public void writeTo(ByteWriter out) {
     out.uuid(history).varLong(token).varLong(ts).bool(proved);
   }

@@ -13,34 +13,36 @@ public final class ProbeClock {
   /** No proof outlives this, and a clock set by decades must not overflow the sum. */
   private static final long MAX_JUMP_MICROS = 60_000_000;
 
+  private record Reading(long wallOffsetMicros, long jumpedNanos) {}
+
   private final Scheduler scheduler;
-  private long wallOffsetMicros;
-  private long jumpedNanos;
+  private volatile Reading last;
 
   public ProbeClock(Scheduler scheduler) {
     this.scheduler = scheduler;
-    wallOffsetMicros = wallOffsetMicros();
+    last = new Reading(wallOffsetMicros(), 0);
   }
 
   /** It never goes back. */
   public long nowNanos() {
     long offsetMicros = wallOffsetMicros();
-    jumpedNanos += jumpNanos(offsetMicros);
-    wallOffsetMicros = offsetMicros;
-    return scheduler.nowNanos() + jumpedNanos;
+    last = new Reading(offsetMicros, jumpedNanos(offsetMicros));
+    return scheduler.nowNanos() + last.jumpedNanos;
   }
 
   /**
    * The latest that this clock can have read at an elapsed time. It records nothing, since the
-   * jitter between two clocks would add up if every read did.
+   * jitter between two clocks would add up if every read did. Any thread may ask.
    */
   public long at(long elapsedNanos) {
-    return elapsedNanos + jumpedNanos + jumpNanos(wallOffsetMicros());
+    return elapsedNanos + jumpedNanos(wallOffsetMicros());
   }
 
   /** A jump back counts too: it may hide a pause. */
-  private long jumpNanos(long offsetMicros) {
-    return Math.min(Math.abs(offsetMicros - wallOffsetMicros), MAX_JUMP_MICROS) * 1000;
+  private long jumpedNanos(long offsetMicros) {
+    Reading before = last;
+    long jumpMicros = Math.abs(offsetMicros - before.wallOffsetMicros);
+    return before.jumpedNanos + Math.min(jumpMicros, MAX_JUMP_MICROS) * 1000;
   }
 
   private long wallOffsetMicros() {

@@ -4,12 +4,17 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 
 /**
  * The newest key changes, packed into a few large arrays so that the collector has nothing to
  * trace. Each entry links back along two chains, and remembers when the entry before it was
  * committed, which still tells something after that one has been forgotten.
+ *
+ * <p>One thread appends. An entry never changes and an array is never reused, so a reader that has
+ * got an entry's array may go on using it.
  */
 final class ChangeArena {
   /** The chain of changes whose index and first key column hash alike. */
@@ -34,75 +39,77 @@ final class ChangeArena {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final byte[] NO_CHUNK = new byte[0];
 
-  private final byte[][] chunks = new byte[CHUNKS][];
+  private final AtomicReferenceArray<byte[]> chunks = new AtomicReferenceArray<>(CHUNKS);
   private final long budgetBytes;
   private final int chunkBytes;
   private long heldBytes;
-  private long firstChunk;
+  private volatile long firstChunk;
   private long lastChunk;
+  private byte[] current = NO_CHUNK;
   private int used;
 
   ChangeArena(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.chunkBytes = Math.toIntExact(Math.max(256, budgetBytes / CHUNKS));
-    Arrays.fill(chunks, NO_CHUNK);
+    for (int slot = 0; slot < CHUNKS; slot++) {
+      chunks.set(slot, NO_CHUNK);
+    }
   }
 
-  /**
-   * Stores a change at the head of both its chains. A head is a timestamp and then a position: the
-   * pair in {@code groupHeads} from {@code groupSlot}, and {@code indexHead}.
-   */
-  void append(KeyChange change, long[] groupHeads, int groupSlot, long[] indexHead) {
+  /** Stores a change at the head of both its chains. */
+  void append(KeyChange change, ChainHeads groups, int group, ChainHeads index) {
     byte[] key = change.key();
     int size = HEADER_BYTES + key.length + change.before().length + change.after().length;
     byte[] chunk = chunkWithRoom(size);
     int at = used;
     used += size;
     LONGS.set(chunk, at, change.commitTs());
-    long position = lastChunk << 32 | at;
-    link(chunk, at + GROUP_CHAIN, groupHeads, groupSlot, change.commitTs(), position);
-    link(chunk, at + INDEX_CHAIN, indexHead, 0, change.commitTs(), position);
+    link(chunk, at + GROUP_CHAIN, groups, group);
+    link(chunk, at + INDEX_CHAIN, index, 0);
     LONGS.set(chunk, at + COLUMNS, change.changedColumns());
     INTS.set(chunk, at + INDEX_ID, change.indexId());
     int next = put(key, chunk, at + KEY_LENGTH, at + HEADER_BYTES);
     next = put(change.before(), chunk, at + BEFORE_LENGTH, next);
     put(change.after(), chunk, at + AFTER_LENGTH, next);
+    long position = lastChunk << 32 | at;
+    groups.advance(group, change.commitTs(), position);
+    index.advance(0, change.commitTs(), position);
   }
 
-  boolean holds(long position) {
-    return position >>> 32 >= firstChunk;
+  /** The array that holds an entry, or null if it has been forgotten. */
+  byte @Nullable [] chunkOf(long position) {
+    // In this order, since the slot gets another array only after the first has moved past it.
+    byte[] chunk = chunks.get(slot(position >>> 32));
+    return position >>> 32 >= firstChunk ? chunk : null;
   }
 
   /** Reads a byte of an entry, forgotten or not, so that the wait for it overlaps others. */
   int touch(long position) {
-    byte[] chunk = chunk(position);
+    byte[] chunk = chunks.get(slot(position >>> 32));
     int key = (int) position + HEADER_BYTES;
     return key < chunk.length ? chunk[(int) position] + chunk[key] : 0;
   }
 
-  int mark(long position) {
-    byte[] chunk = chunk(position);
+  static int mark(byte[] chunk, long position) {
     int at = (int) position;
     return ReadRanges.mark(chunk, at + HEADER_BYTES, (int) INTS.get(chunk, at + KEY_LENGTH));
   }
 
-  long previousTs(long position, int chain) {
-    return (long) LONGS.get(chunk(position), (int) position + chain);
+  static long previousTs(byte[] chunk, long position, int chain) {
+    return (long) LONGS.get(chunk, (int) position + chain);
   }
 
-  long previous(long position, int chain) {
-    return (long) LONGS.get(chunk(position), (int) position + chain + Long.BYTES);
+  static long previous(byte[] chunk, long position, int chain) {
+    return (long) LONGS.get(chunk, (int) position + chain + Long.BYTES);
   }
 
-  boolean isIn(long position, KeyRange range) {
-    byte[] chunk = chunk(position);
+  static boolean isIn(byte[] chunk, long position, KeyRange range) {
     int at = (int) position;
     return (int) INTS.get(chunk, at + INDEX_ID) == range.indexId()
         && range.contains(chunk, at + HEADER_BYTES, (int) INTS.get(chunk, at + KEY_LENGTH));
   }
 
-  KeyChange read(long position) {
-    byte[] chunk = chunk(position);
+  static KeyChange read(byte[] chunk, long position) {
     int at = (int) position;
     byte[] key = get(chunk, at + KEY_LENGTH, at + HEADER_BYTES);
     byte[] before = get(chunk, at + BEFORE_LENGTH, at + HEADER_BYTES + key.length);
@@ -116,38 +123,32 @@ final class ChangeArena {
         after);
   }
 
-  private byte[] chunk(long position) {
-    return chunks[slot(position >>> 32)];
-  }
-
   private static int slot(long chunkNumber) {
     return (int) (chunkNumber % CHUNKS);
   }
 
   private byte[] chunkWithRoom(int size) {
-    if (size <= chunks[slot(lastChunk)].length - used) {
-      return chunks[slot(lastChunk)];
+    if (size <= current.length - used) {
+      return current;
     }
     int length = Math.max(size, chunkBytes);
     lastChunk++;
-    byte[] spare = NO_CHUNK;
-    while (firstChunk < lastChunk
-        && (lastChunk - firstChunk >= CHUNKS || heldBytes + length > budgetBytes)) {
-      spare = chunks[slot(firstChunk)];
-      heldBytes -= spare.length;
-      chunks[slot(firstChunk++)] = NO_CHUNK;
+    for (long first = firstChunk;
+        first < lastChunk && (lastChunk - first >= CHUNKS || heldBytes + length > budgetBytes);
+        first++) {
+      firstChunk = first + 1;
+      heldBytes -= chunks.getAndSet(slot(first), NO_CHUNK).length;
     }
     used = 0;
     heldBytes += length;
-    chunks[slot(lastChunk)] = spare.length == length ? spare : new byte[length];
-    return chunks[slot(lastChunk)];
+    current = new byte[length];
+    chunks.set(slot(lastChunk), current);
+    return current;
   }
 
-  private static void link(byte[] chunk, int at, long[] heads, int slot, long ts, long position) {
-    LONGS.set(chunk, at, heads[slot]);
-    LONGS.set(chunk, at + Long.BYTES, heads[slot + 1]);
-    heads[slot] = ts;
-    heads[slot + 1] = position;
+  private static void link(byte[] chunk, int at, ChainHeads heads, int chain) {
+    LONGS.set(chunk, at, heads.stamp(chain));
+    LONGS.set(chunk, at + Long.BYTES, heads.position(chain));
   }
 
   private static int put(byte[] bytes, byte[] chunk, int lengthAt, int at) {

@@ -4,29 +4,30 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 
-/** A {@link BulkChange} as one index sees it. */
+/** A {@link BulkChange} as one index sees it. Any thread may use it. */
 public final class IndexBulk {
   private static final long ALL_COLUMNS = -1;
 
   private final long commitTs;
   private final long changedColumns;
   private final boolean reordered;
-  private final @Nullable RowRewrite rewrite;
+  private final @Nullable Supplier<RowRewrite> rewrites;
 
   /** Low key to high key, of ranges that do not overlap. */
   private final TreeMap<byte[], byte[]> spans = new TreeMap<>(Arrays::compareUnsigned);
 
-  IndexBulk(BulkChange change, int indexId, @Nullable RowRewrite rewrite) {
+  IndexBulk(BulkChange change, int indexId, @Nullable Supplier<RowRewrite> rewrites) {
     this.commitTs = change.commitTs();
     this.changedColumns = change.changedColumns();
     this.reordered = change.reorderedIndexes().contains(indexId);
-    this.rewrite = reordered ? null : rewrite;
+    this.rewrites = reordered ? null : rewrites;
     change.ranges().stream()
         .filter(range -> range.indexId() == indexId)
         .sorted(Comparator.comparing(KeyRange::low, Arrays::compareUnsigned))
@@ -52,7 +53,7 @@ public final class IndexBulk {
 
   /** How to repeat the change on this index's rows, or null if they must be fetched again. */
   public @Nullable RowRewrite rewrite() {
-    return rewrite;
+    return rewrites == null ? null : rewrites.get();
   }
 
   /** False only if no row in the range changed. */
@@ -60,7 +61,7 @@ public final class IndexBulk {
     Map.Entry<byte[], byte[]> span = spans.lowerEntry(range.high());
     return span != null
         && Arrays.compareUnsigned(span.getValue(), range.low()) > 0
-        && (rewrite == null || rewrite.maySelect(range));
+        && (rewrites == null || rewrites.get().maySelect(range));
   }
 
   boolean affects(Scanned scanned, ScanFilters filters) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Call;
@@ -17,10 +18,16 @@ import tidemark.sql.plan.Query;
 /**
  * A query's result with its proof: the ranges that it read, and the interval on which it is known
  * to be right. The interval grows as the log is checked, until a write matches and closes it.
+ *
+ * <p>Threads share it without locks. Each end that one of them stores has been proved from an
+ * earlier one, so the highest stands. Whether it is closed only steers the work.
  */
 public final class ProvenResult {
   private static final int OBJECT_OVERHEAD_BYTES = 400;
   private static final int SPARE_RANGES = 8;
+  private static final int PLAN_BYTES_PER_CHAR = 64;
+  private static final AtomicLongFieldUpdater<ProvenResult> THROUGH =
+      AtomicLongFieldUpdater.newUpdater(ProvenResult.class, "throughTs");
 
   private final Query query;
   private final Call call;
@@ -43,8 +50,8 @@ public final class ProvenResult {
   /** How many changes are worth looking at, in one check, before the result is given up. */
   private final int maxSteps;
 
-  private long throughTs;
-  private boolean closed;
+  private volatile long throughTs;
+  private volatile boolean closed;
 
   public ProvenResult(
       Query query,
@@ -107,56 +114,59 @@ public final class ProvenResult {
    * @param neededTs an end below this is of no use to the caller, so it need not be found exactly
    * @return whether this call closed it
    */
-  public boolean extend(RecentChanges changes, long neededTs) {
-    if (closed || throughTs >= changes.closedTs()) {
+  public boolean extend(LogCheck check, long neededTs) {
+    LogPoint log = check.point;
+    long afterTs = throughTs;
+    if (closed || afterTs >= log.closedTs()) {
       return false;
     }
-    if (changes.isQuietSince(throughTs)) {
-      throughTs = changes.closedTs();
-      return false;
+    long endTs = log.isQuietSince(afterTs) ? log.closedTs() : provenEnd(check, afterTs, neededTs);
+    boolean closes = raise(endTs) < log.closedTs();
+    if (closes) {
+      closed = true;
     }
-    if (!changes.mayHaveChanged(onlyGroup, throughTs)) {
-      throughTs = changes.knownThrough(throughTs);
-      closed = throughTs < changes.closedTs();
-      return closed;
+    return closes;
+  }
+
+  private long provenEnd(LogCheck check, long afterTs, long neededTs) {
+    LogPoint log = check.point;
+    if (!log.mayHaveChanged(onlyGroup, afterTs)) {
+      return log.isKnownSince(afterTs) ? log.closedTs() : afterTs;
     }
-    int[] suspects = changes.suspects(ranges, throughTs);
-    long needed = Math.min(neededTs, changes.closedTs());
-    throughTs =
-        changes.unchangedThrough(
-            suspects.length,
-            i -> ranges.get(suspects[i]),
-            query.filters(call),
-            throughTs,
-            needed,
-            maxSteps);
-    closed = throughTs < changes.closedTs();
-    return closed;
+    int[] suspects = log.suspects(ranges, afterTs);
+    return check.unchangedThrough(
+        suspects.length,
+        i -> ranges.get(suspects[i]),
+        query.filters(call),
+        afterTs,
+        Math.min(neededTs, log.closedTs()),
+        maxSteps);
+  }
+
+  private long raise(long provenTs) {
+    return THROUGH.accumulateAndGet(this, provenTs, Math::max);
   }
 
   /**
    * Checks the log beyond the interval for a patch. Gives, in ascending order, the keys of the
    * driving rows to redo, and extends the interval if there are none. Null if a patch will not do.
    */
-  public @Nullable List<byte[]> touchedRows(RecentChanges changes) {
+  public @Nullable List<byte[]> touchedRows(LogCheck check) {
     if (ranking == null) {
       return null;
     }
-    if (throughTs >= changes.closedTs()) {
+    LogPoint log = check.point;
+    long afterTs = throughTs;
+    if (afterTs >= log.closedTs()) {
       return List.of();
     }
     List<byte[]> touched =
-        changes.isQuietSince(throughTs)
+        log.isQuietSince(afterTs)
             ? List.of()
             : TouchedRows.find(
-                changes,
-                ranges,
-                query.filters(call),
-                throughTs,
-                ranking.maxPatchedRows(),
-                maxSteps);
+                check, ranges, query.filters(call), afterTs, ranking.maxPatchedRows(), maxSteps);
     if (touched != null && touched.isEmpty()) {
-      throughTs = changes.closedTs();
+      raise(log.closedTs());
       closed = false;
     }
     return touched;
@@ -184,11 +194,11 @@ public final class ProvenResult {
   }
 
   /** Reads what a hit starts with, so that the waits for it overlap others. Keep the result. */
-  public int touch(RecentChanges changes) {
+  public int touch(LogPoint log) {
     int checked =
         onlyGroup == RecentChanges.NO_GROUP
             ? ranges.touch()
-            : changes.mayHaveChanged(onlyGroup, throughTs) ? 1 : 0;
+            : log.mayHaveChanged(onlyGroup, throughTs) ? 1 : 0;
     return arguments.length
         + rows.touch()
         + checked
@@ -206,6 +216,15 @@ public final class ProvenResult {
   /** What replacing it costs, in changes looked at or rows read. */
   public int cost() {
     return maxSteps;
+  }
+
+  public Query query() {
+    return query;
+  }
+
+  /** About what its plan takes in memory. All results of one plan share that. */
+  public int planWeight() {
+    return PLAN_BYTES_PER_CHAR * call.shape().weight();
   }
 
   public String timeZone() {

@@ -25,7 +25,7 @@ final class ReadRanges {
   private static final int MARK_BYTES = 4;
 
   /** Each range's group and scan, or {@link RecentChanges#NO_GROUP}. */
-  private int[] entries;
+  private volatile int[] entries;
 
   /**
    * For each scan, the lowest and highest {@link #mark} that a key in any of its ranges can have.
@@ -33,7 +33,7 @@ final class ReadRanges {
    */
   private final int[] directory;
 
-  private @Nullable Watch watch;
+  private volatile @Nullable Watch watch;
 
   private final byte[] encoded;
 
@@ -46,12 +46,12 @@ final class ReadRanges {
     for (int scan = 0; scan < scans; scan++) {
       directory[2 * scan] = Integer.MAX_VALUE;
     }
-    entries = new int[scanned.size()];
+    int[] own = new int[scanned.size()];
 
     ByteWriter out = new ByteWriter(32 * scanned.size());
-    for (int i = 0; i < entries.length; i++) {
+    for (int i = 0; i < own.length; i++) {
       Scanned one = scanned.get(i);
-      entries[i] = entryOf(one);
+      own[i] = entryOf(one);
       int lowest = 2 * scanOf(one);
       byte[] low = one.range().low();
       byte[] high = one.range().high();
@@ -62,6 +62,7 @@ final class ReadRanges {
       byte[] drivingKey = one.drivingKey();
       out.bytes(drivingKey == null ? NO_DRIVING_KEY : drivingKey);
     }
+    entries = own;
     encoded = out.toBytes();
   }
 
@@ -119,7 +120,8 @@ final class ReadRanges {
 
   /** Reads what a check starts with, so that the waits for it overlap others. */
   int touch() {
-    return directory.length + encoded.length + (watch == null || watch.retired ? 0 : 1);
+    Watch shared = watch;
+    return directory.length + encoded.length + (shared == null || shared.retired ? 0 : 1);
   }
 
   Scanned get(int position) {

@@ -3,9 +3,14 @@ package tidemark.log;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Prefetch;
 
-/** Narrows a result's ranges down to the few that have to be checked against the log one by one. */
+/**
+ * Narrows a result's ranges down to the few that have to be checked against the log one by one. Any
+ * thread may ask, and none waits for another to finish asking.
+ */
 final class Suspects {
   /** Fewer ranges than this are not worth a {@link Watch}. */
   private static final int MIN_WATCHED_RANGES = 24;
@@ -16,14 +21,16 @@ final class Suspects {
   private static final int MAX_COARSE_STAMPS = 1 << 12;
   private static final int SIGHTINGS = 1 << 12;
 
-  private final long[] groupHeads;
-  private final int groupMask;
+  private final ChainHeads groups;
   private final ChangeArena arena;
 
   /** The newest stamp of many groups each, in a table that stays in the processor's cache. */
   private final long[] coarseStamps;
 
   private final long budgetBytes;
+
+  /** Guards the watches, the sightings and the bytes. */
+  private final ReentrantLock lock = new ReentrantLock();
 
   /** By the hash of their groups, oldest first. */
   private final SequencedMap<Integer, Watch> watches = new LinkedHashMap<>();
@@ -33,14 +40,10 @@ final class Suspects {
 
   private long bytes;
 
-  /** Read by nothing. It keeps the compiler from leaving out reads that only warm the cache. */
-  int touchedSum;
-
-  Suspects(long[] groupHeads, ChangeArena arena, long budgetBytes) {
-    this.groupHeads = groupHeads;
-    this.groupMask = groupHeads.length / 2 - 1;
+  Suspects(ChainHeads groups, ChangeArena arena, long budgetBytes) {
+    this.groups = groups;
     this.arena = arena;
-    this.coarseStamps = new long[Math.min(groupMask + 1, MAX_COARSE_STAMPS)];
+    this.coarseStamps = new long[Math.min(groups.count(), MAX_COARSE_STAMPS)];
     this.budgetBytes = budgetBytes;
   }
 
@@ -50,7 +53,7 @@ final class Suspects {
 
   /** False only if no row change after the timestamp is in the group. */
   boolean isStampedAfter(int group, long ts) {
-    return coarseStamps[coarseSlot(group)] > ts && groupHeads[slot(group)] > ts;
+    return coarseStamps[coarseSlot(group)] > ts && groups.stamp(group) > ts;
   }
 
   /**
@@ -58,19 +61,34 @@ final class Suspects {
    */
   int[] among(ReadRanges ranges, long afterTs, long closedTs) {
     Watch watch = ranges.size() < MIN_WATCHED_RANGES ? null : watchOf(ranges, closedTs);
-    if (watch != null && watch.throughTs < closedTs && afterTs >= watch.sinceTs) {
-      advance(watch, closedTs);
+    int[] suspects = watch == null ? null : noted(watch, ranges, afterTs, closedTs);
+    if (suspects == null) {
+      suspects = stamped(ranges.entries(), afterTs);
     }
-    int[] suspects =
-        watch != null && !watch.retired && afterTs >= watch.sinceTs
-            ? watch.suspects(ranges, afterTs)
-            : stamped(ranges.entries(), afterTs);
     int sum = 0;
     for (int position : suspects) {
       sum += ranges.touch(position);
     }
-    touchedSum += sum + touchNewest(ranges.entries(), suspects);
+    Prefetch.keep(sum + touchNewest(ranges.entries(), suspects));
     return suspects;
+  }
+
+  /** Null if the watch is busy, or does not reach back far enough. */
+  private int @Nullable [] noted(Watch watch, ReadRanges ranges, long afterTs, long closedTs) {
+    if (!watch.tryLock()) {
+      return null;
+    }
+    try {
+      if (watch.retired) {
+        return null;
+      }
+      if (watch.throughTs < closedTs && afterTs >= watch.sinceTs) {
+        advance(watch, closedTs);
+      }
+      return afterTs >= watch.sinceTs ? watch.suspects(ranges, afterTs) : null;
+    } finally {
+      watch.unlock();
+    }
   }
 
   private int[] stamped(int[] entries, long afterTs) {
@@ -85,7 +103,7 @@ final class Suspects {
     for (int i = 0; i < count; i++) {
       int entry = entries[positions[i]];
       positions[kept] = positions[i];
-      kept += oneIfSuspect(entry, groupHeads[slot(entry)], afterTs);
+      kept += oneIfSuspect(entry, groups.stamp(entry), afterTs);
     }
     return Arrays.copyOf(positions, kept);
   }
@@ -98,17 +116,13 @@ final class Suspects {
   private int touchNewest(int[] entries, int[] positions) {
     int sum = 0;
     for (int position : positions) {
-      sum += arena.touch(groupHeads[slot(entries[position]) + 1]);
+      sum += arena.touch(groups.position(entries[position]));
     }
     return sum;
   }
 
   private int coarseSlot(int entry) {
     return entry & (coarseStamps.length - 1);
-  }
-
-  private int slot(int entry) {
-    return 2 * (entry & groupMask);
   }
 
   /** Null until two different results have read the same groups. */
@@ -118,11 +132,18 @@ final class Suspects {
       return watch;
     }
     int hash = Arrays.hashCode(ranges.entries());
-    watch = watches.get(hash);
-    if (watch == null && isShared(hash, ranges.hashOfBounds())) {
-      watch = new Watch(ranges.entries(), closedTs);
-      watches.put(hash, watch);
-      resize(watch.weight());
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      watch = watches.get(hash);
+      if (watch == null && isShared(hash, ranges.hashOfBounds())) {
+        watch = new Watch(ranges.entries(), closedTs);
+        watches.put(hash, watch);
+        count(watch, watch.weight());
+      }
+    } finally {
+      lock.unlock();
     }
     if (watch == null || !Arrays.equals(watch.entries, ranges.entries())) {
       return null;
@@ -141,34 +162,46 @@ final class Suspects {
   private void advance(Watch watch, long closedTs) {
     long weightBefore = watch.weight();
     int[] changed = stamped(watch.entries, watch.throughTs);
-    touchedSum += touchNewest(watch.entries, changed);
+    Prefetch.keep(touchNewest(watch.entries, changed));
     for (int position : changed) {
       noteChain(watch, position, closedTs);
     }
     watch.throughTs = closedTs;
-    resize(watch.weight() - weightBefore);
+    if (watch.weight() != weightBefore) {
+      lock.lock();
+      try {
+        count(watch, watch.weight());
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   private void noteChain(Watch watch, int position, long closedTs) {
     int entry = watch.entries[position];
-    long ts = groupHeads[slot(entry)];
-    long change = groupHeads[slot(entry) + 1];
+    long ts = groups.stamp(entry);
+    long change = groups.position(entry);
     for (int steps = 0; entry < 0 || ts > watch.throughTs; steps++) {
-      if (entry < 0 || steps == MAX_NOTED_STEPS || !arena.holds(change)) {
+      byte[] chunk = entry < 0 || steps == MAX_NOTED_STEPS ? null : arena.chunkOf(change);
+      if (chunk == null) {
         watch.note(closedTs, position, Watch.ANY_MARK);
         return;
       }
-      watch.note(closedTs, position, arena.mark(change));
-      ts = arena.previousTs(change, ChangeArena.GROUP_CHAIN);
-      change = arena.previous(change, ChangeArena.GROUP_CHAIN);
+      watch.note(closedTs, position, ChangeArena.mark(chunk, change));
+      ts = ChangeArena.previousTs(chunk, change, ChangeArena.GROUP_CHAIN);
+      change = ChangeArena.previous(chunk, change, ChangeArena.GROUP_CHAIN);
     }
   }
 
-  private void resize(long change) {
-    bytes += change;
+  private void count(Watch watch, long weight) {
+    if (watch.retired) {
+      return;
+    }
+    bytes += weight - watch.countedBytes;
+    watch.countedBytes = weight;
     while (bytes > budgetBytes) {
       Watch oldest = watches.pollFirstEntry().getValue();
-      bytes -= oldest.weight();
+      bytes -= oldest.countedBytes;
       oldest.retire();
     }
   }

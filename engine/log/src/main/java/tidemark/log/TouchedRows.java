@@ -22,32 +22,32 @@ final class TouchedRows {
    * @param maxSteps how many changes to look at in the driving table
    */
   static @Nullable List<byte[]> find(
-      RecentChanges changes,
+      LogCheck check,
       ReadRanges ranges,
       ScanFilters filters,
       long afterTs,
       int maxRows,
       int maxSteps) {
-    if (changes.knownThrough(afterTs) < changes.closedTs()) {
+    if (!check.point.isKnownSince(afterTs)) {
       return null;
     }
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    RecentChanges.Walker noteKey =
+    LogCheck.Walker noteKey =
         change -> {
           keys.add(change.key());
           return keys.size() <= maxRows;
         };
     int stepsLeft = maxSteps;
-    for (int position : changes.suspects(ranges, afterTs)) {
+    for (int position : check.point.suspects(ranges, afterTs)) {
       Scanned one = ranges.get(position);
-      boolean byBulk = changes.bulkMayAffect(one, filters, afterTs);
+      boolean byBulk = check.bulkMayAffect(one, filters, afterTs);
       if (one.scan() == Ranker.DRIVING_SCAN) {
-        if (byBulk || !changes.walkMatches(one, filters, afterTs, stepsLeft, noteKey)) {
+        if (byBulk || !check.walkMatches(one, filters, afterTs, stepsLeft, noteKey)) {
           return null;
         }
-        stepsLeft = changes.stepsLeft();
+        stepsLeft = check.stepsLeft();
       } else if (byBulk
-          || !changes.walkMatches(one, filters, afterTs, STEPS_PER_JOINED_RANGE, _ -> false)) {
+          || !check.walkMatches(one, filters, afterTs, STEPS_PER_JOINED_RANGE, _ -> false)) {
         // A chain that is long, or partly forgotten, costs only its own driving row.
         byte[] drivingKey = one.drivingKey();
         if (drivingKey == null || (keys.add(drivingKey) && keys.size() > maxRows)) {

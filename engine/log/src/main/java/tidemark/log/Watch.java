@@ -2,11 +2,14 @@ package tidemark.log;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Notes of the changes in a list of groups, for all the results that read just those groups: one
  * city's searches, say, for whatever dates. The log's chains are walked once for them all, and each
  * then reads a short array instead.
+ *
+ * <p>A thread must {@link #tryLock} it first. One that cannot does without.
  */
 final class Watch {
   /** The mark of a change whose key is not known. */
@@ -24,7 +27,12 @@ final class Watch {
   long throughTs;
 
   /** Whether it has made way for others, and is no longer kept up. */
-  boolean retired;
+  volatile boolean retired;
+
+  /** What {@link Suspects} has counted it as, under its own lock. */
+  long countedBytes;
+
+  private final AtomicBoolean locked = new AtomicBoolean();
 
   /**
    * Pairs, oldest first: a timestamp that the change is not after, and then its range's position
@@ -70,9 +78,22 @@ final class Watch {
     return positions;
   }
 
+  boolean tryLock() {
+    return !locked.get() && locked.compareAndSet(false, true);
+  }
+
+  void unlock() {
+    if (retired) {
+      notes = new long[0];
+    }
+    locked.set(false);
+  }
+
   void retire() {
     retired = true;
-    notes = new long[0];
+    if (tryLock()) {
+      unlock();
+    }
   }
 
   long weight() {

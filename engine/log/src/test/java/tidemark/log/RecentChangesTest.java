@@ -63,29 +63,31 @@ class RecentChangesTest {
     RecentChanges log = new RecentChanges(100, ROOMY);
     log.append(change(110, 7, 3, 50L, 60L));
     log.close(120);
-    assertEquals(109, log.unchangedThrough(nights(7, 1, 5), ANY_PRICE, 100));
-    assertEquals(120, log.unchangedThrough(nights(7, 1, 5), ANY_PRICE, 110));
-    assertEquals(120, log.unchangedThrough(nights(8, 1, 5), ANY_PRICE, 100));
-    assertEquals(120, log.unchangedThrough(nights(7, 4, 9), ANY_PRICE, 100));
-    assertEquals(120, log.unchangedThrough(nights(7, 1, 5), new Filter(3, Long.MAX_VALUE), 100));
-    assertEquals(120, log.unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 50), 100));
-    assertEquals(109, log.unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 55), 100));
+    assertEquals(109, log.now().unchangedThrough(nights(7, 1, 5), ANY_PRICE, 100));
+    assertEquals(120, log.now().unchangedThrough(nights(7, 1, 5), ANY_PRICE, 110));
+    assertEquals(120, log.now().unchangedThrough(nights(8, 1, 5), ANY_PRICE, 100));
+    assertEquals(120, log.now().unchangedThrough(nights(7, 4, 9), ANY_PRICE, 100));
+    assertEquals(
+        120, log.now().unchangedThrough(nights(7, 1, 5), new Filter(3, Long.MAX_VALUE), 100));
+    assertEquals(120, log.now().unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 50), 100));
+    assertEquals(109, log.now().unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 55), 100));
   }
 
   @Test
   void anInsertMatchesAScanThatUsesNoColumn() {
     RecentChanges log = new RecentChanges(100, ROOMY);
     log.append(change(110, 7, 3, null, 60L));
-    assertEquals(109, log.unchangedThrough(nights(7, 1, 5), new Filter(0, Long.MAX_VALUE), 100));
+    assertEquals(
+        109, log.now().unchangedThrough(nights(7, 1, 5), new Filter(0, Long.MAX_VALUE), 100));
   }
 
   @Test
   void aSummaryMatchesWhateverTheFilterButOnlyInItsRange() {
     RecentChanges log = new RecentChanges(100, ROOMY);
     log.append(change(110, 7, 3, 50L, 60L).summary());
-    assertEquals(109, log.unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 0), 100));
-    assertEquals(110, log.unchangedThrough(nights(7, 4, 9), ANY_PRICE, 100));
-    assertNull(log.rowsAsOf(nights(7, 1, 5).getFirst().range(), 100));
+    assertEquals(109, log.now().unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 0), 100));
+    assertEquals(110, log.now().unchangedThrough(nights(7, 4, 9), ANY_PRICE, 100));
+    assertNull(log.now().rowsAsOf(nights(7, 1, 5).getFirst().range(), 100));
   }
 
   @Test
@@ -93,22 +95,24 @@ class RecentChangesTest {
     RecentChanges log = new RecentChanges(100, ROOMY);
     KeyRange hotels = new KeyRange(INDEX, Keys.of(5L), Keys.of(9L));
     log.append(new BulkChange(110, PRICE, List.of(hotels), List.of(), null));
-    assertEquals(109, log.unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 0), 100));
-    assertEquals(110, log.unchangedThrough(nights(9, 1, 5), ANY_PRICE, 100));
-    assertEquals(110, log.unchangedThrough(nights(7, 1, 5), new Filter(3, Long.MAX_VALUE), 100));
+    assertEquals(109, log.now().unchangedThrough(nights(7, 1, 5), new Filter(PRICE, 0), 100));
+    assertEquals(110, log.now().unchangedThrough(nights(9, 1, 5), ANY_PRICE, 100));
+    assertEquals(
+        110, log.now().unchangedThrough(nights(7, 1, 5), new Filter(3, Long.MAX_VALUE), 100));
     log.append(new BulkChange(120, -1, List.of(hotels), List.of(), null));
-    assertEquals(119, log.unchangedThrough(nights(7, 1, 5), new Filter(0, Long.MAX_VALUE), 110));
+    assertEquals(
+        119, log.now().unchangedThrough(nights(7, 1, 5), new Filter(0, Long.MAX_VALUE), 110));
   }
 
   @Test
   void nothingIsProvedAcrossTheStartOrASchemaChange() {
     RecentChanges log = new RecentChanges(100, ROOMY);
     log.close(120);
-    assertEquals(99, log.unchangedThrough(nights(7, 1, 5), ANY_PRICE, 99));
+    assertEquals(99, log.now().unchangedThrough(nights(7, 1, 5), ANY_PRICE, 99));
     log.append(new SchemaChange(130, new byte[0]));
     log.close(140);
-    assertEquals(125, log.unchangedThrough(nights(7, 1, 5), ANY_PRICE, 125));
-    assertEquals(140, log.unchangedThrough(nights(7, 1, 5), ANY_PRICE, 130));
+    assertEquals(125, log.now().unchangedThrough(nights(7, 1, 5), ANY_PRICE, 125));
+    assertEquals(140, log.now().unchangedThrough(nights(7, 1, 5), ANY_PRICE, 130));
   }
 
   /** With room it agrees with a plain search of the log; without, it may only prove less. */
@@ -143,7 +147,7 @@ class RecentChangesTest {
               .mapToLong(c -> c.commitTs() - 1)
               .findFirst()
               .orElse(ts);
-      long through = log.unchangedThrough(List.of(new Scanned(0, range)), filter, afterTs);
+      long through = log.now().unchangedThrough(List.of(new Scanned(0, range)), filter, afterTs);
       if (through != expected) {
         assertEquals(afterTs, through);
         gaveUp++;

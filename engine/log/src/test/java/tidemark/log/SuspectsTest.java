@@ -53,14 +53,15 @@ class SuspectsTest {
       }
       Result result = results.get(random.nextInt(1 + random.nextInt(results.size())));
       Set<Integer> suspects =
-          IntStream.of(log.suspects(result.ranges, result.checkedChanges))
+          IntStream.of(log.now().suspects(result.ranges, result.checkedChanges))
               .boxed()
               .collect(Collectors.toSet());
       List<byte[]> since = changes.subList(result.checkedChanges, changes.size());
       for (int i = 0; i < result.scanned.size(); i++) {
         KeyRange range = result.scanned.get(i).range();
         assertTrue(suspects.contains(i) || since.stream().noneMatch(range::contains));
-        stamped += log.mayHaveChanged(RecentChanges.group(range), result.checkedChanges) ? 1 : 0;
+        stamped +=
+            log.now().mayHaveChanged(RecentChanges.group(range), result.checkedChanges) ? 1 : 0;
       }
       suspected += suspects.size();
       result.checkedChanges = changes.size();

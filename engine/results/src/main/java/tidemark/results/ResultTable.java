@@ -1,10 +1,16 @@
 package tidemark.results;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
 
-/** One of a {@link ResultStore}'s hash tables: linear probing, at most half full. */
+/**
+ * One of a {@link ResultStore}'s hash tables: linear probing, at most half full, and of one size
+ * for life. Changes take turns. A look-up takes no lock: it may miss a result that is just being
+ * moved, and it compares the key of any that it finds.
+ */
 final class ResultTable {
   private static final int MIN_SLOTS = 4;
   private static final int TURN_BITS = 2;
@@ -16,15 +22,34 @@ final class ResultTable {
    */
   private static final int STRIDE = 0x9E3779B9;
 
+  private static final VarHandle TAGS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final VarHandle RESULTS =
+      MethodHandles.arrayElementVarHandle(ProvenResult[].class);
+
+  /**
+   * What changes write, kept apart so that they leave the table's own cache line to the readers.
+   */
+  static final class Tally {
+    int size;
+    int hand;
+  }
+
   /** Each slot's hash, with the turns that it has left in place of the lowest bits. */
-  private int[] tags = new int[MIN_SLOTS];
+  private final int[] tags;
 
-  private @Nullable ProvenResult[] results = new ProvenResult[MIN_SLOTS];
-  private int size;
-  private int hand;
+  private final @Nullable ProvenResult[] results;
 
-  int size() {
-    return size;
+  /** Also the lock for changes, which passes to the table that takes this one's place. */
+  final Tally tally;
+
+  ResultTable(Tally tally) {
+    this(tally, MIN_SLOTS);
+  }
+
+  private ResultTable(Tally tally, int slots) {
+    this.tally = tally;
+    this.tags = new int[slots];
+    this.results = new ProvenResult[slots];
   }
 
   @Nullable ProvenResult peek(ResultKey key) {
@@ -38,37 +63,49 @@ final class ResultTable {
 
   /** The result that is most likely to be the one with this hash. It is not loaded. */
   @Nullable ProvenResult guess(int hash) {
-    int slot = home(hash);
-    while (results[slot] != null && !isTagged(slot, hash)) {
-      slot = wrap(slot + 1);
+    for (int slot = home(hash); ; slot = wrap(slot + 1)) {
+      ProvenResult result = at(slot);
+      if (result == null || isTagged(tags[slot], hash)) {
+        return result;
+      }
     }
-    return results[slot];
   }
 
-  private boolean isTagged(int slot, int hash) {
-    return (tags[slot] ^ hash) >>> TURN_BITS == 0;
-  }
-
-  /** Like {@link #peek}, and earns the result a turn. */
+  /** Finds a result without a lock, and earns it a turn. */
   @Nullable ProvenResult use(ResultKey key) {
-    int slot = slotOf(key);
-    if (results[slot] != null && (tags[slot] & MAX_TURNS) < MAX_TURNS) {
-      tags[slot]++;
+    int hash = key.hashCode();
+    for (int slot = home(hash); ; slot = wrap(slot + 1)) {
+      ProvenResult result = at(slot);
+      int tag = tags[slot];
+      if (result == null) {
+        return null;
+      }
+      if (isTagged(tag, hash) && key.isAnsweredBy(result)) {
+        if ((tag & MAX_TURNS) < MAX_TURNS) {
+          var _ = TAGS.compareAndSet(tags, slot, tag, tag + 1);
+        }
+        return result;
+      }
     }
-    return results[slot];
+  }
+
+  private @Nullable ProvenResult at(int slot) {
+    return (ProvenResult) RESULTS.getAcquire(results, slot);
+  }
+
+  private static boolean isTagged(int tag, int hash) {
+    return (tag ^ hash) >>> TURN_BITS == 0;
   }
 
   /** Gives the result that it replaces, whose turns it inherits. */
   @Nullable ProvenResult put(ResultKey key, ProvenResult result) {
     int slot = slotOf(key);
     ProvenResult replaced = results[slot];
-    results[slot] = result;
     if (replaced == null) {
       tags[slot] = (key.hashCode() & ~MAX_TURNS) | 1;
-      if (++size > tags.length / 2) {
-        resize(tags.length * 2);
-      }
+      tally.size++;
     }
+    RESULTS.setRelease(results, slot, result);
     return replaced;
   }
 
@@ -79,19 +116,20 @@ final class ResultTable {
 
   /** Moves the clock's hand, and tells whether it now points at a result. */
   boolean advanceHand() {
-    hand = wrap(hand + STRIDE);
-    return results[hand] != null;
+    tally.hand = wrap(tally.hand + STRIDE);
+    return results[tally.hand] != null;
   }
 
   /** Spares the result at the hand, for one of its turns, if it has that many. */
   boolean spareAtHand(int turnsNeeded) {
-    boolean spared = (tags[hand] & MAX_TURNS) >= turnsNeeded;
-    tags[hand] -= spared ? 1 : 0;
+    int tag = tags[tally.hand];
+    boolean spared = (tag & MAX_TURNS) >= turnsNeeded;
+    tags[tally.hand] = tag - (spared ? 1 : 0);
     return spared;
   }
 
   ProvenResult removeAtHand() {
-    return removeAt(hand);
+    return removeAt(tally.hand);
   }
 
   /** The key's slot, or the empty one where it would go. */
@@ -99,7 +137,7 @@ final class ResultTable {
     int hash = key.hashCode();
     for (int slot = home(hash); ; slot = wrap(slot + 1)) {
       ProvenResult result = results[slot];
-      if (result == null || (isTagged(slot, hash) && key.isAnsweredBy(result))) {
+      if (result == null || (isTagged(tags[slot], hash) && key.isAnsweredBy(result))) {
         return slot;
       }
     }
@@ -112,32 +150,36 @@ final class ResultTable {
     for (int next = wrap(gap + 1); results[next] != null; next = wrap(next + 1)) {
       if (wrap(next - home(tags[next])) >= wrap(next - gap)) {
         tags[gap] = tags[next];
-        results[gap] = results[next];
+        RESULTS.setRelease(results, gap, results[next]);
         gap = next;
       }
     }
     results[gap] = null;
-    if (--size < tags.length / 8 && tags.length > MIN_SLOTS) {
-      resize(tags.length / 2);
-    }
+    tally.size--;
     return removed;
   }
 
-  private void resize(int slots) {
-    int[] oldTags = tags;
-    @Nullable ProvenResult[] oldResults = results;
-    tags = new int[slots];
-    results = new ProvenResult[slots];
-    for (int old = 0; old < oldTags.length; old++) {
-      if (oldResults[old] != null) {
-        int slot = home(oldTags[old]);
-        while (results[slot] != null) {
-          slot = wrap(slot + 1);
+  /** This table, or a copy of a better size if it has grown too full or too empty. */
+  ResultTable fitted() {
+    if (tally.size > tags.length / 2) {
+      return copy(tags.length * 2);
+    }
+    return tally.size < tags.length / 8 && tags.length > MIN_SLOTS ? copy(tags.length / 2) : this;
+  }
+
+  private ResultTable copy(int slots) {
+    ResultTable copy = new ResultTable(tally, slots);
+    for (int old = 0; old < tags.length; old++) {
+      if (results[old] != null) {
+        int slot = copy.home(tags[old]);
+        while (copy.results[slot] != null) {
+          slot = copy.wrap(slot + 1);
         }
-        tags[slot] = oldTags[old];
-        results[slot] = oldResults[old];
+        copy.tags[slot] = tags[old];
+        copy.results[slot] = results[old];
       }
     }
+    return copy;
   }
 
   private int home(int hash) {

@@ -41,7 +41,8 @@ class ResultStoreTest {
       assertSame(model.get(other), store.get(key(other)));
     }
     assertEquals(model.size(), store.size());
-    assertEquals(model.values().stream().mapToLong(ProvenResult::weight).sum(), store.bytes());
+    long results = model.values().stream().mapToLong(ProvenResult::weight).sum();
+    assertEquals(results + result(0, 0).planWeight(), store.bytes());
   }
 
   @Test

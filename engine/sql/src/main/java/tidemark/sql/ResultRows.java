@@ -10,12 +10,13 @@ import tidemark.core.Rows;
 
 /** The rows of a result: each a length, as a varint, and then the encoded row. */
 public final class ResultRows {
-  private static final byte[] NOT_RENDERED = {};
+  private record Rendering(Object format, byte[] bytes) {}
 
   private final int count;
   private final byte[] bytes;
-  private @Nullable Object renderedFormat;
-  private byte[] rendered = NOT_RENDERED;
+
+  /** Threads may race to set it. Its final fields let each of them see it whole. */
+  private @Nullable Rendering rendering;
 
   public ResultRows(int count, byte[] bytes) {
     this.count = count;
@@ -41,7 +42,8 @@ public final class ResultRows {
 
   /** The rows as they were last sent to a client, if that was in this format. */
   public byte @Nullable [] renderedAs(Object format) {
-    return format.equals(renderedFormat) ? rendered : null;
+    Rendering last = rendering;
+    return last != null && format.equals(last.format) ? last.bytes : null;
   }
 
   /**
@@ -50,13 +52,13 @@ public final class ResultRows {
    * @param format equal for two clients only if they would be sent the same bytes
    */
   public void remember(Object format, byte[] sent) {
-    renderedFormat = format;
-    rendered = sent;
+    rendering = new Rendering(format, sent);
   }
 
   /** Loads the rendered rows into the CPU's cache. The value means nothing. */
   public int touch() {
-    return rendered.length == 0 ? 0 : rendered[rendered.length - 1];
+    Rendering last = rendering;
+    return last == null || last.bytes.length == 0 ? 0 : last.bytes[last.bytes.length - 1];
   }
 
   public void writeTo(ByteWriter out) {

@@ -7,10 +7,11 @@ import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 
 /**
- * What a client's session needs from its node, be that a cache or a database replica. All calls and
- * replies are on the node's scheduler thread, and a reply may come before the call returns. Every
- * request is answered within five seconds, unless a live home is still running it. Those seconds
- * include {@code waitedNanos}, which its statement has already spent on other requests.
+ * What a client's session needs from its node, be that a cache or a database replica. Calls that
+ * take a reply, and the replies, are on the node's scheduler thread; the others may come from any.
+ * A reply may come before the call returns. Every request is answered within five seconds, unless a
+ * live home is still running it. Those seconds include {@code waitedNanos}, which its statement has
+ * already spent on other requests.
  */
 public interface Backend {
   /** The node's newest catalog, or null if it may be behind the token. */
@@ -27,11 +28,26 @@ public interface Backend {
   /** A hint that these are about to be read, so that their waits for memory can overlap. */
   default void expect(List<Call> reads) {}
 
+  /** Answers those reads of one other thread that need not wait for anything. */
+  interface LoopReader {
+    /** Returns false, having sent no reply, if the read must be passed to {@link Backend#read}. */
+    boolean tryRead(Read read, Reply<ReadResult> reply);
+
+    /** Whether an answer that has just crossed to this thread may still be given to a client. */
+    default boolean mayStillServe(ReadResult result) {
+      return true;
+    }
+  }
+
+  default LoopReader newLoopReader() {
+    return (_, _) -> false;
+  }
+
   /** Fails only with 53000 or 08007. A statement's own error is part of the outcome. */
   void write(Write write, long waitedNanos, Reply<WriteOutcome> reply);
 
   /** Lines that say how this node would answer a read: its ranges, partitions and what is held. */
-  List<String> explain(Call call);
+  void explain(Call call, Reply<List<String>> reply);
 
   /** Whether the node can answer reads now. */
   boolean isReady();

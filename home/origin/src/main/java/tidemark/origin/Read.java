@@ -10,9 +10,15 @@ import tidemark.sql.Call;
  *
  * @param token 0 for none
  * @param pinnedTs the one snapshot that it must reflect, or 0 for any that is recent enough
+ * @param schemaTs the version of a catalog that it must not run below, or 0. It is kept apart from
+ *     the token, since it would hide one that a restore has lost.
  */
-public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
+public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs) {
   public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
+
+  public Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
+    this(call, token, maxStalenessNanos, pinnedTs, 0);
+  }
 
   public boolean isPinnedBelow(long ts) {
     return pinnedTs != 0 && pinnedTs < ts;

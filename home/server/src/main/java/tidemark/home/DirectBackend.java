@@ -94,7 +94,9 @@ final class DirectBackend implements Backend, HomeRoute {
       return;
     }
     long sentNanos = probeClock.nowNanos();
-    Floor floor = floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos());
+    Floor floor =
+        floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos())
+            .atLeast(read.schemaTs());
     home.read(
         new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
         deadline(waitedNanos),
@@ -125,8 +127,9 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
-  public List<String> explain(Call call) {
-    return List.of("Runs on the leading database replica, uncached. Ask a cache for its ranges.");
+  public void explain(Call call, Reply<List<String>> reply) {
+    reply.succeed(
+        List.of("Runs on the leading database replica, uncached. Ask a cache for its ranges."));
   }
 
   @Override

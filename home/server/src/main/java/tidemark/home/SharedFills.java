@@ -8,9 +8,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.log.Frame;
+import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
 import tidemark.origin.Database;
 import tidemark.results.Fill;
+import tidemark.results.Frontier;
 import tidemark.results.LogView;
 import tidemark.results.ResultKey;
 import tidemark.results.ResultStore;
@@ -56,7 +58,8 @@ final class SharedFills {
       log = new LogView(database.closedTs(), database.catalog(), budgetBytes / 2);
       results.clear();
     }
-    Query query = log.query(call);
+    Frontier frontier = log.frontier();
+    Query query = frontier.query(call);
     if (query == null || query.isVolatile()) {
       database.read(call, 0, reply);
       return;
@@ -64,9 +67,9 @@ final class SharedFills {
     ResultKey key = new ResultKey(query, call);
     ProvenResult kept = results.get(key);
     if (kept != null) {
-      kept.extend(log.changes(), Long.MAX_VALUE);
+      kept.extend(new LogCheck(frontier.point()), Long.MAX_VALUE);
       if (!kept.isClosed() && kept.throughTs() >= floorTs) {
-        reply.succeed(log.toFill(kept));
+        reply.succeed(frontier.toFill(kept, /* withProof= */ true));
         return;
       }
     }
@@ -95,7 +98,7 @@ final class SharedFills {
   }
 
   private void keep(ResultKey key, Query query, Call call, Fill fill) {
-    ProvenResult result = log == null ? null : log.adopt(query, call, fill, Source.SITE);
+    ProvenResult result = log == null ? null : log.frontier().adopt(query, call, fill, Source.SITE);
     if (result != null) {
       results.put(key, result);
     }

@@ -16,13 +16,15 @@ import tidemark.node.NodeSettings;
     description = {
       "Run one cache node. It answers reads in its site, and passes writes to the database.",
       "It needs only the database's addresses: it finds its neighbours there, and keeps nothing on"
-          + " disk. Run one for each core.",
+          + " disk. Run one on each machine.",
       "",
       "  tidemark cache --name eu-1 --site eu --host 10.1.0.1 --memory 4g \\",
       "      --db db-1=10.0.0.1:7400 --secrets /etc/tidemark/eu-1",
       ""
     })
 final class CacheCommand extends NodeCommand {
+  private static final int MAX_THREADS = 1024;
+
   @Option(
       names = "--site",
       paramLabel = "SITE",
@@ -36,6 +38,13 @@ final class CacheCommand extends NodeCommand {
       description =
           "Keep the rows behind results, so that they are recomputed in the site. Default: true.")
   private boolean holdRows = true;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description =
+          "Threads that serve clients. Default: one for each core that the process may use.")
+  private int threads = Runtime.getRuntime().availableProcessors();
 
   @Option(
       names = "--pin",
@@ -66,12 +75,16 @@ final class CacheCommand extends NodeCommand {
 
   @Override
   Node assemble(NodeSettings settings) throws IOException {
+    if (threads < 1 || threads > MAX_THREADS) {
+      throw new UserError("--threads must be from 1 to %d", MAX_THREADS);
+    }
     if (!Collections.disjoint(pinned, excluded)) {
       throw new UserError("a table cannot be in both --pin and --exclude");
     }
     if (settings.replicas().stream().anyMatch(peer -> peer.name().equals(settings.self().name()))) {
       throw new UserError("--name %s is a database replica's", settings.self().name());
     }
-    return Node.cache(settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows));
+    return Node.cache(
+        settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows), threads);
   }
 }

@@ -203,8 +203,8 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public List<String> explain(Call call) {
-    return List.of("explained");
+  public void explain(Call call, Reply<List<String>> reply) {
+    reply.succeed(List.of("explained"));
   }
 
   @Override

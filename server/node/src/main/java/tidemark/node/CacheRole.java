@@ -9,6 +9,7 @@ import tidemark.feed.SiteFeed;
 import tidemark.net.Peer;
 import tidemark.node.status.QueryLoad;
 import tidemark.origin.Backend;
+import tidemark.transport.loop.EventLoopScheduler;
 
 /** A cache and its share of the site's log. Made on the scheduler thread. */
 final class CacheRole implements Role {
@@ -18,8 +19,12 @@ final class CacheRole implements Role {
   private final Peer self;
   private final SiteFeed feed;
   private final CacheNode cache;
+  private final EventLoopScheduler scheduler;
+  private final int threads;
 
-  CacheRole(Wiring wiring, CacheSettings settings) {
+  CacheRole(Wiring wiring, CacheSettings settings, int threads) {
+    this.threads = threads;
+    scheduler = wiring.scheduler();
     self = wiring.settings().self();
     feed =
         new SiteFeed(
@@ -30,7 +35,8 @@ final class CacheRole implements Role {
             wiring.metrics());
     cache =
         new CacheNode(
-            wiring.scheduler(),
+            scheduler,
+            scheduler.newWorkers("query", threads),
             wiring.network(),
             feed,
             wiring.random(),
@@ -41,6 +47,11 @@ final class CacheRole implements Role {
   @Override
   public Backend backend() {
     return cache;
+  }
+
+  @Override
+  public int sqlLoops() {
+    return threads;
   }
 
   @Override

@@ -16,6 +16,7 @@ import tidemark.frontend.Frontend;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
 import tidemark.node.status.StatusExchange;
+import tidemark.origin.HandedOverBackend;
 import tidemark.sql.plan.Statements;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -70,16 +71,19 @@ public final class Node {
             scheduler.eventLoop(),
             scheduler.serverChannelClass(),
             role.backend(),
-            role.sqlLoops(),
+            new Frontend.SqlLoops(
+                scheduler.newLoops("sql", role.sqlLoops()),
+                loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
             metrics,
             security);
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
   }
 
-  /** A cache, which does not listen yet. */
-  public static Node cache(NodeSettings settings, CacheSettings cache) throws IOException {
+  /** A cache that serves clients on so many threads. It does not listen yet. */
+  public static Node cache(NodeSettings settings, CacheSettings cache, int threads)
+      throws IOException {
     return new Node(
-        settings, wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache)));
+        settings, wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads)));
   }
 
   /** A database replica, which does not listen yet. */

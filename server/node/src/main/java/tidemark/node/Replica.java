@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.feed.FeedServer;
-import tidemark.frontend.Frontend;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
@@ -128,11 +127,8 @@ public final class Replica {
      * with.
      */
     @Override
-    public Frontend.SqlLoops sqlLoops() {
-      int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SQL_LOOPS);
-      return new Frontend.SqlLoops(
-          scheduler.newLoops("sql", count),
-          loop -> new HandedOverBackend(backend, scheduler, scheduler.guarding(loop)));
+    public int sqlLoops() {
+      return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SQL_LOOPS);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package tidemark.node;
 
-import org.jspecify.annotations.Nullable;
-import tidemark.frontend.Frontend;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
 
@@ -9,10 +7,8 @@ import tidemark.origin.Backend;
 interface Role extends Observed {
   Backend backend();
 
-  /** Null if SQL connections are served on the scheduler thread. Called once. */
-  default Frontend.@Nullable SqlLoops sqlLoops() {
-    return null;
-  }
+  /** How many event loops serve SQL connections, beside the scheduler's thread. */
+  int sqlLoops();
 
   @Override
   default boolean isReady() {

@@ -1,12 +1,9 @@
 package tidemark.cache;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +15,8 @@ import tidemark.cache.placement.Neighbours;
 import tidemark.cache.placement.Placement;
 import tidemark.cache.read.Activity;
 import tidemark.cache.read.Demand;
+import tidemark.cache.read.LoopReads;
+import tidemark.cache.read.Patience;
 import tidemark.cache.read.QueryActivity;
 import tidemark.cache.read.Resolver;
 import tidemark.core.KeyRange;
@@ -25,7 +24,6 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -39,7 +37,7 @@ import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeClient;
 import tidemark.protocol.HomeRead;
-import tidemark.results.LogView;
+import tidemark.results.Frontier;
 import tidemark.results.Source;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
@@ -47,7 +45,8 @@ import tidemark.sql.plan.Query;
 
 /**
  * A cache. It follows the log, works out each read's floor where the read enters, and sends writes
- * home. All of it runs on the node's scheduler thread.
+ * home. That runs on the node's scheduler thread. Event loops answer most reads themselves, each
+ * through a {@link #newLoopReader}.
  */
 public final class CacheNode implements Backend {
   /** Each one's first range is worked out twice. */
@@ -62,13 +61,12 @@ public final class CacheNode implements Backend {
   private final LogWait logWait;
   private final Activity activity;
   private final Resolver resolver;
-  private final Map<Source, LongAdder> reads = new EnumMap<>(Source.class);
-  private final LongAdder refused;
-  private final LongAdder shed;
-  private @Nullable Holdings holdings;
+  private final Entrance entrance;
+  private volatile @Nullable Holdings holdings;
 
   public CacheNode(
       Scheduler scheduler,
+      Executor workers,
       Network network,
       Feed feed,
       RandomGenerator random,
@@ -82,17 +80,10 @@ public final class CacheNode implements Backend {
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
     this.activity = new Activity(metrics);
-    this.parts = new CacheParts(scheduler, feed, home, neighbours, placement, logWait, settings);
+    this.parts =
+        new CacheParts(scheduler, workers, feed, home, neighbours, placement, logWait, settings);
     this.resolver = new Resolver(parts, activity, metrics);
-    for (Source source : Source.values()) {
-      String label = source.name().toLowerCase(Locale.ROOT);
-      reads.put(source, metrics.counter("tidemark_reads_total", "Reads answered", "source", label));
-    }
-    refused =
-        metrics.counter(
-            "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
-    shed =
-        metrics.counter("tidemark_reads_shed_total", "Refused reads that were shed under overload");
+    this.entrance = new Entrance(feed, metrics);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
     gauge(
         metrics, "tidemark_result_bytes", "Memory that results take", held -> held.results.bytes());
@@ -106,7 +97,13 @@ public final class CacheNode implements Backend {
   }
 
   private void gauge(Metrics metrics, String name, String help, ToLongFunction<Holdings> value) {
-    metrics.gauge(name, help, () -> holdings == null ? 0 : (double) value.applyAsLong(holdings));
+    metrics.gauge(
+        name,
+        help,
+        () -> {
+          Holdings held = holdings;
+          return held == null ? 0 : (double) value.applyAsLong(held);
+        });
   }
 
   @Override
@@ -121,16 +118,17 @@ public final class CacheNode implements Backend {
     if (held == null) {
       return;
     }
-    List<Call> missing = held.results.prefetch(calls, held.log.changes());
+    Frontier frontier = held.log.frontier();
+    List<Call> missing = held.results.prefetch(calls, frontier.point());
     if (missing.size() >= MISSES_WORTH_PREFETCHING) {
-      held.rows.expect(firstRanges(missing, held.log));
+      held.rows.expect(firstRanges(missing, frontier));
     }
   }
 
-  private static List<KeyRange> firstRanges(List<Call> calls, LogView log) {
+  private static List<KeyRange> firstRanges(List<Call> calls, Frontier frontier) {
     List<KeyRange> ranges = new ArrayList<>(calls.size());
     for (Call call : calls) {
-      Query query = log.query(call);
+      Query query = frontier.query(call);
       KeyRange first = query == null ? null : query.firstRange(call);
       if (first != null) {
         ranges.add(first);
@@ -140,35 +138,20 @@ public final class CacheNode implements Backend {
   }
 
   private void admit(ClientSink sink) {
-    Read read = sink.read;
-    Holdings held = holdings;
-    if (held != null && held.history.hasLost(read.token())) {
-      sink.fail(Floor.lostToken(read.token()));
-      return;
+    Demand demand = entrance.admit(holdings, sink.read, sink.arrivalNanos, sink.waitedNanos, sink);
+    if (demand != null) {
+      resolver.resolve(demand);
     }
-    if (read.isPinnedBelow(Math.max(read.token(), held == null ? 0 : held.recoveredTs))) {
-      sink.fail(Read.pinnedTooEarly());
-      return;
-    }
-    // A pinned snapshot was fresh when the transaction's first read chose it.
-    Floor floor =
-        read.pinnedTs() != 0 && held != null
-            ? new Floor(held.history.id(), read.pinnedTs(), read.pinnedTs(), true)
-            : floor(read.token(), read.maxStalenessNanos(), sink.arrivalNanos);
-    long deadlineNanos = sink.arrivalNanos - sink.waitedNanos + HomeClient.PATIENCE_NANOS;
-    Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
-    demand.mayHop = true;
-    resolver.resolve(demand);
   }
 
-  private Floor floor(long token, long maxStalenessNanos, long arrivalNanos) {
+  @Override
+  public LoopReader newLoopReader() {
+    return new Loop(resolver.newLoopReads());
+  }
+
+  private boolean predatesRejoin(ReadResult result) {
     Holdings held = holdings;
-    if (held == null) {
-      return new Floor(Floor.NO_HISTORY, token, token, false);
-    }
-    long freshTs = feed.freshnessFloor(arrivalNanos, maxStalenessNanos);
-    long ts = Math.max(Math.max(token, freshTs), held.recoveredTs);
-    return new Floor(held.history.id(), token, ts, freshTs != Feed.UNPROVED);
+    return held != null && result.label() < held.recoveredTs;
   }
 
   @Override
@@ -178,9 +161,12 @@ public final class CacheNode implements Backend {
 
   @Override
   public @Nullable Catalog catalogAt(long token) {
-    return holdings != null && token <= holdings.log.provenTs() && !holdings.history.hasLost(token)
-        ? holdings.log.catalog()
-        : null;
+    Holdings held = holdings;
+    if (held == null || held.history.hasLost(token)) {
+      return null;
+    }
+    Frontier frontier = held.log.frontier();
+    return token <= frontier.ts() ? frontier.catalog() : null;
   }
 
   @Override
@@ -190,7 +176,7 @@ public final class CacheNode implements Backend {
       return;
     }
     long nowNanos = scheduler.nowNanos();
-    Floor floor = floor(token, maxStalenessNanos, nowNanos);
+    Floor floor = entrance.floor(holdings, token, maxStalenessNanos, nowNanos);
     Runnable answer =
         () -> {
           Catalog catalog = catalogAt(floor.ts());
@@ -214,13 +200,25 @@ public final class CacheNode implements Backend {
   }
 
   @Override
-  public List<String> explain(Call call) {
+  public void explain(Call call, Reply<List<String>> reply) {
     Holdings held = holdings;
-    Query query = held == null ? null : held.log.query(call);
-    if (held == null || query == null) {
-      return List.of("Runs at home.");
+    Frontier frontier = held == null ? null : held.log.frontier();
+    Query query = frontier == null ? null : frontier.query(call);
+    if (held == null || frontier == null || query == null) {
+      reply.succeed(List.of("Runs at home."));
+      return;
     }
-    return Explanation.of(query, call, held);
+    KeyRange first = query.firstRange(call);
+    Peer runner = first == null ? null : held.plan.runner(first);
+    String owner = runner == null ? "this node" : runner.name();
+    parts
+        .workers()
+        .execute(
+            () -> {
+              List<String> lines =
+                  Explanation.of(query, call, held, frontier, owner, Patience.ofWorker(scheduler));
+              scheduler.execute(() -> reply.succeed(lines));
+            });
   }
 
   @Override
@@ -233,41 +231,75 @@ public final class CacheNode implements Backend {
     return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log.catalog());
   }
 
-  /** Labels an answer for a client, after a last check against what the node has promised. */
-  private final class ClientSink implements Demand.Sink {
-    private final Read read;
-    private final long arrivalNanos;
-    private final long waitedNanos;
+  private final class Loop implements LoopReader {
+    private final LoopReads reads;
+
+    Loop(LoopReads reads) {
+      this.reads = reads;
+    }
+
+    @Override
+    public boolean tryRead(Read read, Reply<ReadResult> reply) {
+      Holdings held = holdings;
+      if (held == null) {
+        return false;
+      }
+      Demand demand =
+          entrance.admit(held, read, scheduler.nowNanos(), 0, new LabellingSink(read, reply));
+      boolean answered = demand == null || (demand.floor.proved() && reads.answer(held, demand));
+      if (answered) {
+        activity.onRead(read.call());
+      }
+      return answered;
+    }
+
+    @Override
+    public boolean mayStillServe(ReadResult result) {
+      return !predatesRejoin(result);
+    }
+  }
+
+  /** Labels an answer for a client. */
+  private class LabellingSink implements Demand.Sink {
+    final Read read;
     private final Reply<ReadResult> reply;
 
-    ClientSink(Read read, long arrivalNanos, long waitedNanos, Reply<ReadResult> reply) {
+    LabellingSink(Read read, Reply<ReadResult> reply) {
       this.read = read;
-      this.arrivalNanos = arrivalNanos;
-      this.waitedNanos = waitedNanos;
       this.reply = reply;
     }
 
     @Override
     public void deliver(HomeRead.Answer answer, Source source) {
-      ReadResult result = answer.toResult(read.pinnedTs(), source);
-      if (holdings != null && result.label() < holdings.recoveredTs) {
-        // The node rejoined while this read was away.
-        admit(this);
-        return;
-      }
-      Objects.requireNonNull(reads.get(source)).increment();
-      reply.succeed(result);
+      entrance.onAnswer(source);
+      reply.succeed(answer.toResult(read.pinnedTs(), source));
     }
 
     @Override
-    public void fail(SqlException error) {
-      if (error.state().equals(SqlState.OVERLOADED)) {
-        shed.increment();
-        refused.increment();
-      } else if (error.state().equals(SqlState.READ_REFUSED)) {
-        refused.increment();
-      }
+    public final void fail(SqlException error) {
+      entrance.onError(error);
       reply.fail(error);
+    }
+  }
+
+  /** For a read that may have to wait, during which the node may rejoin. */
+  private final class ClientSink extends LabellingSink {
+    private final long arrivalNanos;
+    private final long waitedNanos;
+
+    ClientSink(Read read, long arrivalNanos, long waitedNanos, Reply<ReadResult> reply) {
+      super(read, reply);
+      this.arrivalNanos = arrivalNanos;
+      this.waitedNanos = waitedNanos;
+    }
+
+    @Override
+    public void deliver(HomeRead.Answer answer, Source source) {
+      if (predatesRejoin(answer.toResult(read.pinnedTs(), source))) {
+        admit(this);
+      } else {
+        super.deliver(answer, source);
+      }
     }
   }
 

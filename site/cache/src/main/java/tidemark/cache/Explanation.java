@@ -7,11 +7,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.Holdings;
+import tidemark.cache.read.Patience;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.core.SqlException;
 import tidemark.log.Frame;
+import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
-import tidemark.net.Peer;
+import tidemark.results.Frontier;
 import tidemark.results.ResultKey;
 import tidemark.rows.HeldSnapshot;
 import tidemark.sql.Call;
@@ -27,18 +30,23 @@ final class Explanation {
 
   private Explanation() {}
 
-  static List<String> of(Query query, Call call, Holdings held) {
-    Catalog catalog = held.log.catalog();
+  /** The owner is a node's name. It runs the query, so it is for a worker thread. */
+  static List<String> of(
+      Query query, Call call, Holdings held, Frontier frontier, String owner, Patience patience) {
+    Catalog catalog = frontier.catalog();
     List<Scanned> scanned = new ArrayList<>();
-    HeldSnapshot run = held.dryRun(query, call, scanned);
+    HeldSnapshot run = held.rows.snapshot(frontier.point(), frontier.ts(), () -> true, patience);
+    try {
+      query.execute(call, run, scanned);
+    } catch (SqlException ignored) {
+      // The snapshot has noted how far the query got.
+    }
     Map<Integer, List<KeyRange>> byScan = new TreeMap<>();
     scanned.forEach(
         one -> byScan.computeIfAbsent(one.scan(), _ -> new ArrayList<>()).add(one.range()));
     List<String> lines = new ArrayList<>();
     byScan.values().forEach(ranges -> describe(ranges, catalog, lines));
-    KeyRange first = query.firstRange(call);
-    Peer owner = first == null ? null : held.plan.runner(first);
-    lines.add("Owner: " + (owner == null ? "this node" : owner.name()));
+    lines.add("Owner: " + owner);
     lines.add("Result: " + keeping(query, call, held));
     lines.add("Refill: " + refill(run));
     return lines;
@@ -81,7 +89,7 @@ final class Explanation {
     if (kept == null) {
       return "not kept on this node";
     }
-    kept.extend(held.log.changes(), 0);
+    kept.extend(new LogCheck(held.log.frontier().point()), 0);
     return "kept, right from %d through %d%s"
         .formatted(
             kept.fromTs(), kept.throughTs(), kept.isClosed() ? ", since closed by a write" : "");

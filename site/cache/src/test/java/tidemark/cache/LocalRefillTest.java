@@ -251,7 +251,10 @@ class LocalRefillTest {
 
   @Test
   void explainNamesRangesPartitionsAndTheRefill() {
-    List<String> lines = warm(1, ROOMY).cache(0).explain(Scene.call(price(7, 3)));
+    Scene scene = warm(1, ROOMY);
+    Scene.Pending<List<String>> explained = new Scene.Pending<>();
+    scene.cache(0).explain(Scene.call(price(7, 3)), explained);
+    List<String> lines = scene.await(explained);
     assertEquals(
         List.of(
             "Scan of nights by nights_pkey",

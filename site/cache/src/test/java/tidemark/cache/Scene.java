@@ -61,6 +61,7 @@ final class Scene {
   private final RecordedMetrics dbMetrics = new RecordedMetrics();
   private final Map<Integer, SimNode> processes = new HashMap<>();
   private final Map<Integer, CacheNode> caches = new HashMap<>();
+  private final Map<Integer, Backend.LoopReader> loops = new HashMap<>();
   private final Map<Integer, RecordedMetrics> metrics = new HashMap<>();
   private final CacheSettings settings;
   private final List<Peer> replicas;
@@ -120,7 +121,9 @@ final class Scene {
     processes.put(node, process);
     metrics.put(node, new RecordedMetrics());
     caches.put(
-        node, new CacheNode(process, process, feed, world.newRandom(), metrics(node), settings));
+        node,
+        new CacheNode(process, process, process, feed, world.newRandom(), metrics(node), settings));
+    loops.put(node, cache(node).newLoopReader());
   }
 
   RecordedMetrics metrics(int node) {
@@ -180,7 +183,10 @@ final class Scene {
 
   Pending<ReadResult> ask(int node, String sql, long token, long pinnedTs) {
     Pending<ReadResult> result = new Pending<>();
-    cache(node).read(new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs), 0, result);
+    Read read = new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs);
+    if (!loops.get(node).tryRead(read, result)) {
+      cache(node).read(read, 0, result);
+    }
     return result;
   }
 

@@ -71,6 +71,13 @@ final class Entries {
     return Arrays.copyOfRange(data, rowOffset, rowOffset + rowLength);
   }
 
+  /** Copies the row to the start of a buffer, or of a new one if that is too short. Gives which. */
+  byte[] copyRow(byte[] buffer) {
+    byte[] target = buffer.length >= rowLength ? buffer : new byte[rowLength + Long.BYTES];
+    System.arraycopy(data, rowOffset, target, 0, rowLength);
+    return target;
+  }
+
   private int length() {
     int next = data[position++];
     if (next >= 0) {

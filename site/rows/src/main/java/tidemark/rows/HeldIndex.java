@@ -7,66 +7,55 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
-import tidemark.core.SqlException;
-import tidemark.log.IndexBulk;
 import tidemark.log.KeyChange;
 import tidemark.log.RecentChanges;
 import tidemark.origin.Slice;
-import tidemark.sql.RowRewrite;
 
 /**
- * The rows that a node holds of one index. Every page stands at the node's proven timestamp: a row
- * change is applied as it arrives, and a bulk change just before the page is next used.
+ * The rows that a node holds of one index. Other threads may look in its {@link #directory} and
+ * count uses. The rest belongs to the thread that follows the log.
  */
 public final class HeldIndex {
-  /** Repeating a bulk statement on a page costs about as much as visiting this many. */
-  private static final int REWRITE_WORK = 20;
-
-  /** One scan in so many brings its whole page up to date, so that busy pages soon are. */
-  private static final int SCANS_PER_REWRITE = 32;
-
   private final int id;
   private final RecentChanges log;
   private final HeldRows owner;
-  private PageDirectory pages = new PageDirectory();
-  private long bytes;
-  private long uses;
-  private long lastUser;
-  private long staleScans;
+  private final LongAdder uses = new LongAdder();
+  private PageWriter writer;
+  private volatile PageDirectory pages;
+  private long usesTaken;
   private byte[] clockHand = new byte[0];
 
   HeldIndex(int id, RecentChanges log, HeldRows owner) {
     this.id = id;
     this.log = log;
     this.owner = owner;
+    this.writer = new PageWriter(id, log, owner);
+    this.pages = writer.pages;
   }
 
   public int id() {
     return id;
   }
 
-  long bytes() {
-    return bytes;
-  }
-
   void clear() {
-    pages = new PageDirectory();
-    resize(-bytes);
+    writer.release();
+    writer = new PageWriter(id, log, owner);
+    pages = writer.pages;
   }
 
-  /** Counts a query or a neighbour's request as one use, however many ranges it reads. */
-  void useBy(long user) {
-    uses += user == lastUser ? 0 : 1;
-    lastUser = user;
+  /** A query or a neighbour's request is one use, however many ranges it reads. */
+  void countUse() {
+    uses.increment();
   }
 
   /** The uses since the last call. */
   public long takeUses() {
-    long taken = uses;
-    uses = 0;
+    long taken = uses.sum() - usesTaken;
+    usesTaken += taken;
     return taken;
   }
 
@@ -76,60 +65,11 @@ public final class HeldIndex {
 
   /** The page that holds a key, brought up to date, or null. */
   @Nullable Page pageAt(byte[] key) {
-    Page page = pages.holder(key);
-    return page != null && catchUp(page, Long.MAX_VALUE) ? page : null;
-  }
-
-  /**
-   * As {@link #pageAt} for the start of a range. But repeating a bulk statement on a whole page
-   * takes many times as long as a short scan, so that usually gets a copy of its own rows to read.
-   */
-  @Nullable Page pageToScan(KeyRange range) {
-    Page page = pages.holder(range.low());
-    if (page == null || page.bulkTs >= log.lastBulkTs()) {
-      return page;
-    }
-    List<IndexBulk> missed = missedBulks(page, Long.MAX_VALUE);
-    if (missed != null && !missed.isEmpty() && ++staleScans % SCANS_PER_REWRITE != 0) {
-      Page excerpt = page.excerpt(range);
-      if (excerpt != null && repeat(missed, excerpt)) {
-        return excerpt;
-      }
-    }
-    return applyBulks(page, missed, Long.MAX_VALUE) ? page : null;
-  }
-
-  /** The page that holds the keys just below one, brought up to date, or null. */
-  @Nullable Page pageBelow(byte[] key) {
-    Page page = pages.floor(key);
-    if (page != null && Arrays.equals(page.low, key)) {
-      page = page.previous;
-    }
-    boolean reaches = page != null && Arrays.compareUnsigned(page.high, key) >= 0;
-    return page != null && reaches && catchUp(page, Long.MAX_VALUE) ? page : null;
-  }
-
-  /** The page that starts where this one ends, brought up to date, or null. */
-  @Nullable Page pageAfter(Page page) {
-    Page next = page.next;
-    return next != null && Arrays.equals(next.low, page.high) && catchUp(next, Long.MAX_VALUE)
-        ? next
-        : null;
-  }
-
-  /**
-   * Whether a page that held a key, in this same task, still does and is up to date. Within a task
-   * a page is dropped only for a bulk change that it could not apply.
-   */
-  boolean stillHolds(@Nullable Page page, byte[] key) {
-    return page != null && page.bulkTs >= log.lastBulkTs() && page.endsAfter(key);
+    return writer.catchUp(pages.holder(key));
   }
 
   void apply(KeyChange change, @Nullable Page prefetched) {
-    Page page = stillHolds(prefetched, change.key()) ? prefetched : pages.floor(change.key());
-    if (page != null && page.endsAfter(change.key()) && catchUp(page, change.commitTs())) {
-      put(page, change.key(), change.after(), change.commitTs());
-    }
+    writer.apply(change, prefetched);
   }
 
   /**
@@ -138,9 +78,12 @@ public final class HeldIndex {
   public List<KeyRange> gaps(KeyRange range, int plannedRound) {
     List<KeyRange> gaps = new ArrayList<>();
     byte[] covered = range.low();
-    for (Page page = pages.ceiling(covered); startsIn(page, range); page = page.next) {
+    for (Page found = pages.ceiling(covered);
+        found != null && startsIn(found, range);
+        found = found.next) {
       owner.addWork(1);
-      if (catchUp(Objects.requireNonNull(page), Long.MAX_VALUE)) {
+      Page page = writer.catchUp(found);
+      if (page != null) {
         if (Arrays.compareUnsigned(covered, page.low) < 0) {
           gaps.add(new KeyRange(id, covered, page.low));
         }
@@ -159,7 +102,7 @@ public final class HeldIndex {
    * snapshot, and fills holes from it. Returns false if the log no longer reaches back that far.
    */
   boolean install(Slice slice, int plannedRound) {
-    List<KeyChange> since = log.changesAfter(slice.range(), slice.snapshotTs());
+    List<KeyChange> since = log.now().changesAfter(slice.range(), slice.snapshotTs());
     if (since == null) {
       return false;
     }
@@ -167,19 +110,33 @@ public final class HeldIndex {
     fillHoles(slice);
     Entries entries = Entries.of(slice.entries(), 0, slice.entries().length);
     entries.next();
+    List<Page> fresh = new ArrayList<>();
     for (KeyRange gap : gaps) {
-      cut(gap, entries, slice.snapshotTs(), plannedRound);
+      cut(gap, entries, slice.snapshotTs(), fresh);
     }
-    for (KeyChange change : since) {
-      if (gaps.stream().anyMatch(gap -> gap.contains(change.key()))) {
-        apply(change, null);
-      }
+    for (Page page : since.isEmpty() ? fresh : replay(since, fresh)) {
+      page.plannedRound = plannedRound;
+      page.turns = 1;
+      writer.add(page);
     }
     return true;
   }
 
+  /** Brings pages up to date in a directory of their own, where no reader can meet them. */
+  private List<Page> replay(List<KeyChange> changes, List<Page> stale) {
+    PageWriter staging = new PageWriter(id, log, owner);
+    stale.forEach(staging::add);
+    changes.forEach(change -> staging.apply(change, null));
+    List<Page> current = new ArrayList<>();
+    for (Page page = staging.pages.ceiling(new byte[0]); page != null; page = page.next) {
+      current.add(page);
+    }
+    staging.release();
+    return current;
+  }
+
   /** Makes pages for a gap, from the current entry on. */
-  private void cut(KeyRange gap, Entries entries, long snapshotTs, int plannedRound) {
+  private void cut(KeyRange gap, Entries entries, long snapshotTs, List<Page> made) {
     int end = entries.data.length;
     while (entries.start < end && entries.compareKeyTo(gap.low()) < 0) {
       entries.next();
@@ -201,9 +158,7 @@ public final class HeldIndex {
       byte[] high = last ? gap.high() : entries.key();
       Page page = new Page(low, high, entries.data, from, entries.start, snapshotTs);
       page.mayHaveHoles = holes;
-      page.plannedRound = plannedRound;
-      page.turns = 1;
-      add(page);
+      made.add(page);
       low = high;
     }
   }
@@ -211,8 +166,10 @@ public final class HeldIndex {
   private void fillHoles(Slice slice) {
     Set<byte[]> holes = new TreeSet<>(Arrays::compareUnsigned);
     KeyRange range = slice.range();
-    for (Page page = pages.ceiling(range.low()); startsIn(page, range); page = page.next) {
-      if (Objects.requireNonNull(page).mayHaveHoles) {
+    for (Page page = pages.ceiling(range.low());
+        page != null && startsIn(page, range);
+        page = page.next) {
+      if (page.mayHaveHoles) {
         page.mayHaveHoles = false;
         for (Entries entry = Entries.of(page.data, 0, page.size); entry.next(); ) {
           page.mayHaveHoles |= entry.isHole();
@@ -239,9 +196,9 @@ public final class HeldIndex {
   /** Fills a hole with its row as of a timestamp, if nothing has touched the key since. */
   void fillHole(byte[] key, byte[] row, long ts) {
     if (isHole(key)) {
-      Map<byte[], byte[]> changedSince = log.rowsAsOf(KeyRange.prefix(id, key), ts);
+      Map<byte[], byte[]> changedSince = log.now().rowsAsOf(KeyRange.prefix(id, key), ts);
       if (changedSince != null && changedSince.isEmpty()) {
-        put(Objects.requireNonNull(pageAt(key)), key, row, ts);
+        writer.put(Objects.requireNonNull(pageAt(key)), key, row, ts);
       }
     }
   }
@@ -268,9 +225,9 @@ public final class HeldIndex {
     ByteWriter out = new ByteWriter(first.size);
     byte[] high = first.high;
     for (Page page = first;
-        startsIn(page, range) && out.size() < maxBytes;
-        page = pageAfter(page)) {
-      out.raw(Objects.requireNonNull(page).data, 0, page.size);
+        page != null && startsIn(page, range) && out.size() < maxBytes;
+        page = writer.catchUp(PageDirectory.after(page))) {
+      out.raw(page.data, 0, page.size);
       high = page.high;
     }
     return new Slice(new KeyRange(id, first.low, high), log.closedTs(), out.toBytes());
@@ -286,7 +243,7 @@ public final class HeldIndex {
       if (page.turns > 0) {
         page.turns--;
       } else if (page.plannedRound < keptRound) {
-        drop(page);
+        writer.drop(page);
       }
       page = page.next;
     }
@@ -294,87 +251,7 @@ public final class HeldIndex {
     return page == null;
   }
 
-  /** Applies the bulk changes up to a timestamp. Returns false if the page had to be dropped. */
-  private boolean catchUp(Page page, long upToTs) {
-    return page.bulkTs >= log.lastBulkTs() || applyBulks(page, missedBulks(page, upToTs), upToTs);
-  }
-
-  /** Those that may have changed the page's rows, oldest first; null if some are forgotten. */
-  private @Nullable List<IndexBulk> missedBulks(Page page, long upToTs) {
-    List<IndexBulk> bulks = log.bulksAfter(id, page.bulkTs);
-    if (bulks == null) {
-      return null;
-    }
-    KeyRange range = new KeyRange(id, page.low, page.high);
-    List<IndexBulk> missed = new ArrayList<>();
-    for (IndexBulk bulk : bulks) {
-      if (bulk.commitTs() <= upToTs && bulk.mayTouch(range)) {
-        missed.add(bulk);
-      }
-    }
-    return missed;
-  }
-
-  private boolean applyBulks(Page page, @Nullable List<IndexBulk> missed, long upToTs) {
-    int weightBefore = page.weight();
-    boolean known = missed != null && repeat(missed, page);
-    resize(page.weight() - weightBefore);
-    if (known) {
-      page.bulkTs = Math.max(page.bulkTs, Math.min(upToTs, log.lastBulkTs()));
-    } else {
-      drop(page);
-    }
-    return known;
-  }
-
-  private boolean repeat(List<IndexBulk> bulks, Page page) {
-    for (IndexBulk bulk : bulks) {
-      RowRewrite statement = bulk.rewrite();
-      if (statement == null) {
-        return false;
-      }
-      owner.addWork(REWRITE_WORK);
-      try {
-        page.rewrite(statement, bulk.commitTs());
-      } catch (SqlException e) {
-        // It succeeded at home on the same rows, so this page cannot be trusted.
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void put(Page page, byte[] key, byte[] row, long ts) {
-    // Not the page's weight, which would wait for its low key to come from memory.
-    int bytesBefore = page.data.length;
-    page.put(key, row);
-    page.changedTs = Math.max(page.changedTs, ts);
-    Page upper = page.maybeSplit();
-    resize(page.data.length - bytesBefore);
-    if (upper != null) {
-      add(upper);
-    }
-    if (KeyChange.isUnknown(row)) {
-      owner.onHole(id, key);
-    }
-  }
-
-  private static boolean startsIn(@Nullable Page page, KeyRange range) {
-    return page != null && Arrays.compareUnsigned(page.low, range.high()) < 0;
-  }
-
-  private void add(Page page) {
-    pages.insert(page);
-    resize(page.weight());
-  }
-
-  private void drop(Page page) {
-    pages.remove(page);
-    resize(-page.weight());
-  }
-
-  private void resize(long change) {
-    bytes += change;
-    owner.resize(change);
+  private static boolean startsIn(Page page, KeyRange range) {
+    return Arrays.compareUnsigned(page.low, range.high()) < 0;
   }
 }

@@ -1,36 +1,45 @@
 package tidemark.rows;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import tidemark.core.KeyRange;
 import tidemark.log.KeyChange;
+import tidemark.log.LogPoint;
 import tidemark.log.RecentChanges;
 import tidemark.origin.Slice;
 
-/** All the rows that a node holds, by index, kept current by the log. */
+/**
+ * All the rows that a node holds, by index. One thread keeps them current from the log. Any thread
+ * may read them through a {@link #snapshot}, and takes no lock to do so.
+ */
 public final class HeldRows {
   /** The round of pages that a read asked for, as opposed to those fetched ahead. */
   public static final int UNPLANNED = -1;
 
   private static final int MAX_NOTED_HOLES = 20_000;
-  private static final long LARGE_INDEX_BYTES = 1 << 20;
+  private static final int MAX_NOTED_STALE_PAGES = 1_000;
+
+  /** A busy page that is behind a bulk change is soon noted, and few of the others are. */
+  private static final int SCANS_PER_STALE_NOTE = 32;
 
   private final RecentChanges log;
-  private final Map<Integer, HeldIndex> indexes = new LinkedHashMap<>();
-  private final Set<KeyRange> holes = new LinkedHashSet<>();
+  private final Map<Integer, HeldIndex> indexes = new ConcurrentHashMap<>();
+  private final NotedKeys holes = new NotedKeys(MAX_NOTED_HOLES);
+  private final NotedKeys stalePages = new NotedKeys(MAX_NOTED_STALE_PAGES);
   private long bytes;
-  private long users;
+
   private int work;
   private int clockHand;
 
-  /** Read by nothing: see {@link Prefetcher#fetch}. */
-  int prefetchedSum;
+  /** Threads may lose each other's counts. */
+  private int staleScans;
 
   public HeldRows(RecentChanges log) {
     this.log = log;
@@ -38,11 +47,7 @@ public final class HeldRows {
 
   public HeldIndex index(int id) {
     HeldIndex index = indexes.get(id);
-    if (index == null) {
-      index = new HeldIndex(id, log, this);
-      indexes.put(id, index);
-    }
-    return index;
+    return index != null ? index : indexes.computeIfAbsent(id, _ -> new HeldIndex(id, log, this));
   }
 
   /** The indexes that have been asked for. */
@@ -55,16 +60,19 @@ public final class HeldRows {
   }
 
   /**
-   * The rows as they were at a timestamp that the log has reached, for one query.
+   * The rows as they were at a timestamp, for one query. Every change up to the log point must have
+   * been applied.
    *
    * @param wantsGaps asked at the first missing rows: whether to go on and note all that are
    *     missing
+   * @param mayGoOn asked now and then, with about how many rows' worth of work has been done
    */
-  public HeldSnapshot snapshot(long ts, BooleanSupplier wantsGaps) {
-    return new HeldSnapshot(this, log, ts, ++users, wantsGaps);
+  public HeldSnapshot snapshot(
+      LogPoint point, long ts, BooleanSupplier wantsGaps, LongPredicate mayGoOn) {
+    return new HeldSnapshot(this, point, ts, wantsGaps, mayGoOn);
   }
 
-  /** Takes the next row changes of the log, which have no bulk change between them. */
+  /** Takes the row changes that have just been added to the log, with no bulk change between. */
   public void apply(List<KeyChange> changes) {
     List<KeyChange> batch = new ArrayList<>(Prefetcher.BATCH);
     for (KeyChange change : changes) {
@@ -84,7 +92,7 @@ public final class HeldRows {
   private void applyBatch(List<KeyChange> batch) {
     Prefetcher prefetcher = new Prefetcher(batch.size());
     batch.forEach(change -> expect(change.indexId(), change.key(), prefetcher));
-    prefetchedSum += prefetcher.fetch();
+    prefetcher.fetch();
     for (KeyChange change : batch) {
       HeldIndex index = index(change.indexId());
       index.apply(change, prefetcher.take(index, change.key()));
@@ -95,7 +103,7 @@ public final class HeldRows {
   /** Whether too much of an index is held for it to stay in the processor's cache. */
   boolean isLarge(int indexId) {
     HeldIndex index = indexes.get(indexId);
-    return index != null && index.bytes() > LARGE_INDEX_BYTES;
+    return index != null && index.directory().hints.isLarge();
   }
 
   /** Draws the first rows of these ranges into the processor's cache. */
@@ -107,7 +115,7 @@ public final class HeldRows {
   Prefetcher prefetch(List<KeyRange> ranges) {
     Prefetcher prefetcher = new Prefetcher(ranges.size());
     ranges.forEach(range -> expect(range.indexId(), range.low(), prefetcher));
-    prefetchedSum += prefetcher.fetch();
+    prefetcher.fetch();
     return prefetcher;
   }
 
@@ -135,11 +143,11 @@ public final class HeldRows {
   /** What is held of the start of each range, widened to whole pages, for a neighbour. */
   public List<Slice> copy(List<KeyRange> ranges, int maxBytesEach, boolean countsAsUse) {
     List<Slice> slices = new ArrayList<>();
-    long user = ++users;
+    Set<Integer> used = new HashSet<>();
     for (KeyRange range : ranges) {
       HeldIndex index = index(range.indexId());
-      if (countsAsUse) {
-        index.useBy(user);
+      if (countsAsUse && used.add(index.id())) {
+        index.countUse();
       }
       Slice slice = index.copy(range, maxBytesEach);
       if (slice != null) {
@@ -180,9 +188,21 @@ public final class HeldRows {
 
   /** The holes that have been made or met since the last call, each as a range of one key. */
   public List<KeyRange> takeHoles() {
-    List<KeyRange> taken = List.copyOf(holes);
-    holes.clear();
-    return taken;
+    return holes.take(MAX_NOTED_HOLES);
+  }
+
+  /**
+   * Repeats bulk changes on pages that readers keep finding behind them. Tells if more may wait.
+   */
+  public boolean catchUpBusyPages(int maxPages) {
+    List<KeyRange> noted = stalePages.take(maxPages);
+    for (KeyRange key : noted) {
+      HeldIndex index = indexes.get(key.indexId());
+      if (index != null) {
+        index.pageAt(key.low());
+      }
+    }
+    return noted.size() == maxPages;
   }
 
   /** About how many pages have been visited since the last call, to pace background work by. */
@@ -198,8 +218,12 @@ public final class HeldRows {
 
   /** A hole beyond the bound goes unnoted until a read meets it. */
   void onHole(int indexId, byte[] key) {
-    if (holes.size() < MAX_NOTED_HOLES) {
-      holes.add(KeyRange.prefix(indexId, key));
+    holes.add(indexId, key);
+  }
+
+  void onStalePage(int indexId, byte[] low) {
+    if (++staleScans % SCANS_PER_STALE_NOTE == 0) {
+      stalePages.add(indexId, low);
     }
   }
 

@@ -1,6 +1,9 @@
 package tidemark.rows;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
@@ -9,14 +12,21 @@ import tidemark.sql.RowRewrite;
 
 /**
  * Every row whose key lies from {@code low} up to {@code high}, in one array. A search reads on
- * from the nearest of a few marks, so it needs no table of offsets, and changes are made in place,
- * so that a write leaves the collector nothing to move.
+ * from the nearest of a few marks, so it needs no table of offsets.
+ *
+ * <p>A page's keys and lengths never change, so any thread can search it: a write that would move
+ * them makes a new page. The commonest write, a short row replaced by one as long, is made in
+ * place, so that it leaves the collector nothing to move. The writer raises {@link #changedTs}
+ * first. A reader therefore copies such a row out, and then asks {@link #hasChangedAfter}.
  */
 final class Page {
   static final int TARGET_BYTES = 1536;
 
-  /** Lets a search read eight bytes at any key, and a row grow a little. */
-  private static final int SLACK_BYTES = 24;
+  /** A longer row is never changed in place, and so can be read where it lies. */
+  static final int MAX_OVERWRITTEN_BYTES = 256;
+
+  /** Lets a search read eight bytes at any key. */
+  private static final int SLACK_BYTES = Long.BYTES;
 
   /** This object, its low key, the headers of its arrays, and its place in the directory. */
   private static final int OVERHEAD_BYTES = 192;
@@ -24,27 +34,32 @@ final class Page {
   private static final int MARKS = 4;
   private static final int MAX_MARK = 0xFFFF;
   private static final int CACHE_LINE_BYTES = 64;
+  private static final AtomicLongFieldUpdater<Page> BULK_TS =
+      AtomicLongFieldUpdater.newUpdater(Page.class, "bulkTs");
 
   final byte[] low;
-  byte[] high;
-  byte[] data;
-  int size;
+  final byte[] high;
+  final byte[] data;
+  final int size;
 
   /** No row here has changed after this, bulk changes that are yet to be applied aside. */
-  long changedTs;
+  private volatile long changedTs;
 
   /** The bulk changes up to this have been applied. */
-  long bulkTs;
+  private volatile long bulkTs;
 
   /** The last round of fetching ahead that wanted this page. */
   int plannedRound;
 
-  /** Turns of the eviction clock that reads have earned it. */
+  /**
+   * Turns of the eviction clock that reads have earned it. Threads may lose each other's counts.
+   */
   byte turns;
 
   boolean mayHaveHoles;
-  @Nullable Page previous;
-  @Nullable Page next;
+
+  volatile @Nullable Page previous;
+  volatile @Nullable Page next;
 
   /** Its number in {@link PageHints}. */
   int number;
@@ -53,7 +68,7 @@ final class Page {
   private final long lowPrefix;
 
   /** Spares most searches a look at {@link #high}. */
-  private long highPrefix;
+  private final long highPrefix;
 
   /** How many leading bytes all its keys share. */
   private final int shared;
@@ -61,23 +76,57 @@ final class Page {
   /**
    * Where some evenly spread entries start, in 16 bits each from the lowest. Zero ends the list.
    */
-  private long marks;
+  private final long marks;
 
   Page(byte[] low, byte[] high, byte[] source, int from, int to, long snapshotTs) {
+    this(low, high, padded(source, from, to - from), snapshotTs, snapshotTs);
+  }
+
+  private Page(byte[] low, byte[] high, byte[] padded, long changedTs, long bulkTs) {
     this.low = low;
     this.high = high;
     this.lowPrefix = SortedRun.prefix(low, 0);
     this.highPrefix = SortedRun.prefix(high, 0);
     this.shared = Math.max(0, Arrays.mismatch(low, high));
-    this.changedTs = snapshotTs;
-    this.bulkTs = snapshotTs;
-    this.size = to - from;
-    this.data = padded(source, from, size);
-    placeMarks();
+    this.changedTs = changedTs;
+    this.bulkTs = bulkTs;
+    this.data = padded;
+    this.size = padded.length - SLACK_BYTES;
+    this.marks = placeMarks(padded, size);
+  }
+
+  /** A page that carries on from this one with other bounds or rows. */
+  private Page successor(byte[] newLow, byte[] newHigh, byte[] padded, long ts) {
+    Page page = new Page(newLow, newHigh, padded, Math.max(changedTs, ts), bulkTs);
+    page.plannedRound = plannedRound;
+    page.turns = turns;
+    page.mayHaveHoles = mayHaveHoles;
+    return page;
   }
 
   int weight() {
     return OVERHEAD_BYTES + low.length + data.length;
+  }
+
+  long changedTs() {
+    return changedTs;
+  }
+
+  /** False means that whatever this thread has read here so far was as at that timestamp. */
+  boolean hasChangedAfter(long ts) {
+    VarHandle.loadLoadFence();
+    return changedTs > ts;
+  }
+
+  long bulkTs() {
+    return bulkTs;
+  }
+
+  /** Notes, from any thread, that the bulk changes up to a timestamp leave nothing to do here. */
+  void passBulks(long ts) {
+    if (bulkTs < ts) {
+      BULK_TS.accumulateAndGet(this, ts, Math::max);
+    }
   }
 
   /** This page, or its neighbour if the key lies to that side. */
@@ -98,7 +147,7 @@ final class Page {
    * Reads a field of each size, and so all this object's cache lines, for the {@link Prefetcher}.
    */
   int touch() {
-    return (int) changedTs + size + (next == null ? 0 : 1);
+    return (int) marks + size + (data.length == 0 ? 0 : 1);
   }
 
   boolean endsAfter(byte[] key) {
@@ -152,8 +201,8 @@ final class Page {
     return sum;
   }
 
-  private void placeMarks() {
-    marks = 0;
+  private static long placeMarks(byte[] data, int size) {
+    long marks = 0;
     int placed = 0;
     Entries entry = Entries.of(data, 0, size);
     while (placed < MARKS && entry.next() && entry.start <= MAX_MARK) {
@@ -161,55 +210,62 @@ final class Page {
         marks |= (long) entry.start << (placed++ * Short.SIZE);
       }
     }
+    return marks;
   }
 
-  /** Sets a key's row, which may be {@link KeyChange#ABSENT} or {@link KeyChange#UNKNOWN}. */
-  void put(byte[] key, byte[] row) {
+  /**
+   * Sets a key's row, which may be {@link KeyChange#ABSENT} or {@link KeyChange#UNKNOWN}. Gives a
+   * new page to take this one's place, or null if it changed this one.
+   */
+  @Nullable Page put(byte[] key, byte[] row, long ts) {
     Entries entries = new Entries();
     seek(key, entries);
     boolean exists = entries.next() && entries.compareKeyTo(key) == 0;
-    if (exists && row.length > 0 && row.length == entries.rowLength) {
+    if (exists
+        && row.length > 0
+        && row.length == entries.rowLength
+        && row.length <= MAX_OVERWRITTEN_BYTES) {
+      changedTs = Math.max(changedTs, ts);
+      VarHandle.storeStoreFence();
       System.arraycopy(row, 0, data, entries.rowOffset, row.length);
-      return;
+      return null;
     }
     ByteWriter entry = new ByteWriter(key.length + row.length + 20);
     if (!KeyChange.isAbsent(row)) {
       entry.bytes(key).bytes(row);
     }
-    mayHaveHoles |= KeyChange.isUnknown(row);
     int start = entries.start;
     int oldEnd = exists ? entries.position() : start;
-    int newSize = size + entry.size() - (oldEnd - start);
-    if (newSize + Long.BYTES > data.length) {
-      data = Arrays.copyOf(data, newSize + newSize / 8 + SLACK_BYTES);
-    }
-    System.arraycopy(data, oldEnd, data, start + entry.size(), size - oldEnd);
-    System.arraycopy(entry.array(), 0, data, start, entry.size());
-    size = newSize;
-    placeMarks();
+    byte[] changed = new byte[data.length + entry.size() - (oldEnd - start)];
+    System.arraycopy(data, 0, changed, 0, start);
+    System.arraycopy(entry.array(), 0, changed, start, entry.size());
+    System.arraycopy(data, oldEnd, changed, start + entry.size(), size - oldEnd);
+    Page page = successor(low, high, changed, ts);
+    page.mayHaveHoles |= KeyChange.isUnknown(row);
+    return page;
   }
 
   /**
-   * A copy of a range that starts in this page, as a page of its own that no index has. Null if the
-   * range goes beyond this one, or has more than a quarter of it.
+   * A copy of its part of a range, as a page that no index has. The copy's timestamps are read
+   * afterwards, so they cover any write that it caught half made.
    */
-  @Nullable Page excerpt(KeyRange range) {
-    if (!endsAfter(range.high())) {
-      return null;
-    }
+  Page excerpt(KeyRange range) {
+    byte[] from = startsAfter(range.low()) ? low : range.low();
+    boolean endsInside = endsAfter(range.high());
     Entries entry = new Entries();
-    seek(range.low(), entry);
-    int from = entry.start;
-    while (entry.next() && entry.compareKeyTo(range.high()) < 0) {
-      if (entry.position() - from > size / 4) {
-        return null;
-      }
+    seek(from, entry);
+    int start = entry.start;
+    boolean more = endsInside;
+    while (more) {
+      more = entry.next() && entry.compareKeyTo(range.high()) < 0;
     }
-    return new Page(range.low(), range.high(), data, from, entry.start, changedTs);
+    byte[] copy = padded(data, start, (endsInside ? entry.start : size) - start);
+    VarHandle.loadLoadFence();
+    return successor(from, endsInside ? range.high() : high, copy, 0);
   }
 
-  /** Repeats a bulk statement on these rows. Holes stay holes. */
-  void rewrite(RowRewrite statement, long commitTs) {
+  /** These rows after a bulk statement, or null if it selects none. Holes stay holes. */
+  @Nullable Page rewritten(RowRewrite statement, long commitTs) {
     ByteWriter out = null;
     for (Entries entry = Entries.of(data, 0, size); entry.next(); ) {
       if (!entry.isHole() && statement.selects(data, entry.rowOffset, entry.rowLength)) {
@@ -224,40 +280,21 @@ final class Page {
         out.raw(data, entry.start, entry.position() - entry.start);
       }
     }
-    if (out != null) {
-      size = out.size();
-      if (size + Long.BYTES > data.length) {
-        data = padded(out.array(), 0, size);
-      } else {
-        System.arraycopy(out.array(), 0, data, 0, size);
-      }
-      placeMarks();
-      changedTs = Math.max(changedTs, commitTs);
-    }
+    return out == null ? null : successor(low, high, padded(out.array(), 0, out.size()), commitTs);
   }
 
-  /** Gives up the upper half of its rows, if it has grown too large and has more than one. */
-  @Nullable Page maybeSplit() {
-    if (size <= 2 * TARGET_BYTES) {
-      return null;
-    }
+  /** Its two halves if it has grown too large and has more than one row, and otherwise itself. */
+  List<Page> parts() {
     Entries entry = Entries.of(data, 0, size);
-    while (entry.next()) {
+    while (size > 2 * TARGET_BYTES && entry.next()) {
       if (entry.start > 0 && entry.position() > size / 2) {
-        Page upper = new Page(entry.key(), high, data, entry.start, size, changedTs);
-        upper.bulkTs = bulkTs;
-        upper.plannedRound = plannedRound;
-        upper.turns = turns;
-        upper.mayHaveHoles = mayHaveHoles;
-        high = upper.low;
-        highPrefix = SortedRun.prefix(high, 0);
-        size = entry.start;
-        data = padded(data, 0, size);
-        placeMarks();
-        return upper;
+        byte[] middle = entry.key();
+        return List.of(
+            successor(low, middle, padded(data, 0, entry.start), 0),
+            successor(middle, high, padded(data, entry.start, size - entry.start), 0));
       }
     }
-    return null;
+    return List.of(this);
   }
 
   private static byte[] padded(byte[] source, int from, int length) {

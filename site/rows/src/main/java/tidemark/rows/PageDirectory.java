@@ -1,27 +1,23 @@
 package tidemark.rows;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One index's pages, which never overlap, in key order: two levels of runs, and a linked list. */
+/**
+ * One index's pages, which never overlap, in key order: a tree, and a linked list.
+ *
+ * <p>One thread changes it, and any may look pages up. A page that has been replaced or removed
+ * keeps its links, so every page that a reader comes to was current at some moment since that
+ * reader began. A reader may also miss a page that is just being moved, which costs only time.
+ */
 final class PageDirectory {
-  private static final int MAX_LEAF = 128;
-
-  /** Each leaf under a key that none of its pages is below. Only the first may be empty. */
-  private final SortedRun<SortedRun<Page>> leaves = new SortedRun<>();
-
+  final PageTree tree = new PageTree();
   final PageHints hints = new PageHints();
 
+  /** For the changing thread alone. */
   final Coverage coverage = new Coverage();
 
   private @Nullable Page first;
-
-  PageDirectory() {
-    leaves.insert(0, new byte[0], new SortedRun<>());
-  }
-
-  SortedRun<Page> leafOf(byte[] key) {
-    return leaves.value(leaves.floor(key));
-  }
 
   /** The page that holds a key, or null. */
   @Nullable Page holder(byte[] key) {
@@ -29,59 +25,81 @@ final class PageDirectory {
     Page page = hints.at(slot);
     page = page == null ? null : page.towards(key);
     if (page != null && page.holds(key)) {
-      hints.onRight();
+      hints.onRight(slot);
       return page;
     }
-    page = floor(key);
-    page = page != null && page.endsAfter(key) ? page : null;
+    page = search(key);
     hints.onWrong(slot, page);
     return page;
   }
 
-  /** The last page that starts at or below a key. */
-  @Nullable Page floor(byte[] key) {
-    SortedRun<Page> leaf = leafOf(key);
-    int position = leaf.floor(key);
-    return position >= 0 ? leaf.value(position) : leaf.size() == 0 ? null : leaf.value(0).previous;
+  /** The same without hints. */
+  @Nullable Page search(byte[] key) {
+    Page page = tree.floor(key);
+    return page != null && page.holds(key) ? page : null;
   }
 
-  /** The page that holds a key, or else the first one after it. */
+  /** The page that holds the keys just below one, or null. */
+  @Nullable Page below(byte[] key) {
+    Page page = tree.floor(key);
+    if (page != null && Arrays.equals(page.low, key)) {
+      page = page.previous;
+    }
+    return page != null
+            && Arrays.compareUnsigned(page.low, key) < 0
+            && Arrays.compareUnsigned(page.high, key) >= 0
+        ? page
+        : null;
+  }
+
+  /** The page that starts where this one ends, or null. */
+  static @Nullable Page after(Page page) {
+    Page next = page.next;
+    return next != null && Arrays.equals(next.low, page.high) ? next : null;
+  }
+
+  /** For the changing thread: the page that holds a key, or else the first one after it. */
   @Nullable Page ceiling(byte[] key) {
-    Page page = floor(key);
+    Page page = tree.floor(key);
     return page == null ? first : page.endsAfter(key) ? page : page.next;
   }
 
+  /** Whether a page has been neither replaced nor removed. */
+  boolean has(Page page) {
+    return hints.has(page);
+  }
+
   void insert(Page page) {
+    Page before = tree.floor(page.low);
     coverage.add(page.low, page.high);
+    link(before, page, before == null ? first : before.next);
     hints.add(page);
-    Page before = floor(page.low);
-    link(page, before == null ? first : before.next);
-    link(before, page);
-    int leafPosition = leaves.floor(page.low);
-    SortedRun<Page> leaf = leaves.value(leafPosition);
-    leaf.insert(leaf.floor(page.low) + 1, page.low, page);
-    if (leaf.size() == MAX_LEAF) {
-      SortedRun<Page> upper = leaf.splitOff();
-      leaves.insert(leafPosition + 1, upper.key(0), upper);
-    }
+    tree.insert(page);
   }
 
-  /** The page keeps its own links, so that a walk can go on from it. */
+  /** The successor starts at the same key, and ends no later. */
+  void replace(Page page, Page successor) {
+    link(page.previous, successor, page.next);
+    hints.replace(page, successor);
+    tree.replace(successor);
+  }
+
   void remove(Page page) {
+    Page before = page.previous;
+    Page after = page.next;
     hints.remove(page);
-    link(page.previous, page.next);
-    coverage.clearBetween(
-        page.previous == null ? null : page.previous.high,
-        page.next == null ? null : page.next.low);
-    int leafPosition = leaves.floor(page.low);
-    SortedRun<Page> leaf = leaves.value(leafPosition);
-    leaf.remove(leaf.floor(page.low));
-    if (leaf.size() == 0 && leafPosition > 0) {
-      leaves.remove(leafPosition);
-    }
+    join(before, after);
+    coverage.clearBetween(before == null ? null : before.high, after == null ? null : after.low);
+    tree.remove(page);
   }
 
-  private void link(@Nullable Page before, @Nullable Page after) {
+  private void link(@Nullable Page before, Page page, @Nullable Page after) {
+    page.previous = before;
+    join(page, after);
+    join(before, page);
+  }
+
+  private void join(@Nullable Page before, @Nullable Page after) {
     if (before == null) {
       first = after;
     } else {

@@ -1,5 +1,7 @@
 package tidemark.rows;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,64 +12,105 @@ import tidemark.core.Keys;
  * its neighbour usually holds the next one too, which spares the several waits for memory of a
  * search.
  *
- * <p>It goes by pages' numbers, so that it keeps no dropped page alive.
+ * <p>It goes by pages' numbers, so that it keeps no dropped page alive. One thread numbers the
+ * pages. All write hints, and may overwrite each other's, since whoever follows a hint checks it.
  */
 final class PageHints {
   static final int NO_SLOT = -1;
 
   private static final int MIN_PAGES = 8;
-  private static final int MAX_CREDIT = 256;
+  private static final int LARGE_PAGES = 512;
+  private static final int MAX_CREDIT = 32;
 
-  /** Where most hints are wrong, one slot in so many stays in use to show if that changes. */
+  /** One slot in so many shows whether hints are right, and stays in use when most are wrong. */
   private static final int SAMPLED_SLOTS = 16;
 
-  private @Nullable Page[] byNumber = new Page[MIN_PAGES];
-  private int[] numbers = new int[MIN_PAGES];
+  /** In the middle of its array, so that writing it disturbs nothing that other cores read. */
+  private static final int CREDIT = 16;
+
+  private static final VarHandle PAGES = MethodHandles.arrayElementVarHandle(Page[].class);
+
+  private volatile @Nullable Page[] byNumber = new Page[MIN_PAGES];
+  private volatile int[] numbers = new int[MIN_PAGES];
   private int count;
 
   /** Right hints less wrong ones, lately. */
-  private int credit;
+  private final int[] credit = new int[2 * CREDIT];
+
+  private boolean mostlyWrong;
 
   void add(Page page) {
     if (count == byNumber.length) {
       resize(2 * count);
     }
-    page.number = count;
-    byNumber[count++] = page;
+    place(page, count++);
+  }
+
+  /** Whether there are too many pages for them to stay in the processor's cache. */
+  boolean isLarge() {
+    return byNumber.length > LARGE_PAGES;
+  }
+
+  void replace(Page page, Page successor) {
+    place(successor, page.number);
   }
 
   /** The last page takes over the number, and the hints to both are then wrong once. */
   void remove(Page page) {
-    Page last = Objects.requireNonNull(byNumber[--count]);
-    last.number = page.number;
-    byNumber[last.number] = last;
+    place(Objects.requireNonNull(byNumber[--count]), page.number);
     byNumber[count] = null;
     if (count < byNumber.length / 4 && byNumber.length > MIN_PAGES) {
       resize(byNumber.length / 2);
     }
   }
 
+  boolean has(Page page) {
+    return page.number < count && page.equals(byNumber[page.number]);
+  }
+
+  private void place(Page page, int number) {
+    page.number = number;
+    PAGES.setRelease(byNumber, number, page);
+  }
+
   /** The key's slot, or {@link #NO_SLOT} if a hint is unlikely to help. */
   int slotOf(byte[] key) {
-    long hash = Keys.hash(key, 0, Keys.firstColumnLength(key, 0, key.length));
-    int slot = (int) hash & (numbers.length - 1);
-    return credit >= 0 || slot % SAMPLED_SLOTS == 0 ? slot : NO_SLOT;
+    int slot =
+        (int) Keys.hash(key, 0, Keys.firstColumnLength(key, 0, key.length)) & Integer.MAX_VALUE;
+    return !mostlyWrong || slot % SAMPLED_SLOTS == 0 ? slot : NO_SLOT;
   }
 
   @Nullable Page at(int slot) {
-    return slot == NO_SLOT ? null : byNumber[numbers[slot]];
+    if (slot == NO_SLOT) {
+      return null;
+    }
+    int[] hints = numbers;
+    @Nullable Page[] pages = byNumber;
+    return (Page) PAGES.getAcquire(pages, hints[slot & (hints.length - 1)] & (pages.length - 1));
   }
 
-  void onRight() {
-    credit = Math.min(credit + 1, MAX_CREDIT);
+  void onRight(int slot) {
+    score(slot, 1);
   }
 
   /** Takes the page that a search found instead. */
   void onWrong(int slot, @Nullable Page found) {
     if (slot != NO_SLOT) {
-      credit = Math.max(credit - 1, -MAX_CREDIT);
+      score(slot, -1);
       if (found != null) {
-        numbers[slot] = found.number;
+        int[] hints = numbers;
+        hints[slot & (hints.length - 1)] = found.number;
+      }
+    }
+  }
+
+  private void score(int slot, int points) {
+    if (slot % SAMPLED_SLOTS == 0) {
+      int scored = credit[CREDIT] + points;
+      if (Math.abs(scored) <= MAX_CREDIT) {
+        credit[CREDIT] = scored;
+      } else if (mostlyWrong != scored < 0) {
+        mostlyWrong = scored < 0;
       }
     }
   }

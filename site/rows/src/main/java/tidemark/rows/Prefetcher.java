@@ -2,6 +2,7 @@ package tidemark.rows;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Prefetch;
 
 /**
  * Finds the pages of several keys together, and draws their rows into the processor's cache.
@@ -32,9 +33,8 @@ final class Prefetcher {
     keys[count++] = key;
   }
 
-  /** Returns a sum of what it read. Keep it, or the compiler may leave the reads out. */
-  int fetch() {
-    return followHints() + searchForRest() + readPages();
+  void fetch() {
+    Prefetch.keep(followHints() + searchForRest() + readPages());
   }
 
   /** Leaves each key's slot among the hints in {@link #positions}. */
@@ -54,7 +54,7 @@ final class Prefetcher {
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
       if (page != null && page.holds(keys[i])) {
-        hints(i).onRight();
+        hints(i).onRight(positions[i]);
       } else {
         pages[i] = null;
       }
@@ -72,7 +72,7 @@ final class Prefetcher {
     }
     SortedRun<?>[] leaves = new SortedRun<?>[restCount];
     for (int j = 0; j < restCount; j++) {
-      leaves[j] = indexes[rest[j]].directory().leafOf(keys[rest[j]]);
+      leaves[j] = indexes[rest[j]].directory().tree.leafOf(keys[rest[j]]);
     }
     int sum = 0;
     for (int j = 0; j < restCount; j++) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sorted array of keys with their values. A search mostly reads just the array of eight-byte
  * prefixes, where a tree would miss the processor's cache at every level.
+ *
+ * <p>Once other threads can see it, only {@link #set} may change it.
  */
 public final class SortedRun<T> {
   private static final VarHandle LONGS =
@@ -21,15 +23,39 @@ public final class SortedRun<T> {
   /** A shorter stem is not worth the look at it. */
   private static final int MIN_STEM_BYTES = 4;
 
+  private static final VarHandle VALUES = MethodHandles.arrayElementVarHandle(Object[].class);
+
   private static final byte[] NO_STEM = new byte[0];
 
   /** What all keys but the first start with. The prefixes are of the bytes after it. */
   private byte[] stem = NO_STEM;
 
-  private long[] prefixes = new long[4];
-  private byte[][] keys = new byte[4][];
-  private @Nullable Object[] values = new Object[4];
+  private long[] prefixes;
+  private byte[][] keys;
+  private @Nullable Object[] values;
   private int size;
+
+  public SortedRun() {
+    this(new long[4], new byte[4][], new Object[4]);
+  }
+
+  private SortedRun(long[] prefixes, byte[][] keys, @Nullable Object[] values) {
+    this.prefixes = prefixes;
+    this.keys = keys;
+    this.values = values;
+  }
+
+  /** A copy with room for one more. */
+  SortedRun<T> copy() {
+    SortedRun<T> copy =
+        new SortedRun<>(
+            Arrays.copyOf(prefixes, size + 1),
+            Arrays.copyOf(keys, size + 1),
+            Arrays.copyOf(values, size + 1));
+    copy.stem = stem;
+    copy.size = size;
+    return copy;
+  }
 
   /**
    * The first 63 bits of some bytes, padded with zeros. It is not lower for higher bytes, and never
@@ -138,7 +164,11 @@ public final class SortedRun<T> {
 
   @SuppressWarnings("unchecked")
   public T value(int position) {
-    return (T) Objects.requireNonNull(values[position]);
+    return (T) Objects.requireNonNull(VALUES.getAcquire(values, position));
+  }
+
+  void set(int position, T value) {
+    VALUES.setRelease(values, position, value);
   }
 
   /** The first key is left out because an index's is empty. */

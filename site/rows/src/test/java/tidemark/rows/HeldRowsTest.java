@@ -108,8 +108,8 @@ class HeldRowsTest {
     for (int count = random.nextInt(20) == 0 ? 40 : 1; count > 0; count--) {
       changes.add(changeRow((first + random.nextInt(30)) % KEYS));
     }
-    held.apply(changes);
     log.appendAll(changes);
+    held.apply(changes);
   }
 
   private KeyChange changeRow(int id) {
@@ -164,7 +164,7 @@ class HeldRowsTest {
     }
     log.append(
         new BulkChange(now(), -1, List.of(statement.range), List.of(), null),
-        random.nextInt(3) == 0 ? null : statement);
+        random.nextInt(3) == 0 ? null : () -> statement);
   }
 
   /** From a snapshot that may be well behind the log, or from a copy of what is held. */
@@ -189,7 +189,7 @@ class HeldRowsTest {
     KeyRange range = range(random.nextBoolean() ? 80 : 6);
     boolean descending = random.nextBoolean();
     long ts = random.nextInt(4) == 0 ? Math.max(1, now() - random.nextInt(30)) : now();
-    HeldSnapshot snapshot = held.snapshot(ts, random::nextBoolean);
+    HeldSnapshot snapshot = held.snapshot(log.now(), ts, random::nextBoolean, _ -> true);
     if (random.nextBoolean()) {
       snapshot.prefetch(
           random.nextBoolean() ? List.of(range, range(80)) : List.of(range(80), range));

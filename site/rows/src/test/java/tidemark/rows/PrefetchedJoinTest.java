@@ -29,7 +29,8 @@ class PrefetchedJoinTest {
   private static final String DIVIDING =
       "SELECT n.price FROM hotels h JOIN nights n ON n.hotel = 900 / (6 - h.id) WHERE h.id > 0 ORDER BY h.id";
 
-  private final HeldRows held = new HeldRows(new RecentChanges(1, 1 << 16));
+  private final RecentChanges log = new RecentChanges(1, 1 << 16);
+  private final HeldRows held = new HeldRows(log);
 
   @BeforeAll
   static void load() {
@@ -59,7 +60,7 @@ class PrefetchedJoinTest {
     hold(KeyRange.all(index("nights", 0)));
     List<Scanned> expected = new ArrayList<>();
     List<Scanned> actual = new ArrayList<>();
-    HeldSnapshot snapshot = held.snapshot(1, () -> false);
+    HeldSnapshot snapshot = snapshot(false);
     assertEquals(run(sql, TABLES, expected), run(sql, snapshot, actual));
     assertEquals(expected, actual);
     assertTrue(snapshot.isComplete());
@@ -69,9 +70,7 @@ class PrefetchedJoinTest {
   void anErrorInAKeyIsRaisedOnceTheJoinComesToItsRow() {
     hold(KeyRange.all(index("nights", 0)));
     SqlException error =
-        assertThrows(
-            SqlException.class,
-            () -> run(DIVIDING, held.snapshot(1, () -> false), new ArrayList<>()));
+        assertThrows(SqlException.class, () -> run(DIVIDING, snapshot(false), new ArrayList<>()));
     assertEquals("22012", error.state());
   }
 
@@ -80,12 +79,16 @@ class PrefetchedJoinTest {
     hold(new KeyRange(index("nights", 0), new byte[0], Keys.of(900L)));
     String sql =
         "SELECT n.price FROM hotels h JOIN nights n ON n.hotel = h.id WHERE h.id > 897 ORDER BY h.id LIMIT ";
-    HeldSnapshot within = held.snapshot(1, () -> true);
+    HeldSnapshot within = snapshot(true);
     assertEquals(TABLES.execute(sql + 24), run(sql + 24, within, new ArrayList<>()));
     assertTrue(within.isComplete());
-    HeldSnapshot beyond = held.snapshot(1, () -> true);
+    HeldSnapshot beyond = snapshot(true);
     run(sql + 25, beyond, new ArrayList<>());
     assertFalse(beyond.isComplete());
+  }
+
+  private HeldSnapshot snapshot(boolean wantsGaps) {
+    return held.snapshot(log.now(), 1, () -> wantsGaps, _ -> true);
   }
 
   private void hold(KeyRange nights) {

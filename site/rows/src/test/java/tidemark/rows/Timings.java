@@ -19,6 +19,7 @@ import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.log.BulkChange;
 import tidemark.log.Frame;
+import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
 import tidemark.log.RowChange;
 import tidemark.origin.Slice;
@@ -182,14 +183,15 @@ final class Timings {
 
   /** Gives 0 for a hit, 1 for a patch and 2 for a whole run. */
   private int serve(Call call, ResultStore results) {
-    Query query = log.query(call);
+    Query query = log.frontier().query(call);
     ResultKey key = new ResultKey(query, call);
     ProvenResult kept = results.get(key);
-    List<byte[]> touched = kept == null ? null : kept.touchedRows(log.changes());
+    List<byte[]> touched =
+        kept == null ? null : kept.touchedRows(new LogCheck(log.frontier().point()));
     if (touched != null && touched.isEmpty()) {
       return 0;
     }
-    HeldSnapshot snapshot = all.snapshot(ts, () -> false);
+    HeldSnapshot snapshot = snapshot();
     ProvenResult patched =
         touched == null ? null : kept.patched(touched, snapshot, ts, snapshot::changedTs);
     if (patched != null) {
@@ -293,11 +295,15 @@ final class Timings {
     Call call = tables.call(sql, arguments);
     Query query = (Query) tables.plan(call.shape());
     return () -> {
-      HeldSnapshot snapshot = all.snapshot(log.provenTs(), () -> false);
+      HeldSnapshot snapshot = snapshot();
       if (query.execute(call, snapshot, new ArrayList<>()).count() == 0) {
         throw new IllegalStateException("no rows for " + sql);
       }
     };
+  }
+
+  private HeldSnapshot snapshot() {
+    return all.snapshot(log.frontier().point(), log.provenTs(), () -> false, _ -> true);
   }
 
   private long checkIn() {

@@ -22,6 +22,7 @@ import tidemark.home.HomeServer;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.Database;
+import tidemark.origin.HandedOverBackend;
 import tidemark.simulator.wire.SimulatedPort;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
@@ -184,10 +185,13 @@ final class Cluster {
   private Endpoint startCache(SimNode node) {
     RandomGenerator own = world.newRandom();
     SiteFeed feed = new SiteFeed(node, node, replicas, own, metrics, scenario.feed());
-    return serve(node, new CacheNode(node, node, feed, own, metrics, scenario.cache()), feed);
+    Executor workers = task -> node.schedule(own.nextLong(workerDelayNanos), task);
+    CacheNode cache = new CacheNode(node, workers, node, feed, own, metrics, scenario.cache());
+    return serve(node, cache, feed);
   }
 
-  private Endpoint serve(SimNode node, Backend backend, @Nullable SiteFeed feed) {
+  private Endpoint serve(SimNode node, Backend own, @Nullable SiteFeed feed) {
+    Backend backend = new HandedOverBackend(own, node, node);
     return new Endpoint(node, backend, new SimulatedPort(node, backend, world.newRandom()), feed);
   }
 

@@ -4,7 +4,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,7 +16,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 
 /**
- * A node's thread: one Netty event loop, which also serves its client and in-site sockets.
+ * A node's thread: one Netty event loop, which also serves its in-site sockets.
  *
  * <p>A task that throws may have left the node's state half changed, and a cache in that state
  * could serve a wrong answer. So by default it halts the process.
@@ -73,6 +75,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   /** More loops of the same kind, which the caller must stop. */
   public EventLoopGroup newLoops(String threadName, int count) {
     return Sockets.newLoops(threadName, count);
+  }
+
+  /** Threads for work that takes long, under the same rules as {@link #execute}. */
+  public Executor newWorkers(String threadName, int count) {
+    Executor pool = Executors.newFixedThreadPool(count, new DefaultThreadFactory(threadName, true));
+    return task -> pool.execute(() -> guarded(task));
   }
 
   /** Another of the node's loops, under the same rules as {@link #execute}. */

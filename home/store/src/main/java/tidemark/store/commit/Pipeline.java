@@ -163,7 +163,7 @@ final class Pipeline {
     recent.close(lastTs);
     return sinceTs == lastTs
         || (sinceTs < lastTs
-            && recent.unchangedThrough(reading.scanned(), reading, sinceTs) >= lastTs);
+            && recent.now().unchangedThrough(reading.scanned(), reading, sinceTs) >= lastTs);
   }
 
   /**

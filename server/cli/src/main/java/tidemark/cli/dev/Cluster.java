@@ -27,6 +27,8 @@ final class Cluster {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
   /** SQL, HTTP and node ports. A replica adds one for Raft and one for backups. */
+  private static final int MAX_SHARED_THREADS = 4;
+
   private static final int CACHE_PORTS = 3;
 
   private static final int DB_PORTS = 5;
@@ -100,10 +102,15 @@ final class Cluster {
     List<String> flags = new ArrayList<>(options.cacheFlags);
     flags.add("--memory=" + options.memoryBytes);
     flags.add("--site=" + site);
-    return add(
-        place(name, CACHE, site, CACHE_PORTS),
-        JvmOptions.forCache(options.memoryBytes, sites.stream().mapToInt(Site::caches).sum()),
-        flags);
+    int caches = sites.stream().mapToInt(Site::caches).sum();
+    Place place = place(name, CACHE, site, CACHE_PORTS);
+    boolean isPinned = cpuKeys(place).stream().anyMatch(options.cpus::containsKey);
+    if (!isPinned && flags.stream().noneMatch(flag -> flag.startsWith("--threads"))) {
+      // Half of the machine is left to the database, the links and the clients.
+      int share = Runtime.getRuntime().availableProcessors() / 2 / caches;
+      flags.add("--threads=" + Math.clamp(share, 1, MAX_SHARED_THREADS));
+    }
+    return add(place, JvmOptions.forCache(options.memoryBytes, caches), flags);
   }
 
   private Place place(String name, String role, String site, int portCount) {

@@ -40,6 +40,7 @@ public final class Execution implements Script.Next {
   boolean isForeseen;
 
   Reader.@Nullable Attempt attempt;
+  @Nullable Pending<List<String>> explanation;
 
   /** What home made of this statement, if it went with a batch. At most one of the two is set. */
   WriteOutcome.@Nullable StepResult result;

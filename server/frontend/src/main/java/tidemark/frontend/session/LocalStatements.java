@@ -52,7 +52,7 @@ final class LocalStatements {
     return switch (execution.statement()) {
       case Statement.Empty _ -> Answer.done("");
       case Statement.Plannable _, Statement.CopyOut _ -> select(execution, scope);
-      case Statement.Explain _ -> explain(execution, scope);
+      case Statement.Explain _ -> explain(execution);
       case Statement.Show show -> show(show.name(), prepared.columns(), parameters);
       case Statement.Begin begin -> begin(begin, scope);
       case Statement.SetTransaction set -> {
@@ -79,9 +79,9 @@ final class LocalStatements {
         query.executeInSession(execution.call(scope.nowMicros()), scope.parameters));
   }
 
-  private static Answer explain(Execution execution, Scope scope) {
+  private static Answer explain(Execution execution) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (String line : scope.backend.explain(execution.call(scope.nowMicros()))) {
+    for (String line : Objects.requireNonNull(execution.explanation).get()) {
       rows.add(new Object[] {line});
     }
     return Answer.listed("EXPLAIN", PLAN_COLUMNS, rows);

@@ -41,16 +41,11 @@ final class Reader {
   /** One request for a read. */
   final class Attempt extends Pending<ReadResult> {
     private final Read read;
-
-    /** The client's token at the time, which the read's own may exceed. */
-    private final long token;
-
     private boolean early;
     private boolean dropped;
     private int chargedBytes;
 
-    private Attempt(Read read, long token, boolean early) {
-      this.token = token;
+    private Attempt(Read read, boolean early) {
       this.read = read;
       this.early = early;
     }
@@ -75,12 +70,8 @@ final class Reader {
     private boolean isOutdated(Parameters parameters) {
       return read.pinnedTs() != pinnedTs
           || read.maxStalenessNanos() > parameters.settings().maxStalenessNanos()
-          || (token < parameters.token() && mayBeBelow(parameters))
-          || (token > parameters.token() && hasFailedOnItsSnapshot());
-    }
-
-    private boolean mayHaveLostItsFloor(SqlException error) {
-      return read.token() > token && error.state().equals(SqlState.INVALID_PARAMETER_VALUE);
+          || (read.token() < parameters.token() && mayBeBelow(parameters))
+          || (read.token() > parameters.token() && hasFailedOnItsSnapshot());
     }
 
     /** An error has no label, so it is only known to be as recent as its read's token. */
@@ -126,8 +117,6 @@ final class Reader {
       if (error != null && Signature.isMismatch(error)) {
         scope.fetch.raiseFloor(Signature.catalogVersionOf(error));
         execution.onMismatch();
-      } else if (error != null && attempt.mayHaveLostItsFloor(error)) {
-        scope.fetch.dropFloor();
       } else {
         ReadResult result = attempt.get();
         accept(execution, attempt.read.call(), result);
@@ -155,10 +144,14 @@ final class Reader {
     }
     long nowMicros = ((Query) execution.prepared.plan()).isVolatile() ? in.nowMicros() : 0;
     long staleness = in.parameters.settings().maxStalenessNanos();
-    long token = in.parameters.token();
-    long floorTs = Math.max(token, in.fetch.floorTs());
-    Read read = new Read(execution.call(nowMicros), floorTs, staleness, pinnedTs);
-    Attempt attempt = new Attempt(read, token, early);
+    Read read =
+        new Read(
+            execution.call(nowMicros),
+            in.parameters.token(),
+            staleness,
+            pinnedTs,
+            in.fetch.floorTs());
+    Attempt attempt = new Attempt(read, early);
     execution.attempt = attempt;
     scope.backend.read(read, early ? clock.overdueNanos() : clock.waitedNanos(), attempt);
     return attempt;

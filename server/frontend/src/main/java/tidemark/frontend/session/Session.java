@@ -131,7 +131,19 @@ public final class Session {
     }
     // Once its batch has gone, the catalog may hold what the statements after it have done.
     boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
-    return isReady ? LocalStatements.run(execution, scope) : null;
+    return isReady && isExplained(execution) ? LocalStatements.run(execution, scope) : null;
+  }
+
+  /** False while an {@code EXPLAIN} waits for the backend. */
+  private boolean isExplained(Execution execution) {
+    if (!(execution.statement() instanceof Statement.Explain)) {
+      return true;
+    }
+    if (execution.explanation == null) {
+      execution.explanation = new Pending<>();
+      scope.backend.explain(execution.call(scope.nowMicros()), execution.explanation);
+    }
+    return execution.explanation.isDoneOr(wake);
   }
 
   /** Checks that a {@code COPY} may start. */

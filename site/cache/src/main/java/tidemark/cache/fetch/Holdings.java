@@ -1,9 +1,7 @@
 package tidemark.cache.fetch;
 
-import java.util.List;
 import java.util.UUID;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
@@ -12,21 +10,18 @@ import tidemark.origin.History;
 import tidemark.results.LogView;
 import tidemark.results.ResultStore;
 import tidemark.rows.HeldRows;
-import tidemark.rows.HeldSnapshot;
-import tidemark.sql.Call;
-import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Query;
 
 /**
  * All that a node has learned since it last joined the log, and the upkeep of it. A rejoin replaces
- * it whole.
+ * it whole. Any thread may read the log's frontier, the results and snapshots of the rows.
  */
 public final class Holdings {
   private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
   private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
   private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
   private static final int EVICTION_PAGES = 4_000;
+  private static final int BUSY_PAGES_PER_STEP = 16;
 
   public final History history;
 
@@ -93,17 +88,6 @@ public final class Holdings {
     }
   }
 
-  /** Runs a query over the held rows only to see what it reads and what is missing. */
-  public HeldSnapshot dryRun(Query query, Call call, List<Scanned> scanned) {
-    HeldSnapshot snapshot = rows.snapshot(log.provenTs(), /* wantsGaps= */ () -> true);
-    try {
-      query.execute(call, snapshot, scanned);
-    } catch (SqlException ignored) {
-      // The snapshot has noted how far the query got.
-    }
-    return snapshot;
-  }
-
   public void onMembers() {
     fetchAhead.wake();
   }
@@ -134,11 +118,13 @@ public final class Holdings {
       holeRefresh.step();
     }
     gossip.maybeAsk();
+    boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
     fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     results.setBudget(settings.resultBytes(rows.bytes()));
-    boolean busy = fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
+    boolean busy =
+        pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
     boolean atRest =
         fetchAhead.isSettled()
             && holeRefresh.count() == 0

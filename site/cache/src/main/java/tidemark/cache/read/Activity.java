@@ -2,29 +2,29 @@ package tidemark.cache.read;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
-import tidemark.log.RecentChanges;
+import tidemark.log.LogCheck;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
-/** Counts reads and invalidations for the busiest query shapes. */
+/** Counts reads and invalidations for the busiest query shapes, from any thread. */
 public final class Activity {
   private static final int MAX_SHAPES = 512;
   private static final int SHOWN = 20;
 
   private static final class Tally {
-    long reads;
-    long invalidations;
-    RecentChanges.@Nullable Match cause;
+    final LongAdder reads = new LongAdder();
+    final LongAdder invalidations = new LongAdder();
+    LogCheck.@Nullable Match cause;
   }
 
-  private final Map<String, Tally> tallies = new LinkedHashMap<>();
+  private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
   private final LongAdder invalidations;
 
   public Activity(Metrics metrics) {
@@ -33,44 +33,55 @@ public final class Activity {
   }
 
   public void onRead(Call call) {
-    tally(call).reads++;
+    tally(call).reads.increment();
   }
 
-  void onInvalidation(Call call, RecentChanges.Match cause) {
-    invalidations.increment();
-    Tally tally = tally(call);
-    tally.invalidations++;
-    tally.cause = cause;
+  /** Without a cause, the result was given up for want of proof. */
+  void onInvalidation(Call call, LogCheck.@Nullable Match cause) {
+    if (cause != null) {
+      invalidations.increment();
+      Tally tally = tally(call);
+      tally.invalidations.increment();
+      if (!cause.equals(tally.cause)) {
+        tally.cause = cause;
+      }
+    }
   }
 
   public List<QueryActivity> busiest(Catalog catalog) {
     return tallies.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> -entry.getValue().reads))
-        .limit(SHOWN)
         .map(
             entry -> {
               Tally tally = entry.getValue();
               return new QueryActivity(
-                  entry.getKey(), tally.reads, tally.invalidations, describe(tally.cause, catalog));
+                  entry.getKey(),
+                  tally.reads.sum(),
+                  tally.invalidations.sum(),
+                  describe(tally.cause, catalog));
             })
+        .sorted(Comparator.comparingLong(QueryActivity::reads).reversed())
+        .limit(SHOWN)
         .toList();
   }
 
   private Tally tally(Call call) {
     Tally tally = tallies.get(call.shape().sql());
-    if (tally == null) {
-      if (tallies.size() >= MAX_SHAPES) {
-        long median =
-            tallies.values().stream().mapToLong(t -> t.reads).sorted().toArray()[MAX_SHAPES / 2];
-        tallies.values().removeIf(quiet -> quiet.reads <= median);
-      }
-      tally = new Tally();
-      tallies.put(call.shape().sql(), tally);
-    }
-    return tally;
+    return tally != null ? tally : newTally(call.shape().sql());
   }
 
-  private static String describe(RecentChanges.@Nullable Match cause, Catalog catalog) {
+  private synchronized Tally newTally(String sql) {
+    if (tallies.size() >= MAX_SHAPES) {
+      long median =
+          tallies.values().stream()
+              .mapToLong(t -> t.reads.sum())
+              .sorted()
+              .toArray()[MAX_SHAPES / 2];
+      tallies.values().removeIf(quiet -> quiet.reads.sum() <= median);
+    }
+    return tallies.computeIfAbsent(sql, _ -> new Tally());
+  }
+
+  private static String describe(LogCheck.@Nullable Match cause, Catalog catalog) {
     Table table = cause == null ? null : catalog.tableOfIndex(cause.indexId());
     if (cause == null || table == null) {
       return "";

@@ -1,10 +1,13 @@
 package tidemark.cache.read;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRead;
 import tidemark.results.Fill;
 import tidemark.results.Source;
+import tidemark.rows.HeldSnapshot.Gap;
 import tidemark.sql.Call;
 
 /** One read on its way through a node, for a client, a neighbour or a background refill. */
@@ -28,7 +31,7 @@ public final class Demand {
       };
 
   final Call call;
-  final Floor floor;
+  public final Floor floor;
   final long pinnedTs;
   final long deadlineNanos;
   final Sink sink;
@@ -41,6 +44,9 @@ public final class Demand {
 
   /** How often rows have been gathered from neighbours for it. */
   int gathers;
+
+  /** The rows that a worker has just found missing, so that it need not be run again to know. */
+  @Nullable List<Gap> metGaps;
 
   /** The farthest place that it has had to wait for so far. */
   Source source = Source.NODE;
@@ -64,6 +70,18 @@ public final class Demand {
 
   void deliver(Fill fill) {
     sink.deliver(new HomeRead.Answer(floor.history(), floor.ts(), fill), source);
+  }
+
+  /** Gives it the outcome of a run, if that has one. */
+  boolean conclude(Attempt attempt) {
+    if (attempt instanceof Attempt.Answered answered) {
+      deliver(answered.fill());
+    } else if (attempt instanceof Attempt.Failed failed) {
+      sink.fail(failed.error());
+    } else {
+      return false;
+    }
+    return true;
   }
 
   HomeRead toRequest() {

@@ -3,16 +3,20 @@ package tidemark.cache.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.Holdings;
 import tidemark.cache.fetch.Popularity;
 import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
 import tidemark.results.Fill;
+import tidemark.results.Frontier;
 import tidemark.results.ResultKey;
 import tidemark.rows.HeldSnapshot;
-import tidemark.rows.HeldSnapshot.Gap;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
@@ -20,7 +24,10 @@ import tidemark.sql.patch.Ranker;
 import tidemark.sql.patch.Ranking;
 import tidemark.sql.plan.Query;
 
-/** Answers reads from held rows, and keeps the results that are worth keeping. */
+/**
+ * Checks kept results, makes new ones from held rows, and keeps those that are worth keeping. It
+ * touches only what all threads may. Each event loop has its own, to count popularity by itself.
+ */
 final class LocalRuns {
   /** Sightings after which even a query that is cheap to run again has its result kept. */
   private static final int HOT = 4;
@@ -31,30 +38,54 @@ final class LocalRuns {
   /** Below this, a patch costs about as much as a whole run. */
   private static final int PATCHED_COST = COSTLY_ROWS + 150;
 
-  private final Refills refills;
+  private final Scheduler scheduler;
+  private final Activity activity;
   private final Popularity popularity = new Popularity();
   private final LongAdder recomputes;
   private final LongAdder patches;
 
-  LocalRuns(Refills refills, Metrics metrics) {
-    this.refills = refills;
+  LocalRuns(Scheduler scheduler, Activity activity, Metrics metrics) {
+    this.scheduler = scheduler;
+    this.activity = activity;
     this.recomputes = metrics.counter("tidemark_recomputes_total", "Queries run over held rows");
     this.patches = metrics.counter("tidemark_patches_total", "Kept results patched from held rows");
   }
 
-  /**
-   * Returns null once it has answered the read. Otherwise it gives the rows to gather, if that is
-   * this node's job and would help.
-   */
-  @Nullable List<Gap> answer(
-      Holdings held, Query query, ResultKey key, Demand demand, @Nullable ProvenResult kept) {
-    long ts = demand.pinnedTs != 0 ? demand.pinnedTs : held.log.provenTs();
-    long catalogVersion = held.log.catalog().version();
-    if (ts < catalogVersion) {
-      return List.of();
+  /** Null if the read is no query under the frontier's catalog. */
+  @Nullable Lookup lookUp(Holdings held, Frontier frontier, Demand demand) {
+    Query query = frontier.query(demand.call);
+    if (query == null) {
+      return null;
     }
-    HeldSnapshot snapshot =
-        held.rows.snapshot(ts, () -> refills.wouldGather(held, query, key, demand));
+    ResultKey key = new ResultKey(query, demand.call);
+    ProvenResult kept = held.results.get(key);
+    if (kept != null && kept.throughTs() < frontier.ts()) {
+      LogCheck check = new LogCheck(frontier.point());
+      ProvenResult patched = demand.pinnedTs == 0 ? patch(held, frontier, key, kept, check) : null;
+      if (patched != null || kept.extend(check, demand.floor.ts())) {
+        activity.onInvalidation(demand.call, check.lastMatch());
+      }
+      kept = patched != null ? patched : kept;
+    }
+    return new Lookup(held, frontier, query, key, kept);
+  }
+
+  /** Runs the query for as long as an event loop can spare. */
+  Attempt runBriefly(Lookup lookup, Demand demand, BooleanSupplier wantsGaps) {
+    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler));
+  }
+
+  /** The frontier must have reached the read's floor. */
+  Attempt run(Lookup lookup, Demand demand, BooleanSupplier wantsGaps, LongPredicate patience) {
+    Frontier frontier = lookup.frontier();
+    long ts = demand.pinnedTs != 0 ? demand.pinnedTs : frontier.ts();
+    long catalogVersion = frontier.catalog().version();
+    if (ts < catalogVersion) {
+      return new Attempt.Lacking(List.of());
+    }
+    HeldSnapshot snapshot = lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, patience);
+    Query query = lookup.query();
+    ProvenResult kept = lookup.kept();
     List<Scanned> scanned = new ArrayList<>();
     Ranker ranker = query.ranker();
     // Many results are never closed, so a costly ranking waits until this one has been.
@@ -62,56 +93,53 @@ final class LocalRuns {
         ranker != null && (ranker.isCheap() || (kept != null && kept.cost() >= PATCHED_COST))
             ? rank(ranker, demand.call, snapshot, scanned)
             : null;
-    ResultRows rows;
+    ResultRows rows = ranking == null ? null : ranking.rows();
     try {
-      if (ranking != null) {
-        rows = ranking.rows();
-      } else if (snapshot.isComplete()) {
+      if (rows == null && snapshot.isComplete()) {
         scanned.clear();
         rows = query.execute(demand.call, snapshot, scanned);
-      } else {
-        return snapshot.gaps();
       }
     } catch (SqlException error) {
-      if (!snapshot.isComplete()) {
-        return snapshot.gaps();
+      if (snapshot.isComplete()) {
+        return new Attempt.Failed(error, ts);
       }
-      demand.sink.fail(error);
-      return null;
     }
-    if (!snapshot.isComplete()) {
-      return snapshot.gaps();
+    if (rows == null || !snapshot.isComplete()) {
+      return snapshot.wasInterrupted()
+          ? new Attempt.TooLong()
+          : new Attempt.Lacking(snapshot.gaps());
     }
     recomputes.increment();
     long fromTs = Math.max(snapshot.changedTs(), catalogVersion);
     if (!query.isVolatile()
         && (kept != null
             || snapshot.cost() >= COSTLY_ROWS
-            || popularity.sight(key.hashCode()) >= HOT)) {
+            || popularity.sight(lookup.key().hashCode()) >= HOT)) {
       // Checking the log is worth no more steps than running the query again takes.
       int checkSteps = COSTLY_ROWS + snapshot.cost();
-      held.results.put(
-          key,
+      ProvenResult result =
           ranking != null && ranking.isPatchable()
               ? new ProvenResult(query, demand.call, ranking, scanned, fromTs, ts, checkSteps)
-              : new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps));
+              : new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps);
+      lookup.held().results.put(lookup.key(), result);
     }
-    demand.deliver(
+    return new Attempt.Answered(
         new Fill(rows, demand.wantsProof ? scanned : List.of(), catalogVersion, fromTs, ts));
-    return null;
   }
 
   /**
    * Redoes those parts of a kept result that writes have touched, and keeps the outcome. Null if
    * there are none, or it cannot be done.
    */
-  @Nullable ProvenResult patch(Holdings held, ResultKey key, ProvenResult kept) {
-    List<byte[]> touched = kept.touchedRows(held.log.changes());
+  private @Nullable ProvenResult patch(
+      Holdings held, Frontier frontier, ResultKey key, ProvenResult kept, LogCheck check) {
+    List<byte[]> touched = kept.touchedRows(check);
     if (touched == null || touched.isEmpty()) {
       return null;
     }
-    long ts = held.log.provenTs();
-    HeldSnapshot snapshot = held.rows.snapshot(ts, /* wantsGaps= */ () -> false);
+    long ts = frontier.ts();
+    HeldSnapshot snapshot =
+        held.rows.snapshot(frontier.point(), ts, () -> false, Patience.ofLoop(scheduler));
     ProvenResult patched;
     try {
       patched = kept.patched(touched, snapshot, ts, snapshot::changedTs);

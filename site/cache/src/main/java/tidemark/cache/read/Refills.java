@@ -181,8 +181,8 @@ final class Refills {
       boolean sameHistory = held.isIn(answer.history());
       if (!sameHistory) {
         held.dropEverything();
-      } else if (keeps && query.equals(held.log.query(call))) {
-        ProvenResult result = held.log.adopt(query, call, fill, source);
+      } else if (keeps && query.equals(held.log.frontier().query(call))) {
+        ProvenResult result = held.log.frontier().adopt(query, call, fill, source);
         if (result != null) {
           held.results.put(key, result);
         }

@@ -1,6 +1,8 @@
 package tidemark.cache.read;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.CacheParts;
 import tidemark.cache.fetch.Holdings;
@@ -9,19 +11,15 @@ import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.ProvenResult;
-import tidemark.log.RecentChanges;
-import tidemark.results.Fill;
-import tidemark.results.LogView;
-import tidemark.results.ResultKey;
+import tidemark.results.Frontier;
 import tidemark.results.Source;
 import tidemark.rows.HeldSnapshot.Gap;
-import tidemark.sql.Scanned;
-import tidemark.sql.plan.Query;
 
 /**
  * Decides how each read is answered. In order of preference: from a kept result; after a short wait
  * for the log; by running the query over held rows; from a closed result that is recent enough,
- * while it is refilled; by a refill.
+ * while it is refilled; by a refill. It runs on the scheduler's thread, and gets the reads that an
+ * event loop could not answer by itself.
  */
 public final class Resolver {
   /**
@@ -31,7 +29,9 @@ public final class Resolver {
 
   private final LogWait logWait;
   private final Forwarder forwarder;
-  private final Activity activity;
+  private final Supplier<LocalRuns> newRuns;
+  private final HeavyShapes heavyShapes = new HeavyShapes();
+  private final HeavyRuns heavyRuns;
   private final Refills refills;
   private final Backlog backlog;
   private final boolean holdsRows;
@@ -41,11 +41,19 @@ public final class Resolver {
   public Resolver(CacheParts parts, Activity activity, Metrics metrics) {
     this.logWait = parts.logWait();
     this.forwarder = new Forwarder(parts);
-    this.activity = activity;
+    this.newRuns = () -> new LocalRuns(parts.scheduler(), activity, metrics);
     this.refills = new Refills(parts, forwarder, this::resolve);
     this.backlog = new Backlog(parts.scheduler());
     this.holdsRows = parts.settings().holdRows();
-    this.localRuns = new LocalRuns(refills, metrics);
+    this.localRuns = newRuns.get();
+    this.heavyRuns =
+        new HeavyRuns(
+            parts.scheduler(), parts.workers(), newRuns.get(), heavyShapes, this::resolve);
+  }
+
+  /** Any thread may ask. */
+  public LoopReads newLoopReads() {
+    return new LoopReads(newRuns.get(), heavyShapes, holdsRows);
   }
 
   public void onJoin(Holdings fresh) {
@@ -59,39 +67,59 @@ public final class Resolver {
       forwarder.toHome(demand, demand.sink);
       return;
     }
-    LogView log = held.log;
-    Query query = log.query(demand.call);
-    ResultKey key = query == null ? null : new ResultKey(query, demand.call);
-    ProvenResult kept = key == null ? null : check(held, key, demand);
-    boolean acceptable = kept != null && demand.accepts(kept.fromTs(), kept.throughTs());
-    if (kept != null && acceptable && (!kept.isClosed() || demand.pinnedTs != 0)) {
-      deliver(demand, log, kept);
+    Frontier frontier = held.log.frontier();
+    Lookup lookup = localRuns.lookUp(held, frontier, demand);
+    if (lookup != null && lookup.settles(demand)) {
+      lookup.deliverKept(demand);
       return;
     }
-    boolean logIsBehind = demand.floor.ts() > log.provenTs();
+    boolean logIsBehind = demand.floor.ts() > frontier.ts();
     if (logIsBehind && !demand.hasWaitedForLog) {
       demand.hasWaitedForLog = true;
       if (logWait.park(demand.floor.ts(), () -> resolve(demand))) {
         return;
       }
     }
-    if (query == null || key == null) {
+    if (lookup == null) {
       forwarder.toHome(demand, demand.sink);
       return;
     }
-    List<Gap> gaps =
-        holdsRows && !logIsBehind ? localRuns.answer(held, query, key, demand, kept) : List.of();
+    List<Gap> gaps = holdsRows && !logIsBehind ? run(lookup, demand) : List.of();
     if (gaps == null) {
       return;
     }
-    if (kept != null && acceptable) {
-      if (!refills.isRunning(key)) {
-        refills.refill(held, query, key, demand.refillAfter(kept.throughTs()), gaps);
+    ProvenResult kept = lookup.kept();
+    if (kept != null && lookup.satisfies(demand)) {
+      if (!refills.isRunning(lookup.key())) {
+        refills.refill(
+            held, lookup.query(), lookup.key(), demand.refillAfter(kept.throughTs()), gaps);
       }
-      deliver(demand, log, kept);
+      lookup.deliverKept(demand);
     } else if (!shed(demand)) {
-      refills.refill(held, query, key, demand, gaps);
+      refills.refill(held, lookup.query(), lookup.key(), demand, gaps);
     }
+  }
+
+  /** Null once the read is answered, or with a worker. Otherwise it gives the rows to gather. */
+  private @Nullable List<Gap> run(Lookup lookup, Demand demand) {
+    List<Gap> met = demand.metGaps;
+    if (met != null) {
+      demand.metGaps = null;
+      return met;
+    }
+    BooleanSupplier wantsGaps =
+        () -> refills.wouldGather(lookup.held(), lookup.query(), lookup.key(), demand);
+    Attempt attempt =
+        heavyShapes.isHeavy(demand.call)
+            ? new Attempt.TooLong()
+            : localRuns.runBriefly(lookup, demand, wantsGaps);
+    if (attempt instanceof Attempt.Lacking lacking) {
+      return lacking.gaps();
+    }
+    if (!demand.conclude(attempt)) {
+      heavyRuns.run(lookup, demand, wantsGaps.getAsBoolean());
+    }
+    return null;
   }
 
   /**
@@ -107,29 +135,5 @@ public final class Resolver {
           new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));
     }
     return sheds;
-  }
-
-  /** The kept result, if any, checked against the log and if possible patched. */
-  private @Nullable ProvenResult check(Holdings held, ResultKey key, Demand demand) {
-    ProvenResult kept = held.results.get(key);
-    if (kept == null) {
-      return null;
-    }
-    RecentChanges changes = held.log.changes();
-    ProvenResult patched = demand.pinnedTs == 0 ? localRuns.patch(held, key, kept) : null;
-    if (patched != null || kept.extend(changes, demand.floor.ts())) {
-      RecentChanges.Match cause = changes.takeLastMatch();
-      if (cause != null) {
-        activity.onInvalidation(demand.call, cause);
-      }
-    }
-    return patched != null ? patched : kept;
-  }
-
-  private static void deliver(Demand demand, LogView log, ProvenResult result) {
-    List<Scanned> proof = demand.wantsProof ? result.scanned() : List.of();
-    demand.deliver(
-        new Fill(
-            result.rows(), proof, log.catalog().version(), result.fromTs(), result.throughTs()));
   }
 }

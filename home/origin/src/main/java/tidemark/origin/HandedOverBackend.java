@@ -1,29 +1,29 @@
-package tidemark.node;
+package tidemark.origin;
 
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Gathering;
 import tidemark.core.Reply;
-import tidemark.origin.Backend;
-import tidemark.origin.Read;
-import tidemark.origin.ReadResult;
-import tidemark.origin.Write;
-import tidemark.origin.WriteOutcome;
+import tidemark.core.Scheduler;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 
 /**
- * A backend for sessions on another event loop than its own. Requests and replies cross between the
- * two. The methods that take no reply are called in place, so they must be safe on any thread.
+ * A backend for sessions on another event loop than its own. A read is answered in place if it can
+ * be. Other requests and their replies cross between the two.
  */
-final class HandedOverBackend implements Backend {
+public final class HandedOverBackend implements Backend {
   private final Backend backend;
+  private final LoopReader here;
+  private final Scheduler clock;
   private final Executor requests;
   private final Executor replies;
 
-  HandedOverBackend(Backend backend, Executor backendLoop, Executor sessionLoop) {
+  public HandedOverBackend(Backend backend, Scheduler backendLoop, Executor sessionLoop) {
     this.backend = backend;
+    this.clock = backendLoop;
+    this.here = backend.newLoopReader();
     this.requests = new Gathering(sessionLoop, backendLoop);
     this.replies = new Gathering(backendLoop, sessionLoop);
   }
@@ -35,7 +35,26 @@ final class HandedOverBackend implements Backend {
 
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
-    requests.execute(() -> backend.read(read, waitedNanos, back(reply)));
+    if (here.tryRead(read, reply)) {
+      return;
+    }
+    long beganNanos = clock.nowNanos() - waitedNanos;
+    Reply<ReadResult> checked =
+        Reply.of(
+            result -> {
+              if (here.mayStillServe(result)) {
+                reply.succeed(result);
+              } else {
+                read(read, clock.nowNanos() - beganNanos, reply);
+              }
+            },
+            reply::fail);
+    requests.execute(() -> backend.read(read, clock.nowNanos() - beganNanos, back(checked)));
+  }
+
+  @Override
+  public void expect(List<Call> reads) {
+    backend.expect(reads);
   }
 
   @Override
@@ -60,8 +79,8 @@ final class HandedOverBackend implements Backend {
   }
 
   @Override
-  public List<String> explain(Call call) {
-    return backend.explain(call);
+  public void explain(Call call, Reply<List<String>> reply) {
+    requests.execute(() -> backend.explain(call, back(reply)));
   }
 
   @Override

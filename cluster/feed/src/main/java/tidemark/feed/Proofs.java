@@ -1,0 +1,39 @@
+package tidemark.feed;
+
+import java.util.Arrays;
+import java.util.UUID;
+import tidemark.protocol.Feed;
+
+/**
+ * Home's recent answers to one cache, oldest first. It never changes, so any thread may read it.
+ *
+ * @param sentNanos when each probe was sent, by the probe clock
+ * @param heardNanos when the newest answer came, in plain elapsed time
+ */
+record Proofs(UUID history, long[] sentNanos, long[] closedTs, long heardNanos) {
+  static final Proofs NONE = new Proofs(FeedMessage.NO_HISTORY, new long[0], new long[0], 0);
+
+  /** The part of a bound that is held back, in case this clock runs slow. */
+  private static final int MARGIN_DIVISOR = 64;
+
+  /** The answer to the oldest probe sent within the bound. */
+  long floor(long arrivalNanos, long maxStalenessNanos) {
+    long boundNanos = arrivalNanos - (maxStalenessNanos - maxStalenessNanos / MARGIN_DIVISOR);
+    int at = Arrays.binarySearch(sentNanos, boundNanos + 1);
+    at = at < 0 ? -at - 1 : at;
+    return at == closedTs.length ? Feed.UNPROVED : closedTs[at];
+  }
+
+  /** The newest answer, or 0. */
+  long newestTs() {
+    return closedTs.length == 0 ? 0 : closedTs[closedTs.length - 1];
+  }
+
+  long silenceNanos(long elapsedNanos) {
+    return closedTs.length == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
+  }
+
+  long homeMicros(long elapsedNanos) {
+    return closedTs.length == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
+  }
+}

@@ -1,0 +1,132 @@
+package tidemark.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+
+/**
+ * The recent log as it stood at one timestamp. Any thread may use it while the log grows. It is
+ * complete up to that timestamp, and its chains may already show later changes.
+ */
+public final class LogPoint {
+  final RecentChanges log;
+  private final long closedTs;
+  private final long lastChangeTs;
+  private final long lastBulkTs;
+
+  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs) {
+    this.log = log;
+    this.closedTs = closedTs;
+    this.lastChangeTs = lastChangeTs;
+    this.lastBulkTs = lastBulkTs;
+  }
+
+  public long closedTs() {
+    return closedTs;
+  }
+
+  public long lastBulkTs() {
+    return lastBulkTs;
+  }
+
+  /**
+   * The highest timestamp, from {@code afterTs} to {@link #closedTs}, through which what was read
+   * at {@code afterTs} is known to be unchanged. Forgotten history gives {@code afterTs}.
+   */
+  public long unchangedThrough(List<Scanned> scanned, ScanFilters filters, long afterTs) {
+    return new LogCheck(this)
+        .unchangedThrough(scanned.size(), scanned::get, filters, afterTs, 0, Integer.MAX_VALUE);
+  }
+
+  /** Whether the log is known in full from a timestamp on. */
+  boolean isKnownSince(long ts) {
+    return ts >= log.startTs();
+  }
+
+  /** Whether nothing at all, of any kind, has been committed since. */
+  boolean isQuietSince(long ts) {
+    return ts >= lastChangeTs && isKnownSince(ts);
+  }
+
+  /** False only if no row change after the timestamp, and no bulk change, is in the group. */
+  boolean mayHaveChanged(int group, long afterTs) {
+    return group == RecentChanges.NO_GROUP
+        || lastBulkTs > afterTs
+        || log.suspects.isStampedAfter(group, afterTs);
+  }
+
+  /** The positions of the ranges that a change after the timestamp may be in. */
+  int[] suspects(ReadRanges ranges, long afterTs) {
+    return lastBulkTs > afterTs
+        ? IntStream.range(0, ranges.size()).toArray()
+        : log.suspects.among(ranges, afterTs, closedTs);
+  }
+
+  /**
+   * An index's bulk changes after one timestamp and up to another, oldest first; null if some are
+   * forgotten.
+   */
+  public @Nullable List<IndexBulk> bulksBetween(int indexId, long afterTs, long throughTs) {
+    return lastBulkTs > afterTs ? keptBulks(indexId, afterTs, throughTs) : List.of();
+  }
+
+  private @Nullable List<IndexBulk> keptBulks(int indexId, long afterTs, long throughTs) {
+    RecentChanges.IndexLog index = log.index(indexId);
+    if (index == null) {
+      // A schema change after this point may have taken the index's changes with it.
+      return isKnownSince(closedTs) ? List.of() : null;
+    }
+    RecentChanges.Bulks bulks = index.bulks;
+    if (bulks.afterTs() > afterTs) {
+      return null;
+    }
+    int end = bulks.kept().size();
+    while (end > 0 && bulks.kept().get(end - 1).commitTs() > throughTs) {
+      end--;
+    }
+    int start = end;
+    while (start > 0 && bulks.kept().get(start - 1).commitTs() > afterTs) {
+      start--;
+    }
+    return bulks.kept().subList(start, end);
+  }
+
+  /**
+   * The row changes in a range after a timestamp, oldest first, those beyond this point included
+   * and bulk changes left out. Null if some may be forgotten.
+   */
+  public @Nullable List<KeyChange> changesAfter(KeyRange range, long ts) {
+    List<KeyChange> changes = new ArrayList<>();
+    return new LogCheck(this).walk(range, ts, changes::add) && isKnownSince(ts)
+        ? changes.reversed()
+        : null;
+  }
+
+  /**
+   * What to lay over rows that were read before this call, to see a range as it was at a timestamp:
+   * each key changed since, with its row then or {@link KeyChange#ABSENT}. Null if that is not
+   * known.
+   */
+  public @Nullable NavigableMap<byte[], byte[]> rowsAsOf(KeyRange range, long ts) {
+    List<IndexBulk> bulks = keptBulks(range.indexId(), ts, Long.MAX_VALUE);
+    List<KeyChange> changes = changesAfter(range, ts);
+    if (changes == null || bulks == null || bulks.stream().anyMatch(b -> b.mayTouch(range))) {
+      return null;
+    }
+    NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    for (KeyChange change : changes) {
+      if (rows.putIfAbsent(change.key(), change.before()) == null
+          && KeyChange.isUnknown(change.before())) {
+        return null;
+      }
+    }
+    return rows;
+  }
+}
