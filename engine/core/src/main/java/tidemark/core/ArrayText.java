@@ -47,7 +47,7 @@ final class ArrayText {
     out.int8('}');
   }
 
-  private static String quoted(String item) {
+  static String quoted(String item) {
     boolean plain =
         !item.isEmpty()
             && !item.equalsIgnoreCase("null")

@@ -22,8 +22,14 @@ public final class BinaryFormat {
     if (type == SqlType.NAME && length > TextFormat.MAX_NAME_BYTES) {
       throw new SqlException("42622", "identifier too long");
     }
-    if (type.isText() || type.isParameterText() || type == SqlType.UNKNOWN) {
+    if (type.isText()
+        || type.isParameterText()
+        || type == SqlType.UNKNOWN
+        || type == SqlType.ENUM) {
       return TextFormat.utf8(bytes, offset, length);
+    }
+    if (type == SqlType.BYTEA) {
+      return ByteaText.of(bytes, offset, length);
     }
     ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
     try {
@@ -42,6 +48,11 @@ public final class BinaryFormat {
           out.bigEndian((Long) value, type.length());
       case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME -> TextFormat.write(out, (String) value);
       case BOOLEAN -> out.bool((Boolean) value);
+      case ENUM -> TextFormat.write(out, (String) value);
+      case REAL -> out.bigEndian(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
+      case BYTEA -> out.raw(ByteaText.bytes((String) value));
+      case TIME -> out.int64((Long) value);
+      case OPAQUE -> out.raw(((Opaque) value).bytes());
       case DOUBLE -> out.int64(Double.doubleToLongBits((Double) value));
       case NUMERIC -> writeNumeric(out, (BigDecimal) value);
       case DATE -> out.bigEndian(Math.clamp((Long) value, Integer.MIN_VALUE, Integer.MAX_VALUE), 4);
@@ -54,7 +65,7 @@ public final class BinaryFormat {
   public static void writeStored(ByteWriter out, SqlType type, byte[] row, int position) {
     if (Rows.isInteger(row, position)) {
       write(out, type, Rows.integerAt(row, position));
-    } else if (!Rows.copyText(row, position, out)) {
+    } else if (type == SqlType.BYTEA || !Rows.copyText(row, position, out)) {
       write(out, type, Objects.requireNonNull(Rows.valueAt(row, position)));
     }
   }
@@ -66,6 +77,9 @@ public final class BinaryFormat {
       case INTEGER -> (long) in.getInt();
       case BIGINT -> in.getLong();
       case DOUBLE -> in.getDouble();
+      case REAL -> (double) in.getFloat();
+      case TIME -> TimeOfDay.checked(in.getLong());
+      case OPAQUE -> throw ValueErrors.opaque();
       case NUMERIC -> readNumeric(in);
       case DATE -> readDate(in.getInt());
       case TIMESTAMP, TIMESTAMPTZ -> {

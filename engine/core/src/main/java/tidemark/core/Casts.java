@@ -40,6 +40,13 @@ public final class Casts {
     if (from.isArray() && to.isArray()) {
       return isExplicit(from.element(), to.element());
     }
+    if (from.isMirrored() || to.isMirrored()) {
+      return from == to
+          || from == SqlType.UNKNOWN
+          || isString(from)
+          || (to.isText() && from != SqlType.BYTEA && from != SqlType.OPAQUE)
+          || (from == SqlType.REAL && to == SqlType.DOUBLE);
+    }
     return isAssignable(from, to)
         || isString(from)
         || (from == SqlType.INTEGER && to == SqlType.BOOLEAN)
@@ -139,7 +146,7 @@ public final class Casts {
     };
   }
 
-  private static String withoutPadding(String text) {
+  public static String withoutPadding(String text) {
     int end = text.length();
     while (end > 0 && text.charAt(end - 1) == ' ') {
       end--;

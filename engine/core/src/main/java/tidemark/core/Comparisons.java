@@ -16,6 +16,7 @@ public final class Comparisons {
       // Adding zero turns -0.0 into 0.0.
       case Double a -> Double.compare(a + 0.0, (Double) right + 0.0);
       case Boolean a -> Boolean.compare(a, (Boolean) right);
+      case Collated a -> a.order().compare(a.key(), ((Collated) right).key());
       case UUID a -> compareUuids(a, (UUID) right);
       default -> throw ValueErrors.unsupported("comparing arrays");
     };

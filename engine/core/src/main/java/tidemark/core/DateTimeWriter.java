@@ -25,7 +25,7 @@ final class DateTimeWriter {
     writeField(out, '-', date.getMonthValue());
     writeField(out, '-', date.getDayOfMonth());
     if (type != SqlType.DATE) {
-      writeTime(out, Math.floorMod(local, MICROS_PER_DAY));
+      writeTime(out.int8(' '), Math.floorMod(local, MICROS_PER_DAY));
     }
     if (type == SqlType.TIMESTAMPTZ) {
       writeOffset(out, offset);
@@ -46,9 +46,9 @@ final class DateTimeWriter {
     }
   }
 
-  private static void writeTime(ByteWriter out, long micros) {
+  static void writeTime(ByteWriter out, long micros) {
     int seconds = (int) (micros / MICROS_PER_SECOND);
-    writeField(out, ' ', seconds / 3600);
+    out.int8('0' + seconds / 36_000).int8('0' + seconds / 3600 % 10);
     writeField(out, ':', seconds / 60 % 60);
     writeField(out, ':', seconds % 60);
     long fraction = micros % MICROS_PER_SECOND;

@@ -96,6 +96,16 @@ final class NumberText {
     return value;
   }
 
+  static double parseReal(String text) {
+    double wide = parseDouble(text);
+    // Narrowing the double would round twice.
+    float value = Double.isFinite(wide) ? Float.parseFloat(TextFormat.trim(text)) : (float) wide;
+    if (Float.isInfinite(value) != Double.isInfinite(wide) || (value == 0 && wide != 0)) {
+      throw ValueErrors.outOfRange(SqlType.REAL, text);
+    }
+    return value;
+  }
+
   static void writeInteger(ByteWriter out, long value) {
     if (value == Long.MIN_VALUE) {
       TextFormat.write(out, Long.toString(value));
@@ -132,9 +142,25 @@ final class NumberText {
       String plain = Double.toString(value);
       return plain.endsWith(".0") ? plain.substring(0, plain.length() - 2) : plain;
     }
-    BigDecimal decimal = shortest(magnitude).stripTrailingZeros();
+    return layOut(sign, shortest(magnitude), 15);
+  }
+
+  static String formatReal(float value) {
+    float magnitude = Math.abs(value);
+    if (value == 0 || !Float.isFinite(value)) {
+      return formatDouble(value);
+    }
+    BigDecimal digits =
+        magnitude >= Float.MIN_NORMAL && magnitude < 0x1p24
+            ? new BigDecimal(Float.toString(magnitude))
+            : shortest(magnitude, Math.nextDown(magnitude), Math.ulp(magnitude));
+    return layOut(value < 0 ? "-" : "", digits, 6);
+  }
+
+  private static String layOut(String sign, BigDecimal digits, int plainDigits) {
+    BigDecimal decimal = digits.stripTrailingZeros();
     int exponent = decimal.precision() - decimal.scale() - 1;
-    if (exponent >= -4 && exponent < 15) {
+    if (exponent >= -4 && exponent < plainDigits) {
       return sign + decimal.toPlainString();
     }
     return sign
@@ -153,9 +179,13 @@ final class NumberText {
     if (value == 0 || (value >= Double.MIN_NORMAL && value < 0x1p53)) {
       return BigDecimal.valueOf(value);
     }
+    return shortest(value, Math.nextDown(value), Math.ulp(value));
+  }
+
+  private static BigDecimal shortest(double value, double below, double gapAbove) {
     BigDecimal exact = new BigDecimal(value);
-    BigDecimal low = exact.add(new BigDecimal(Math.nextDown(value))).divide(BigDecimal.TWO);
-    BigDecimal high = exact.add(new BigDecimal(Math.ulp(value)).divide(BigDecimal.TWO));
+    BigDecimal low = exact.add(new BigDecimal(below)).divide(BigDecimal.TWO);
+    BigDecimal high = exact.add(new BigDecimal(gapAbove).divide(BigDecimal.TWO));
     for (int digits = 1; ; digits++) {
       for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
         BigDecimal candidate = exact.round(new MathContext(digits, mode));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * C0-C7  an integer of 1 to 8 bytes    C8-CF  a numeric: its scale, then 1 to 8 bytes
  * D0-D4  null, false, true, a double, a UUID
  * D5-D7  a varint length, then longer text, a larger numeric, or a list's elements
+ * D8     a varint length, then an opaque value's bytes
  * </pre>
  */
 public final class Rows {
@@ -37,6 +38,7 @@ public final class Rows {
   private static final int LONG_TEXT = 0xD5;
   private static final int LARGE_NUMERIC = 0xD6;
   private static final int LIST = 0xD7;
+  private static final int OPAQUE = 0xD8;
 
   /** The encoded size of a value by its tag, or 0 where the tag does not tell. */
   private static final byte[] SIZES = sizes();
@@ -61,6 +63,7 @@ public final class Rows {
       case Boolean truth -> out.int8(truth ? TRUE : FALSE);
       case Double real -> out.int8(DOUBLE).int64(Double.doubleToLongBits(real));
       case UUID uuid -> out.int8(UUID_VALUE).uuid(uuid);
+      case Opaque opaque -> out.int8(OPAQUE).bytes(opaque.bytes());
       case List<?> list -> out.int8(LIST).bytes(encode(list.toArray()));
       default -> throw new IllegalArgumentException("not a SQL value: " + value.getClass());
     }
@@ -196,6 +199,7 @@ public final class Rows {
         int scale = (int) body.varLong();
         yield new BigDecimal(new BigInteger(row, body.position(), body.remaining()), scale);
       }
+      case OPAQUE -> new Opaque(body.raw(body.remaining()));
       case LIST -> Arrays.asList(decode(row, body.position(), body.remaining()));
       default -> throw ByteReader.malformed();
     };

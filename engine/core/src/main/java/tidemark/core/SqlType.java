@@ -41,7 +41,21 @@ public enum SqlType {
   BPCHAR(1042, "character", "bpchar", -1),
   /** Text of at most 63 bytes: a client's parameter, {@code current_user} and the like. */
   NAME(19, "name", "name", 64),
-  NAME_ARRAY(1003, NAME);
+  NAME_ARRAY(1003, NAME),
+  /** Held as a {@code Double}. This and the next few are only in mirrors of PostgreSQL. */
+  REAL(700, "real", "float4", 4),
+  /** Held as its text in hexadecimal. */
+  BYTEA(17, "bytea", "bytea", -1),
+  /** Held as microseconds since midnight. */
+  TIME(1083, "time without time zone", "time", 8),
+  /** Held as its label. A column or a plan knows which enum it is. */
+  ENUM(3500, "enum", "anyenum", 4),
+  /** Held as an {@link Opaque}. A column knows which type it is. */
+  OPAQUE(2283, "opaque", "anyelement", -1),
+  REAL_ARRAY(1021, REAL),
+  BYTEA_ARRAY(1001, BYTEA),
+  TIME_ARRAY(1183, TIME),
+  ENUM_ARRAY(2277, ENUM);
 
   private static final SqlType[] ALL = values();
 
@@ -70,7 +84,7 @@ public enum SqlType {
   /** The type with PostgreSQL's number {@code oid}, or null if Tidemark has none. */
   public static @Nullable SqlType ofOid(int oid) {
     for (SqlType type : ALL) {
-      if (type.oid == oid) {
+      if (type.oid == oid && !type.standsForMany()) {
         return type;
       }
     }
@@ -112,6 +126,18 @@ public enum SqlType {
   /** Whether it is a kind of text that no column has, and that changes on becoming plain text. */
   public boolean isParameterText() {
     return this == BPCHAR || this == NAME;
+  }
+
+  /** Whether only a mirror of PostgreSQL has it. */
+  public boolean isMirrored() {
+    return element != null
+        ? element.isMirrored()
+        : this == REAL || this == BYTEA || this == TIME || standsForMany();
+  }
+
+  /** Whether it stands for several of PostgreSQL's types, so that its own id means nothing. */
+  public boolean standsForMany() {
+    return this == ENUM || this == ENUM_ARRAY || this == OPAQUE;
   }
 
   public boolean isTemporal() {

@@ -31,7 +31,11 @@ public final class TextFormat {
 
   public static Object parse(SqlType type, String text, ZoneId zone) {
     return switch (type) {
-      case UNKNOWN, TEXT, VARCHAR, BPCHAR -> checked(text);
+      case UNKNOWN, TEXT, VARCHAR, BPCHAR, ENUM -> checked(text);
+      case REAL -> NumberText.parseReal(text);
+      case BYTEA -> ByteaText.parse(checked(text));
+      case TIME -> TimeOfDay.parse(text);
+      case OPAQUE -> throw ValueErrors.opaque();
       case NAME -> cutToName(checked(text));
       case BOOLEAN -> parseBoolean(text);
       case SMALLINT, INTEGER, BIGINT -> NumberText.parseInteger(type, text);
@@ -71,6 +75,10 @@ public final class TextFormat {
     switch (type) {
       case SMALLINT, INTEGER, BIGINT -> NumberText.writeInteger(out, (Long) value);
       case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME, UUID -> write(out, value.toString());
+      case ENUM, BYTEA -> write(out, (String) value);
+      case REAL -> write(out, NumberText.formatReal(((Double) value).floatValue()));
+      case TIME -> DateTimeWriter.writeTime(out, (Long) value);
+      case OPAQUE -> throw ValueErrors.opaque();
       case BOOLEAN -> out.int8((Boolean) value ? 't' : 'f');
       case DOUBLE -> write(out, NumberText.formatDouble((Double) value));
       case NUMERIC -> write(out, ((BigDecimal) value).toPlainString());
@@ -88,9 +96,23 @@ public final class TextFormat {
       }
     } else if (type == SqlType.DATE || type == SqlType.TIMESTAMP || type == SqlType.TIMESTAMPTZ) {
       DateTimeWriter.write(out, type, Rows.integerAt(row, position), zone);
+    } else if (type == SqlType.TIME) {
+      DateTimeWriter.writeTime(out, Rows.integerAt(row, position));
     } else {
       NumberText.writeInteger(out, Rows.integerAt(row, position));
     }
+  }
+
+  /** A value's text as it stands in an array's. */
+  public static String arrayItem(String text) {
+    return ArrayText.quoted(text);
+  }
+
+  /** A zone's offset as it stands after a time. */
+  public static String offset(int seconds) {
+    ByteWriter out = new ByteWriter(16);
+    DateTimeWriter.writeOffset(out, seconds);
+    return utf8(out.array(), 0, out.size());
   }
 
   static void write(ByteWriter out, String text) {

@@ -60,6 +60,7 @@ public record TypeModifier(int precision, int scale) {
     }
     return switch (type) {
       case VARCHAR -> fitText((String) value, explicit);
+      case BPCHAR -> padded(fitText((String) value, explicit));
       case NUMERIC -> fitNumeric((BigDecimal) value);
       default -> fitTimestamp((Long) value);
     };
@@ -71,7 +72,7 @@ public record TypeModifier(int precision, int scale) {
       return -1;
     }
     return switch (type.isArray() ? type.element() : type) {
-      case VARCHAR -> precision + 4;
+      case VARCHAR, BPCHAR -> precision + 4;
       case NUMERIC -> (precision << 16 | (scale & 0x7FF)) + 4;
       default -> precision;
     };
@@ -84,7 +85,7 @@ public record TypeModifier(int precision, int scale) {
     }
     int packed = typmod - 4;
     return switch (type.isArray() ? type.element() : type) {
-      case VARCHAR -> new TypeModifier(packed, 0);
+      case VARCHAR, BPCHAR -> new TypeModifier(packed, 0);
       // The scale is the low eleven bits, signed.
       case NUMERIC -> new TypeModifier(packed >> 16, packed << 21 >> 21);
       default -> new TypeModifier(typmod, 0);
@@ -112,6 +113,10 @@ public record TypeModifier(int precision, int scale) {
       throw new SqlException("22001", "value too long for type " + describe(SqlType.VARCHAR));
     }
     return text.substring(0, end);
+  }
+
+  private String padded(String text) {
+    return text + " ".repeat(precision - text.codePointCount(0, text.length()));
   }
 
   private BigDecimal fitNumeric(BigDecimal value) {

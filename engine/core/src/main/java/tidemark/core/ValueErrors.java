@@ -52,6 +52,10 @@ final class ValueErrors {
     }
   }
 
+  static SqlException opaque() {
+    return unsupported("computing on a type that is only carried");
+  }
+
   static SqlException nonFiniteNumeric() {
     return unsupported("a numeric NaN or infinity");
   }

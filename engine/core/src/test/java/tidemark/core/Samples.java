@@ -18,6 +18,7 @@ final class Samples {
   static Arbitrary<Typed> ofOneType(int count) {
     return Arbitraries.of(SqlType.class)
         .filter(type -> type != SqlType.UNKNOWN && !type.isArray() && !type.isParameterText())
+        .filter(type -> !type.standsForMany())
         .flatMap(type -> of(type).list().ofSize(count).map(values -> new Typed(type, values)));
   }
 
@@ -43,6 +44,14 @@ final class Samples {
                       .between(BigInteger.TEN.pow(30).negate(), BigInteger.TEN.pow(30)),
                   Arbitraries.integers().between(0, 200))
               .as(BigDecimal::new);
+      case REAL ->
+          Arbitraries.randomValue(random -> (double) Float.intBitsToFloat(random.nextInt()));
+      case BYTEA ->
+          Arbitraries.bytes()
+              .array(byte[].class)
+              .ofMaxSize(70)
+              .map(bytes -> ByteaText.of(bytes, 0, bytes.length));
+      case TIME -> longs(0, DateTimes.MICROS_PER_DAY - 1);
       case DATE -> longs(-2_451_545, 2_145_031_948);
       case TIMESTAMP, TIMESTAMPTZ -> longs(-211_000_000_000_000_000L, 9_000_000_000_000_000_000L);
       case UUID -> Combinators.combine(Arbitraries.longs(), Arbitraries.longs()).as(UUID::new);

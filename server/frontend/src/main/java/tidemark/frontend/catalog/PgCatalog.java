@@ -281,6 +281,9 @@ final class PgCatalog {
     // pgjdbc takes the longest name's length from this type.
     out.row(NAME_TYPE, "name", 64, "S", 0, 0, "namein", 0);
     for (SqlType type : SqlType.values()) {
+      if (type.isMirrored()) {
+        continue;
+      }
       if (type.isArray()) {
         out.row(
             type.oid(),

@@ -9,7 +9,8 @@ import tidemark.core.SqlType;
 final class Samples {
   static final List<SqlType> TYPES =
       Arrays.stream(SqlType.values())
-          .filter(t -> t != SqlType.UNKNOWN && !t.isArray() && !t.isParameterText())
+          .filter(
+              t -> t != SqlType.UNKNOWN && !t.isArray() && !t.isParameterText() && !t.isMirrored())
           .toList();
 
   static final List<String> ZONES =
