@@ -26,6 +26,7 @@
     <module>home/origin</module>
     <module>home/server</module>
     <module>home/store</module>
+    <module>home/postgres</module>
     <module>site/rows</module>
     <module>site/cache</module>
     <module>server/frontend</module>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -65,7 +65,9 @@ final class Freshness {
     end++;
     oldest = Math.max(oldest, end - CAPACITY);
     ageByHomeClock(nowNanos);
-    proofs = new Proofs(history, inOrder(sentNanos), inOrder(closedTs), elapsedNanos);
+    proofs =
+        new Proofs(
+            history, inOrder(sentNanos), inOrder(closedTs), inOrder(homeWallMicros), elapsedNanos);
     return true;
   }
 

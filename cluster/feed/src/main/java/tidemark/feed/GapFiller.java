@@ -26,8 +26,8 @@ final class GapFiller {
   private static final int MAX_BACKOFF = 4;
   private static final int SLICES_IN_FLIGHT = 16;
   private static final int MAX_REQUESTS = 128;
-  private static final long MIN_SLICE_MICROS = 20_000;
-  private static final long MAX_SLICE_MICROS = 3_600_000_000L;
+  private static final long MIN_SLICE_SPAN = 20_000;
+  private static final long MAX_SLICE_SPAN = 3_600_000_000L;
 
   /** Fetching for this long without reaching where the log stood at the start is hopeless. */
   private static final long HOPELESS_NANOS = 20 * Scheduler.SECONDS;
@@ -61,11 +61,11 @@ final class GapFiller {
   private final Scheduler scheduler;
   private final Reassembly frames;
   private final Upstream upstream;
-  private final long firstSliceMicros;
+  private final long firstSliceSpan;
   private final TreeMap<Long, Request> requests = new TreeMap<>();
   private long horizonTs;
   private long overdueTs;
-  private long sliceMicros;
+  private long sliceSpan;
   private long askHomeThroughTs;
   private boolean timerSet;
   private boolean stopped;
@@ -76,12 +76,12 @@ final class GapFiller {
   private long goalTs;
   private long goalSetNanos;
 
-  GapFiller(Scheduler scheduler, Reassembly frames, Upstream upstream, long firstSliceMicros) {
+  GapFiller(Scheduler scheduler, Reassembly frames, Upstream upstream, long firstSliceSpan) {
     this.scheduler = scheduler;
     this.frames = frames;
     this.upstream = upstream;
-    this.firstSliceMicros = firstSliceMicros;
-    sliceMicros = firstSliceMicros;
+    this.firstSliceSpan = firstSliceSpan;
+    sliceSpan = firstSliceSpan;
   }
 
   /** Upstream has the log up to this timestamp. */
@@ -109,10 +109,10 @@ final class GapFiller {
     Request request = onReply(requestId, nowNanos);
     refused = false;
     quietUntilNanos = 0;
-    if (request != null && request.gap.length() >= sliceMicros / 2) {
+    if (request != null && request.gap.length() >= sliceSpan / 2) {
       long length = request.gap.length();
       long fitting = closedTs >= request.gap.throughTs() ? 2 * length : length / 2;
-      sliceMicros = Math.clamp(fitting, MIN_SLICE_MICROS, MAX_SLICE_MICROS);
+      sliceSpan = Math.clamp(fitting, MIN_SLICE_SPAN, MAX_SLICE_SPAN);
     }
     askForGaps();
   }
@@ -176,22 +176,22 @@ final class GapFiller {
       return;
     }
     if (requests.isEmpty() && overdueTs <= frames.positionTs()) {
-      sliceMicros = firstSliceMicros;
+      sliceSpan = firstSliceSpan;
       return;
     }
     int maxRequests = refused ? 1 : MAX_REQUESTS;
     forgetUnanswered(nowNanos);
-    long roomMicros = SLICES_IN_FLIGHT * sliceMicros;
+    long room = SLICES_IN_FLIGHT * sliceSpan;
     for (Request request : requests.values()) {
-      roomMicros -= Math.min(request.gap.length(), sliceMicros);
+      room -= Math.min(request.gap.length(), sliceSpan);
     }
     for (Gap gap : frames.gaps(overdueTs)) {
       for (Gap slice = firstUnasked(gap.afterTs(), gap.throughTs());
-          slice != null && roomMicros > 0 && requests.size() < maxRequests;
+          slice != null && room > 0 && requests.size() < maxRequests;
           slice = firstUnasked(slice.throughTs(), gap.throughTs())) {
         long id = upstream.fetch(slice, slice.afterTs() < askHomeThroughTs);
         requests.put(slice.afterTs(), new Request(id, slice, nowNanos));
-        roomMicros -= slice.length();
+        room -= slice.length();
       }
     }
   }
@@ -219,7 +219,7 @@ final class GapFiller {
       startTs = asked.getValue().gap.throughTs();
     }
     long nextAskedTs = Objects.requireNonNullElse(requests.higherKey(startTs), Long.MAX_VALUE);
-    long endTs = Math.min(Math.min(throughTs, nextAskedTs), startTs + sliceMicros);
+    long endTs = Math.min(Math.min(throughTs, nextAskedTs), startTs + sliceSpan);
     return startTs < endTs ? new Gap(startTs, endTs) : null;
   }
 }

@@ -24,8 +24,8 @@ import tidemark.protocol.Feed;
  * track of its own, made of repairs, until that has covered all that was withheld.
  */
 final class JoinedLog {
-  /** About a piece of the log at 30,000 writes a second. */
-  private static final long FIRST_SLICE_MICROS = 400_000;
+  /** About a piece of the log at 30,000 writes a second, in microseconds or in bytes of WAL. */
+  private static final long FIRST_SLICE_SPAN = 400_000;
 
   /** After this much of a catch-up, other work gets a turn. */
   private static final int TURN_BYTES = 1 << 20;
@@ -54,10 +54,10 @@ final class JoinedLog {
     final GapFiller filler;
     long withheldThroughTs;
 
-    Track(int partition, long positionTs, long budgetBytes, long firstSliceMicros) {
+    Track(int partition, long positionTs, long budgetBytes, long firstSliceSpan) {
       this.partition = partition;
       frames = new Reassembly(positionTs, budgetBytes);
-      filler = new GapFiller(scheduler, frames, this, firstSliceMicros);
+      filler = new GapFiller(scheduler, frames, this, firstSliceSpan);
     }
 
     @Override
@@ -118,7 +118,7 @@ final class JoinedLog {
     this.joinedTs = joinedTs;
     this.skipped = skipped;
     backlog = new Backlog(limits.siteBacklogBytes());
-    log = new Track(WHOLE_LOG, joinedTs, limits.earlyBytes(), FIRST_SLICE_MICROS);
+    log = new Track(WHOLE_LOG, joinedTs, limits.earlyBytes(), FIRST_SLICE_SPAN);
   }
 
   UUID history() {
@@ -267,7 +267,7 @@ final class JoinedLog {
                 partition,
                 frame.afterTs(),
                 limits.earlyBytes() / 16,
-                LogServer.REPAIR_READ_FACTOR * FIRST_SLICE_MICROS);
+                LogServer.REPAIR_READ_FACTOR * FIRST_SLICE_SPAN);
         repairs[partition] = track;
         behind.add(track);
       }

@@ -8,10 +8,12 @@ import tidemark.protocol.Feed;
  * Home's recent answers to one cache, oldest first. It never changes, so any thread may read it.
  *
  * @param sentNanos when each probe was sent, by the probe clock
+ * @param wallMicros when each arrived, by home's wall clock
  * @param heardNanos when the newest answer came, in plain elapsed time
  */
-record Proofs(UUID history, long[] sentNanos, long[] closedTs, long heardNanos) {
-  static final Proofs NONE = new Proofs(FeedMessage.NO_HISTORY, new long[0], new long[0], 0);
+record Proofs(UUID history, long[] sentNanos, long[] closedTs, long[] wallMicros, long heardNanos) {
+  static final Proofs NONE =
+      new Proofs(FeedMessage.NO_HISTORY, new long[0], new long[0], new long[0], 0);
 
   /** The part of a bound that is held back, in case this clock runs slow. */
   private static final int MARGIN_DIVISOR = 64;
@@ -35,5 +37,21 @@ record Proofs(UUID history, long[] sentNanos, long[] closedTs, long heardNanos) 
 
   long homeMicros(long elapsedNanos) {
     return closedTs.length == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
+  }
+
+  /** The same where timestamps are not times. */
+  long homeWallMicros(long elapsedNanos) {
+    return closedTs.length == 0
+        ? 0
+        : wallMicros[closedTs.length - 1] + (elapsedNanos - heardNanos) / 1000;
+  }
+
+  /** The last time at home at which nothing after a timestamp had closed, as far as is known. */
+  long homeWallMicrosAt(long ts) {
+    int at = closedTs.length - 1;
+    while (at > 0 && closedTs[at] > ts) {
+      at--;
+    }
+    return at < 0 ? 0 : wallMicros[at];
   }
 }

@@ -61,6 +61,9 @@ public final class SiteFeed implements Feed {
   private long lastRequestId;
   private boolean homeSilent;
 
+  /** Whether timestamps are positions in PostgreSQL's WAL, and so tell nothing of time. */
+  private volatile boolean isMirror;
+
   public SiteFeed(
       Scheduler scheduler,
       Network network,
@@ -135,7 +138,12 @@ public final class SiteFeed implements Feed {
 
   /** How far the watermark trails home's clock as seen from here, so not counting the distance. */
   public double lagSeconds() {
-    return log == null ? 0 : Math.max(0, homeMicros() - log.watermark()) / 1e6;
+    return log == null ? 0 : lagMicros(log.watermark()) / 1e6;
+  }
+
+  /** The same for any timestamp. */
+  public long lagMicros(long ts) {
+    return Math.max(0, homeMicros() - (isMirror ? freshness.proofs().homeWallMicrosAt(ts) : ts));
   }
 
   public boolean isRelay() {
@@ -180,7 +188,15 @@ public final class SiteFeed implements Feed {
 
   @Override
   public long homeMicros() {
-    return freshness.proofs().homeMicros(scheduler.nowNanos());
+    long nowNanos = scheduler.nowNanos();
+    return isMirror
+        ? freshness.proofs().homeWallMicros(nowNanos)
+        : freshness.proofs().homeMicros(nowNanos);
+  }
+
+  @Override
+  public boolean isPlausible(long ts) {
+    return isMirror || Feed.super.isPlausible(ts);
   }
 
   private void tick() {
@@ -282,6 +298,7 @@ public final class SiteFeed implements Feed {
       return;
     }
     Catalog catalog = Catalog.decode(joined.catalog());
+    isMirror = catalog.origin() != null;
     LOG.info("Joining the log at {}: {}", joined.ts(), joinCause);
     // A new history skips nothing: home still has its log for those that joined it earlier.
     boolean skipped = log != null && log.history().equals(history);

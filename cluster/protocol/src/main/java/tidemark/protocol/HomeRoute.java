@@ -24,4 +24,9 @@ public interface HomeRoute {
    * The time at home: its last closed timestamp, plus what has elapsed here since. 0 if unknown.
    */
   long homeMicros();
+
+  /** False for a timestamp so far ahead that it must be a mistake, which only home can confirm. */
+  default boolean isPlausible(long ts) {
+    return ts <= homeMicros() + 2_000_000;
+  }
 }

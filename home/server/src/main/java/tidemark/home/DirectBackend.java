@@ -64,7 +64,7 @@ final class DirectBackend implements Backend, HomeRoute {
 
   /** A follower may be far behind in the log, and a write dated by that would be too old to run. */
   private void askTheTime(Peer self) {
-    if (self.name().equals(database.leader())) {
+    if (self.name().equals(database.leader()) || database.catalog().origin() != null) {
       leaderOffset = null;
     } else {
       home.time(Reply.of(ts -> leaderOffset = ts - scheduler.nowNanos() / 1_000, _ -> {}));
@@ -181,6 +181,9 @@ final class DirectBackend implements Backend, HomeRoute {
     Applied last = applied;
     if (last == null) {
       return 0;
+    }
+    if (last.catalog.origin() != null) {
+      return scheduler.wallMicros();
     }
     long nowNanos = scheduler.nowNanos();
     long byLog = last.closedTs + (nowNanos - last.nanos) / 1_000;

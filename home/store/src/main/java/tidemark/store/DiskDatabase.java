@@ -75,6 +75,7 @@ public final class DiskDatabase implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.directory = DataDirectory.open(settings.directory());
+    directory.claimFor(settings.upstream() != null);
     // Given no directory, it leaves a copy of the library among the temporary files at each kill.
     NativeLibraryLoader.getInstance().loadLibrary(directory.root().toString());
     this.scheduler = scheduler;
@@ -94,7 +95,7 @@ public final class DiskDatabase implements AutoCloseable {
             () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
             System::nanoTime,
             new SecureRandom());
-    this.replica = new Replica(settings.self(), environment, limits, metrics);
+    this.replica = new Replica(settings.self(), environment, limits, metrics, settings.upstream());
     metrics.gauge(
         "tidemark_db_disk_free_bytes",
         "Room on the replica's disk.",
@@ -148,6 +149,9 @@ public final class DiskDatabase implements AutoCloseable {
    * have every commit up to {@code neededTs}.
    */
   public Backup backup(long neededTs) throws IOException {
+    if (settings.upstream() != null) {
+      throw new IOException("this is a mirror, which holds nothing of its own: back up PostgreSQL");
+    }
     try {
       long deadline = System.nanoTime() + BACKUP_PATIENCE.toNanos();
       while (closedTs() < neededTs) {

@@ -77,7 +77,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
 
   void start(String name) throws IOException {
     StoreSettings settings =
-        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes);
+        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes, null);
     running.put(
         name,
         DiskDatabase.open(

@@ -6,12 +6,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.home.HomeLimits;
 import tidemark.net.Peer;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 import tidemark.node.Replica;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.mirror.MirrorSettings;
+import tidemark.postgres.stream.StreamLimits;
 
 /** Runs one database replica. */
 @Command(
@@ -52,6 +56,15 @@ final class DbCommand extends NodeCommand {
       description = "On loopback, for `tidemark backup`. Default: any free one.")
   private int controlPort;
 
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      description =
+          "Run in front of this PostgreSQL database, and keep only a mirror of it. Give a password in PGPASSWORD or ~/.pgpass.")
+  private @Nullable String postgres;
+
+  @Mixin private TableOptions tables = new TableOptions();
+
   @Override
   List<String> jvmOptions() {
     return JvmOptions.forDatabase(memoryBytes);
@@ -86,7 +99,11 @@ final class DbCommand extends NodeCommand {
     Replica replica =
         new Replica(
             dataDir,
-            new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes()));
+            new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes()),
+            postgres == null
+                ? null
+                : new MirrorSettings(
+                    PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT));
     Node node = Node.replica(settings, replica);
     Control.serve(dataDir, controlPort, _ -> BackupCommand.answer(replica.backUp()));
     return node;

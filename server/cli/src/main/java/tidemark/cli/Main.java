@@ -61,6 +61,7 @@ public final class Main {
     COMMANDS.put("status", StatusCommand::new);
     COMMANDS.put("db", DbCommand::new);
     COMMANDS.put("cache", CacheCommand::new);
+    COMMANDS.put("postgres", PostgresCommand::new);
     COMMANDS.put("init", InitCommand::new);
     COMMANDS.put("user", UserCommand::new);
     COMMANDS.put("backup", BackupCommand::new);

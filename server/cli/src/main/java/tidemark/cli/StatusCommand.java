@@ -31,6 +31,7 @@ import tidemark.cli.dev.DevCommand;
 import tidemark.node.status.Overview;
 import tidemark.node.status.Overview.NodeState;
 import tidemark.node.status.Traffic;
+import tidemark.postgres.mirror.MirrorStatus;
 import tools.jackson.core.JacksonException;
 
 /** Prints a line for each node. */
@@ -68,6 +69,8 @@ final class StatusCommand implements Callable<Integer> {
       description = "For an https URL, with the password in PGPASSWORD. Default: tidemark.")
   private String user = "tidemark";
 
+  private volatile @Nullable MirrorStatus mirror;
+
   @Override
   public Integer call() throws IOException {
     List<String> lines = url == null ? devLines() : clusterLines(url);
@@ -83,6 +86,10 @@ final class StatusCommand implements Callable<Integer> {
         "REFUSED/s",
         "COMMITS/s");
     lines.forEach(System.out::print);
+    MirrorStatus heard = mirror;
+    if (heard != null) {
+      MirrorLines.print(heard);
+    }
     return 0;
   }
 
@@ -176,7 +183,11 @@ final class StatusCommand implements Callable<Integer> {
       }
     }
     try (InputStream body = http.getInputStream()) {
-      return Overview.fromJson(body.readAllBytes());
+      Overview overview = Overview.fromJson(body.readAllBytes());
+      if (overview.postgres() != null) {
+        mirror = overview.postgres();
+      }
+      return overview;
     } catch (IOException | JacksonException e) {
       throw new IOException("cannot get " + uri + ": " + e.getMessage(), e);
     }

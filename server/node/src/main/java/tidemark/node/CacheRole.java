@@ -71,12 +71,11 @@ final class CacheRole implements Role {
 
   @Override
   public List<Long> partitionLagMillis() {
-    long homeMicros = feed.homeMicros();
-    if (homeMicros == 0 || feed.watermark(0) == 0) {
+    if (feed.homeMicros() == 0 || feed.watermark(0) == 0) {
       return List.of();
     }
     return IntStream.range(0, Keys.PARTITIONS)
-        .mapToObj(partition -> Math.max(0, homeMicros - feed.watermark(partition)) / 1_000)
+        .mapToObj(partition -> feed.lagMicros(feed.watermark(partition)) / 1_000)
         .toList();
   }
 

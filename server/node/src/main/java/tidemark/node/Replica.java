@@ -17,6 +17,9 @@ import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.postgres.mirror.Mirror;
+import tidemark.postgres.mirror.MirrorSettings;
+import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.store.DiskDatabase;
@@ -32,13 +35,18 @@ public final class Replica {
   private final Path dataDir;
   private final HomeLimits limits;
   private volatile @Nullable Serving serving;
+  private final @Nullable MirrorSettings postgres;
+  private @Nullable Mirror mirror;
 
-  public Replica(Path dataDir, HomeLimits limits) {
+  /** Given PostgreSQL's settings, its store is a mirror of that. */
+  public Replica(Path dataDir, HomeLimits limits, @Nullable MirrorSettings postgres) {
+    this.postgres = postgres;
     this.dataDir = dataDir;
     this.limits = limits;
   }
 
   Role open(Wiring wiring) throws IOException {
+    mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
     Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened));
@@ -63,7 +71,8 @@ public final class Replica {
         credentials.isSecure()
             ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
             : null,
-        node.memoryBytes());
+        node.memoryBytes(),
+        mirror);
   }
 
   /** Raft takes the port after the node port. */
@@ -134,6 +143,11 @@ public final class Replica {
     @Override
     public boolean isReplica() {
       return true;
+    }
+
+    @Override
+    public @Nullable MirrorStatus mirrorStatus() {
+      return mirror == null ? null : mirror.status();
     }
 
     @Override

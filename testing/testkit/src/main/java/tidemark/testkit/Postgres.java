@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +27,12 @@ public final class Postgres implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final boolean AS_NOBODY = System.getProperty("user.name").equals("root");
 
+  private static final String ACCESS =
+      """
+      host all,replication tidemark 127.0.0.1/32 trust
+      host all all 127.0.0.1/32 scram-sha-256
+      """;
+
   private final Path programs;
   private final Path folder;
   private final int port;
@@ -36,10 +43,36 @@ public final class Postgres implements AutoCloseable {
     this.port = port;
   }
 
+  /**
+   * The programs of the usual version, and those in the folder that {@code TIDEMARK_TEST_POSTGRES}
+   * names. It skips the calling test if there are none.
+   */
+  public static List<Path> versions() throws IOException {
+    Optional<Path> other =
+        Optional.ofNullable(System.getenv("TIDEMARK_TEST_POSTGRES")).map(Path::of);
+    return Stream.concat(Stream.of(usualPrograms()), other.stream()).distinct().toList();
+  }
+
   /** Starts a server, or skips the calling test if PostgreSQL is not installed. */
   public static Postgres start() throws IOException {
-    Optional<Path> programs = findPrograms();
-    assumeTrue(programs.isPresent(), "PostgreSQL's initdb is not on PATH or in " + DEBIAN_VERSIONS);
+    return start(usualPrograms(), List.of());
+  }
+
+  /** Starts a server that Tidemark can follow. Roles other than its own need their passwords. */
+  public static Postgres startLogical(Path programs) throws IOException {
+    return start(programs, List.of("wal_level = logical", "max_slot_wal_keep_size = 4GB"));
+  }
+
+  private static Postgres start(Path programs, List<String> settings) throws IOException {
+    Postgres server = allot(programs);
+    server.run("initdb", "-U", "tidemark", "-A", "trust", "-E", "UTF8", "--locale=C", "-N");
+    Files.write(server.data().resolve("postgresql.conf"), settings, StandardOpenOption.APPEND);
+    Files.writeString(server.data().resolve("pg_hba.conf"), ACCESS);
+    server.resume();
+    return server;
+  }
+
+  private static Postgres allot(Path programs) throws IOException {
     Path folder = Files.createTempDirectory("tidemark-postgres");
     if (AS_NOBODY) {
       var users = folder.getFileSystem().getUserPrincipalLookupService();
@@ -49,11 +82,49 @@ public final class Postgres implements AutoCloseable {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = free.getLocalPort();
     }
-    Postgres server = new Postgres(programs.get(), folder, port);
-    server.run("initdb", "-U", "tidemark", "-A", "trust", "-E", "UTF8", "--locale=C", "-N");
+    return new Postgres(programs, folder, port);
+  }
+
+  /** Starts it again after {@link #stop} or {@link #crash}. */
+  public void resume() throws IOException {
     String options = "-h 127.0.0.1 -k '' -F -c jit=off -c log_min_messages=fatal -p " + port;
-    server.run("pg_ctl", "start", "-w", "-l", "server.log", "-o", options);
-    return server;
+    run("pg_ctl", "start", "-w", "-l", "server.log", "-o", options);
+  }
+
+  public void stop() throws IOException {
+    run("pg_ctl", "stop", "-w", "-m", "fast");
+  }
+
+  public void crash() throws IOException {
+    run("pg_ctl", "stop", "-w", "-m", "immediate");
+  }
+
+  /** Starts a standby, whose {@code application_name} is {@code standby}. */
+  public Postgres startStandby() throws IOException {
+    Postgres standby = allot(programs);
+    String primary = "host=127.0.0.1 user=tidemark application_name=standby port=" + port;
+    standby.run("pg_basebackup", "-d", primary, "-D", "data", "-R", "-N", "-c", "fast");
+    standby.resume();
+    return standby;
+  }
+
+  public void promote() throws IOException {
+    run("pg_ctl", "promote", "-w");
+  }
+
+  /** Copies the files of a stopped server, slots and all. */
+  public void saveDisk() throws IOException {
+    run("/bin/cp", "-a", "data", "saved");
+  }
+
+  /** Puts that copy in the place of a stopped server's files. */
+  public void restoreDisk() throws IOException {
+    Files.move(data(), folder.resolve("replaced"));
+    Files.move(folder.resolve("saved"), data());
+  }
+
+  public Path data() {
+    return folder.resolve("data");
   }
 
   public int port() {
@@ -62,7 +133,9 @@ public final class Postgres implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    run("pg_ctl", "stop", "-w", "-m", "immediate");
+    if (Files.exists(data().resolve("postmaster.pid"))) {
+      crash();
+    }
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
@@ -78,7 +151,7 @@ public final class Postgres implements AutoCloseable {
     command.add(programs.resolve(program).toString());
     command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
-    builder.environment().put("PGDATA", folder.resolve("data").toString());
+    builder.environment().put("PGDATA", data().toString());
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.onExit().join().exitValue() != 0) {
@@ -86,7 +159,7 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
-  private static Optional<Path> findPrograms() throws IOException {
+  private static Path usualPrograms() throws IOException {
     List<Path> candidates = new ArrayList<>();
     Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
         .forEach(entry -> candidates.add(Path.of(entry)));
@@ -95,6 +168,9 @@ public final class Postgres implements AutoCloseable {
         versions.sorted().forEach(version -> candidates.add(version.resolve("bin")));
       }
     }
-    return candidates.stream().filter(bin -> Files.isExecutable(bin.resolve("initdb"))).findFirst();
+    Optional<Path> found =
+        candidates.stream().filter(bin -> Files.isExecutable(bin.resolve("initdb"))).findFirst();
+    assumeTrue(found.isPresent(), "PostgreSQL's initdb is not on PATH or in " + DEBIAN_VERSIONS);
+    return found.get().resolve("initdb").toRealPath().resolveSibling("");
   }
 }

@@ -13,10 +13,16 @@ public final class Catalog {
   private final long version;
   private final int nextId;
   private final List<Table> tables;
+  private final @Nullable Origin origin;
   private final Map<String, Table> byName = new HashMap<>();
   private final Map<Integer, Table> byIndexId = new HashMap<>();
 
   Catalog(long version, int nextId, List<Table> tables) {
+    this(version, nextId, tables, null);
+  }
+
+  Catalog(long version, int nextId, List<Table> tables, @Nullable Origin origin) {
+    this.origin = origin;
     this.version = version;
     this.nextId = nextId;
     this.tables = List.copyOf(tables);
@@ -26,13 +32,23 @@ public final class Catalog {
     }
   }
 
+  /** The catalog of a mirror, which has only the tables that are wholly copied and current. */
+  public static Catalog mirroring(Origin origin, int nextId, List<Table> tables) {
+    return new Catalog(0, nextId, tables, origin);
+  }
+
+  /** Null unless the database is a mirror of PostgreSQL. */
+  public @Nullable Origin origin() {
+    return origin;
+  }
+
   /** The timestamp of the commit that made it. */
   public long version() {
     return version;
   }
 
   public Catalog withVersion(long commitTs) {
-    return new Catalog(commitTs, nextId, tables);
+    return new Catalog(commitTs, nextId, tables, origin);
   }
 
   /** The tables that an older catalog has just as they are here. */
@@ -40,7 +56,8 @@ public final class Catalog {
     return new Catalog(
         version,
         nextId,
-        tables.stream().filter(table -> table.equals(older.table(table.name()))).toList());
+        tables.stream().filter(table -> table.equals(older.table(table.name()))).toList(),
+        origin);
   }
 
   /** In the order of their creation. */

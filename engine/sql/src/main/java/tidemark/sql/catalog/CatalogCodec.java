@@ -13,12 +13,21 @@ final class CatalogCodec {
 
   static byte[] encode(Catalog catalog) {
     ByteWriter out = new ByteWriter().varLong(catalog.version()).varLong(catalog.nextId());
-    return out.list(catalog.tables(), CatalogCodec::writeTable).toBytes();
+    out.list(catalog.tables(), CatalogCodec::writeTable);
+    Origin origin = catalog.origin();
+    if (origin != null) {
+      origin.writeTo(out);
+    }
+    return out.toBytes();
   }
 
   static Catalog decode(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
-    return new Catalog(in.varLong(), in.varInt(), in.list(CatalogCodec::readTable));
+    return new Catalog(
+        in.varLong(),
+        in.varInt(),
+        in.list(CatalogCodec::readTable),
+        in.remaining() == 0 ? null : Origin.readFrom(in));
   }
 
   private static void writeTable(Table table, ByteWriter out) {

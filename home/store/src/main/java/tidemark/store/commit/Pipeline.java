@@ -311,7 +311,8 @@ final class Pipeline {
             draft.abandonedRunIds,
             writes.toBytes(),
             sequences.takeMarks(),
-            draft.outcomes.toBytes());
+            draft.outcomes.toBytes(),
+            null);
     sealedTs = closedTs;
     sealedNanos = environment.nanos().getAsLong();
     draft.sealedNanos = sealedNanos;

@@ -26,6 +26,7 @@ import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
+import tidemark.store.intake.Upstream;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreErrors;
@@ -86,11 +87,21 @@ public final class Replica implements Database {
   private Catalog catalog = Catalog.EMPTY;
 
   public Replica(String name, Environment environment, StoreLimits limits, Metrics metrics) {
+    this(name, environment, limits, metrics, null);
+  }
+
+  /** With an upstream it keeps a mirror of that, and takes no writes. */
+  public Replica(
+      String name,
+      Environment environment,
+      StoreLimits limits,
+      Metrics metrics,
+      @Nullable Upstream upstream) {
     this.name = name;
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.limits = limits;
-    this.sequencer = new Sequencer(environment, limits, metrics);
+    this.sequencer = new Sequencer(environment, limits, metrics, upstream);
     this.toSequencer = new Gathering(scheduler, sequencer::execute);
     this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
     this.commits =
@@ -119,7 +130,7 @@ public final class Replica implements Database {
       Outcomes outcomes = KeptLog.outcomes(start);
 
       scheduler.execute(this::withdraw);
-      sequencer.execute(() -> sequencer.onLoad(log, outcomes));
+      sequencer.execute(() -> sequencer.onLoad(storage, log, outcomes));
     } finally {
       start.release();
     }
@@ -152,7 +163,7 @@ public final class Replica implements Database {
     if (entry instanceof Batch batch) {
       commits.add(batch.commits());
       View published = applied.retain();
-      scheduler.execute(() -> publish(batch.frame(), published, batch.isLandmark(), isCaughtUp));
+      scheduler.execute(() -> publish(batch, published, isCaughtUp));
     }
     sequencer.execute(
         () -> {
@@ -198,13 +209,13 @@ public final class Replica implements Database {
     }
   }
 
-  private void publish(Frame frame, View newest, boolean isLandmark, boolean isCaughtUp) {
+  private void publish(Batch batch, View newest, boolean isCaughtUp) {
     View previous = view;
     if (previous == null && (!isCaughtUp || newest.closedTs() <= closedTs)) {
       newest.release();
       return;
     }
-    pastViews.add(previous, newest, isLandmark);
+    pastViews.add(previous, newest, batch.micros(), batch.isLandmark());
     view = newest;
     closedTs = newest.closedTs();
     catalog = newest.plans().catalog();
@@ -212,7 +223,7 @@ public final class Replica implements Database {
       previous.release();
     }
     for (int i = 0, count = listeners.size(); i < count; i++) {
-      listeners.get(i).onFrame(frame);
+      listeners.get(i).onFrame(batch.frame());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,8 +15,12 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.Leadership;
+import tidemark.store.intake.Upstream;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Progress;
+import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
@@ -47,9 +52,11 @@ final class Sequencer {
   private final Environment environment;
   private final StoreLimits limits;
   private final LongAdder retries;
+  private final @Nullable Upstream upstream;
   private Outcomes outcomes = new Outcomes();
   private @Nullable ReplicatedLog log;
-  private @Nullable Tenure tenure;
+  private @Nullable Storage storage;
+  private @Nullable Leadership tenure;
   private boolean isLeader;
 
   /** The tenure that is open or opening; {@link Progress#NO_HISTORY} if there is none. */
@@ -59,7 +66,8 @@ final class Sequencer {
   private @Nullable SqlException refusal;
   private int recordedRefusals;
 
-  Sequencer(Environment given, StoreLimits limits, Metrics metrics) {
+  Sequencer(Environment given, StoreLimits limits, Metrics metrics, @Nullable Upstream upstream) {
+    this.upstream = upstream;
     this.thread = given.sequencer();
     this.environment = given.withSequencer(this::execute);
     this.limits = limits;
@@ -83,8 +91,9 @@ final class Sequencer {
         });
   }
 
-  void onLoad(ReplicatedLog newLog, Outcomes recorded) {
+  void onLoad(Storage newStorage, ReplicatedLog newLog, Outcomes recorded) {
     endTenure();
+    storage = newStorage;
     log = newLog;
     outcomes = recorded;
   }
@@ -120,17 +129,9 @@ final class Sequencer {
         endTenure();
       }
     } else if (tenure != null) {
-      tenure.pipeline().onApplied(view);
+      tenure.onApplied(view);
     } else {
-      long id = tenureId;
-      Pipeline pipeline =
-          new Pipeline(
-              id,
-              view,
-              environment,
-              bytes -> append(id, bytes),
-              Objects.requireNonNull(log)::isBacklogged);
-      tenure = new Tenure(pipeline, environment, limits, retries);
+      tenure = begin(tenureId, view);
       LOG.info("Leading the database from timestamp {}", view.closedTs());
       tenure.onTick(environment.nanos().getAsLong());
     }
@@ -142,8 +143,7 @@ final class Sequencer {
 
   void onTick() {
     long nowNanos = environment.nanos().getAsLong();
-    long waitedNanos =
-        tenure == null ? nowNanos - openedNanos : tenure.pipeline().stalledNanos(nowNanos);
+    long waitedNanos = tenure == null ? nowNanos - openedNanos : tenure.stalledNanos(nowNanos);
     if (waitedNanos > STALL_NANOS) {
       if (tenure != null) {
         LOG.warn(
@@ -168,12 +168,16 @@ final class Sequencer {
   }
 
   void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
-    if (tenure == null) {
+    if (upstream != null) {
+      reply.fail(new SqlException("25006", "a mirror takes its writes from PostgreSQL alone"));
+      return;
+    }
+    if (!(tenure instanceof Tenure writer)) {
       reply.fail(refusal == null ? StoreErrors.notLeading() : unavailable(refusal));
       return;
     }
     Request request = new Request(write, issuedTs);
-    if (tenure.join(request, reply)) {
+    if (writer.join(request, reply)) {
       return;
     }
     WriteOutcome recorded;
@@ -191,7 +195,7 @@ final class Sequencer {
       reply.fail(StoreErrors.overloaded("results of recent writes to remember"));
     } else {
       recordedRefusals += refusal == null ? 0 : 1;
-      tenure.submit(request, refusal, reply);
+      writer.submit(request, refusal, reply);
     }
   }
 
@@ -199,12 +203,29 @@ final class Sequencer {
     return StoreErrors.unavailable(cause.getMessage());
   }
 
+  private Leadership begin(long id, View view) {
+    ReplicatedLog replicas = Objects.requireNonNull(log);
+    Consumer<byte[]> append =
+        bytes -> {
+          if (id == tenureId) {
+            append(id, bytes);
+          }
+        };
+    if (upstream != null) {
+      return new Intake(
+              id, view, environment, limits, append, replicas, Objects.requireNonNull(storage))
+          .lead(upstream);
+    }
+    Pipeline pipeline = new Pipeline(id, view, environment, append, replicas::isBacklogged);
+    return new Tenure(pipeline, environment, limits, retries);
+  }
+
   private void maybeOpen() {
     if (isLeader && log != null && tenureId == Progress.NO_HISTORY) {
       RandomGenerator random = environment.random();
       tenureId = random.nextLong() | 1;
       openedNanos = environment.nanos().getAsLong();
-      long startTs = environment.wallMicros().getAsLong();
+      long startTs = upstream == null ? environment.wallMicros().getAsLong() : 0;
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
       append(tenureId, new Opening(tenureId, historyId, startTs).encode());
     }

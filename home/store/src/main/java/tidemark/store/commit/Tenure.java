@@ -19,9 +19,11 @@ import tidemark.origin.History;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.origin.WriteOutcome.StepResult;
+import tidemark.store.intake.Leadership;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
 import tidemark.store.state.Outcomes;
 import tidemark.store.txn.Execution;
 import tidemark.store.txn.Request;
@@ -34,7 +36,7 @@ import tidemark.store.txn.Transaction;
  * anything however hot its rows. If it proves large it starts again as a {@link Job}. Either way
  * its outcome goes into the open batch, and is released only when that batch is durable.
  */
-final class Tenure {
+final class Tenure implements Leadership {
   private static final int MAX_OPEN = 20_000;
   private static final int MAX_JOBS = 1_024;
 
@@ -65,7 +67,18 @@ final class Tenure {
     this.turns = new Turns(environment.sequencer());
   }
 
-  void prove(Reply<Long> reply) {
+  @Override
+  public void onApplied(View newest) {
+    pipeline.onApplied(newest);
+  }
+
+  @Override
+  public long stalledNanos(long nowNanos) {
+    return pipeline.stalledNanos(nowNanos);
+  }
+
+  @Override
+  public void prove(Reply<Long> reply) {
     proofs.add(reply);
     pipeline.afterBatch(
         closedTs -> {
@@ -277,7 +290,8 @@ final class Tenure {
   }
 
   /** Drops idle transactions, and checks the small ones before the log's memory lets go. */
-  void onTick(long nowNanos) {
+  @Override
+  public void onTick(long nowNanos) {
     pipeline.onTick(nowNanos);
     if (nowNanos - sweptNanos < SWEEP_NANOS) {
       return;
@@ -300,7 +314,8 @@ final class Tenure {
     }
   }
 
-  void end(SqlException why) {
+  @Override
+  public void end(SqlException why) {
     isOver = true;
     List.copyOf(open.keySet()).forEach(this::forget);
     pipeline.close();

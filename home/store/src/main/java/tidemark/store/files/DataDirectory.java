@@ -22,6 +22,7 @@ import tidemark.store.rocks.OwnerOnly;
  * FORMAT                          the version of everything here
  * CLUSTER                         which cluster it belongs to
  * JOINING                         there until a replica that began empty has caught up
+ * MIRROR                          there if the tables are a mirror of PostgreSQL's
  * PASS                            left by the last orderly stop
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
@@ -50,6 +51,22 @@ public record DataDirectory(Path root) {
       writeFormat(root);
     }
     return directory;
+  }
+
+  /** A mirror would delete the tables that it found, and writes would spoil a mirror. */
+  public void claimFor(boolean isMirror) throws IOException {
+    Path mark = root.resolve("MIRROR");
+    if (Files.exists(mark) && !isMirror) {
+      throw new IOException(
+          root + " holds a mirror of PostgreSQL: pass --postgres, or use another folder");
+    }
+    if (isMirror && !Files.exists(mark)) {
+      if (Files.exists(raft()) || Files.exists(restored())) {
+        throw new IOException(
+            root + " holds a database of its own: give the mirror another folder");
+      }
+      replace(mark, "");
+    }
   }
 
   /** Without its log a replica has forgotten what it acknowledged, whatever else is left. */

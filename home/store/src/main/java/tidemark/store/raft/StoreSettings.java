@@ -7,6 +7,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import org.jspecify.annotations.Nullable;
+import tidemark.store.intake.Upstream;
 
 /**
  * Where a replica keeps its data, and who the others are.
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param members every replica, the same on all of them
  * @param bind the local address on which it takes the others' connections
  * @param tls null to replicate in the clear
+ * @param upstream the database to mirror, or null to be the database
  */
 public record StoreSettings(
     Path directory,
@@ -22,7 +24,8 @@ public record StoreSettings(
     List<Member> members,
     InetAddress bind,
     @Nullable Tls tls,
-    long blockCacheBytes) {
+    long blockCacheBytes,
+    @Nullable Upstream upstream) {
 
   /** A replica, and the {@code host:port} at which it takes the others' connections. */
   public record Member(String name, String address) {}

@@ -41,7 +41,7 @@ public final class Packer {
     }
   }
 
-  private Packer(int chunkBytes) {
+  public Packer(int chunkBytes) {
     this.chunkBytes = chunkBytes;
   }
 
@@ -79,7 +79,8 @@ public final class Packer {
     return packer.finish();
   }
 
-  private void add(byte[] key, byte[] row) {
+  /** Keys must come in order. */
+  public void add(byte[] key, byte[] row) {
     Chunk.append(open, key, row);
     if (open.size() >= chunkBytes) {
       endChunk();
@@ -93,7 +94,7 @@ public final class Packer {
     }
   }
 
-  private Run finish() {
+  public Run finish() {
     endChunk();
     return new Run(chunks);
   }

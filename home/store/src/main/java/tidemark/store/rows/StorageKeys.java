@@ -36,7 +36,7 @@ public final class StorageKeys {
     return of(indexId, LAST);
   }
 
-  static int indexId(byte[] stored) {
+  public static int indexId(byte[] stored) {
     return (int) INTS.get(stored, 0);
   }
 

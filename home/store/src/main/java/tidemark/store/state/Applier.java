@@ -110,6 +110,11 @@ public final class Applier {
       if (batch.catalog().length > 0) {
         changeCatalog(edits, batch.catalog());
       }
+      LogEntry.Mirrored mirrored = batch.mirrored();
+      if (mirrored != null) {
+        mirrored.droppedIndexes().forEach(indexId -> empty(edits, indexId));
+        Meta.put(edits, mirrored);
+      }
       runs.retireFolded(edits);
       long lastRunId = progress.lastRunId();
       for (LogEntry.Staged piece : batch.staged()) {
@@ -145,13 +150,15 @@ public final class Applier {
 
   private void changeCatalog(Storage.Edits edits, byte[] encoded) {
     Catalog catalog = Catalog.decode(encoded);
-    for (int indexId : plans.catalog().indexesMissingFrom(catalog)) {
-      // Or else the folder might write rows after their index has gone.
-      runs.foldAll();
-      edits.deleteRange(Space.ROWS, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
-      edits.deleteRange(Space.SAMPLES, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
-    }
+    plans.catalog().indexesMissingFrom(catalog).forEach(indexId -> empty(edits, indexId));
     Meta.putCatalog(edits, encoded);
     plans = new Plans(catalog);
+  }
+
+  private void empty(Storage.Edits edits, int indexId) {
+    // Or else the folder might write rows after their index has gone.
+    runs.foldAll();
+    edits.deleteRange(Space.ROWS, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
+    edits.deleteRange(Space.SAMPLES, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
   }
 }

@@ -18,8 +18,11 @@ import tidemark.store.rows.View;
 public final class KeptLog {
   private static final long MARK_MICROS = 1_000_000;
 
-  /** A frame's end, and the size of the log up to there. */
-  private record Mark(long closedTs, long logBytes) {}
+  /** A second, or in a mirror a megabyte of WAL. */
+  private static final long RECOVERED_MARK_SPACING = 1_000_000;
+
+  /** A frame's end, its time, and the size of the log up to there. */
+  private record Mark(long closedTs, long micros, long logBytes) {}
 
   private final Storage storage;
   private final StoreLimits limits;
@@ -33,12 +36,17 @@ public final class KeptLog {
   }
 
   void recover(Storage.Snapshot stored, Progress progress) {
-    for (long ts = progress.logStartTs(); ; ts = marks.getLast().closedTs + MARK_MICROS) {
+    for (long ts = progress.logStartTs();
+        ;
+        ts = marks.getLast().closedTs + RECOVERED_MARK_SPACING) {
       try (Cursor cursor = after(stored, Space.FRAMES, ts)) {
         if (!cursor.next()) {
           return;
         }
-        marks.add(new Mark(number(cursor.key()), number(cursor.value())));
+        ByteReader in = new ByteReader(cursor.value());
+        long logBytes = in.int64();
+        long closedTs = Frame.readFrom(in).closedTs();
+        marks.add(new Mark(closedTs, in.remaining() == 0 ? closedTs : in.int64(), logBytes));
       }
     }
   }
@@ -46,21 +54,27 @@ public final class KeptLog {
   /** Stores a batch's frame and outcomes, and gives the timestamp after which frames are kept. */
   long append(Storage.Edits edits, LogEntry.Batch batch, long logBytes, long startTs) {
     Frame frame = batch.frame();
+    if (frame.closedTs() == frame.afterTs()) {
+      return startTs;
+    }
     byte[] key = StorageKeys.ofNumber(frame.closedTs());
     ByteWriter value = new ByteWriter(frame.encoded().length + 64).int64(logBytes);
     frame.writeTo(value);
+    if (batch.mirrored() != null) {
+      value.int64(batch.micros());
+    }
     edits.put(Space.FRAMES, key, value.toBytes());
     if (batch.outcomes().length > 0) {
       edits.put(Space.OUTCOMES, key, batch.outcomes());
     }
-    if (marks.isEmpty() || frame.closedTs() - marks.getLast().closedTs >= MARK_MICROS) {
-      marks.add(new Mark(frame.closedTs(), logBytes));
+    if (marks.isEmpty() || Math.abs(batch.micros() - marks.getLast().micros) >= MARK_MICROS) {
+      marks.add(new Mark(frame.closedTs(), batch.micros(), logBytes));
       storage.trim(Space.FRAMES, StorageKeys.ofNumber(startTs));
       storage.trim(Space.OUTCOMES, StorageKeys.ofNumber(oldestOutcomeTs(frame.afterTs())));
     }
     long newStartTs = startTs;
     while (marks.size() > 1
-        && (marks.getFirst().closedTs < frame.closedTs() - limits.keptLogMicros()
+        && (marks.getFirst().micros < batch.micros() - limits.keptLogMicros()
             || marks.getFirst().logBytes < logBytes - limits.keptLogBytes())) {
       newStartTs = marks.removeFirst().closedTs;
     }

@@ -2,6 +2,7 @@ package tidemark.store.state;
 
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.log.Frame;
@@ -33,6 +34,25 @@ public sealed interface LogEntry {
   record SequenceMark(int sequenceId, long value) {}
 
   /**
+   * What a batch adds when the store is a mirror.
+   *
+   * @param micros the time, which a mirror's timestamps do not tell
+   * @param droppedIndexes those to be emptied, whether a catalog ever named them or not
+   * @param position the follower's, or no bytes if it is as it was
+   * @param sources likewise
+   */
+  record Mirrored(long micros, List<Integer> droppedIndexes, byte[] position, byte[] sources) {
+    void writeTo(ByteWriter out) {
+      out.int64(micros).list(droppedIndexes, (id, to) -> to.varLong(id));
+      out.bytes(position).bytes(sources);
+    }
+
+    static Mirrored readFrom(ByteReader in) {
+      return new Mirrored(in.int64(), in.list(ByteReader::varInt), in.bytes(), in.bytes());
+    }
+  }
+
+  /**
    * Commits that become durable together. It is void unless its tenure is the current one and its
    * frame starts where the last one ended.
    *
@@ -55,8 +75,13 @@ public sealed interface LogEntry {
       List<Long> abandonedRuns,
       byte[] writes,
       List<SequenceMark> sequences,
-      byte[] outcomes)
+      byte[] outcomes,
+      @Nullable Mirrored mirrored)
       implements LogEntry {
+    /** When it was made. */
+    public long micros() {
+      return mirrored == null ? frame.closedTs() : mirrored.micros;
+    }
 
     @Override
     public byte[] encode() {
@@ -72,7 +97,11 @@ public sealed interface LogEntry {
       out.list(abandonedRuns, (id, to) -> to.varLong(id));
       out.bytes(writes);
       out.list(sequences, (mark, to) -> to.varLong(mark.sequenceId).varLong(mark.value));
-      return out.bytes(outcomes).toBytes();
+      out.bytes(outcomes);
+      if (mirrored != null) {
+        mirrored.writeTo(out);
+      }
+      return out.toBytes();
     }
   }
 
@@ -93,6 +122,7 @@ public sealed interface LogEntry {
         in.list(ByteReader::varLong),
         in.bytes(),
         in.list(from -> new SequenceMark(from.varInt(), from.varLong())),
-        in.bytes());
+        in.bytes(),
+        in.remaining() == 0 ? null : Mirrored.readFrom(in));
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.store.state;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -16,6 +17,8 @@ public final class Meta {
   private static final byte[] HISTORY = {'h'};
   private static final byte[] CATALOG = {'c'};
   private static final byte[] RESTORED_ABOVE = {'r'};
+  private static final byte[] UPSTREAM_POSITION = {'u'};
+  private static final byte[] UPSTREAM_SOURCES = {'t'};
 
   private Meta() {}
 
@@ -55,6 +58,23 @@ public final class Meta {
 
   public static void putRestoredAboveTs(Storage.Edits edits, long ts) {
     edits.put(Space.META, RESTORED_ABOVE, StorageKeys.ofNumber(ts));
+  }
+
+  public static byte[] upstreamPosition(Storage.Snapshot stored) {
+    return Objects.requireNonNullElse(stored.get(Space.META, UPSTREAM_POSITION), new byte[0]);
+  }
+
+  public static byte[] upstreamSources(Storage.Snapshot stored) {
+    return Objects.requireNonNullElse(stored.get(Space.META, UPSTREAM_SOURCES), new byte[0]);
+  }
+
+  static void put(Storage.Edits edits, LogEntry.Mirrored mirrored) {
+    if (mirrored.position().length > 0) {
+      edits.put(Space.META, UPSTREAM_POSITION, mirrored.position());
+    }
+    if (mirrored.sources().length > 0) {
+      edits.put(Space.META, UPSTREAM_SOURCES, mirrored.sources());
+    }
   }
 
   static long sequence(Storage.Snapshot stored, int sequenceId) {

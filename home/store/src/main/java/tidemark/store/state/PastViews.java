@@ -20,24 +20,28 @@ public final class PastViews {
   private static final long MAX_RUN_BYTES = 128 << 20;
 
   /** A snapshot, and the size of the runs committed before the oldest one that it holds. */
-  private record Kept(View view, long retiredBytes) {}
+  private record Kept(View view, long micros, long retiredBytes) {}
 
   private final TreeMap<Long, Kept> views = new TreeMap<>();
   private long retiredBytes;
 
-  public void add(@Nullable View previous, View view, boolean isLandmark) {
+  public void add(@Nullable View previous, View view, long micros, boolean isLandmark) {
     if (previous != null) {
       for (Run run : previous.runs()) {
         retiredBytes += view.runs().contains(run) ? 0 : run.bytes();
       }
     }
-    long ts = view.closedTs();
-    if (views.isEmpty() || isLandmark || ts - views.lastKey() >= SPACING_MICROS) {
-      views.put(ts, new Kept(view.retain(), retiredBytes));
+    // A mirror's landmark is dated before the timestamp that its batch closes.
+    long ts = isLandmark ? view.progress().lastCommitTs() : view.closedTs();
+    if (views.isEmpty()
+        || (ts > views.lastKey()
+            && (isLandmark
+                || Math.abs(micros - views.lastEntry().getValue().micros) >= SPACING_MICROS))) {
+      views.put(ts, new Kept(view.retain(), micros, retiredBytes));
     }
     while (views.size() > 1
         && (views.size() > MAX_VIEWS
-            || views.firstKey() < ts - KEPT_MICROS
+            || views.firstEntry().getValue().micros < micros - KEPT_MICROS
             || views.firstEntry().getValue().retiredBytes < retiredBytes - MAX_RUN_BYTES)) {
       views.pollFirstEntry().getValue().view.release();
     }

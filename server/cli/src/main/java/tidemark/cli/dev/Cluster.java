@@ -63,6 +63,7 @@ final class Cluster {
       List<String> flags = new ArrayList<>(options.dbFlags);
       flags.add("--memory=" + options.dbMemoryBytes);
       flags.add("--data-dir=" + replica.dataDir());
+      flags.addAll(options.tables.flags());
       flags.add("--control-port=" + (replica.sqlPort() + DB_PORTS - 1));
       add(replica, JvmOptions.forDatabase(options.dbMemoryBytes), flags);
     }
@@ -137,7 +138,13 @@ final class Cluster {
     command.add("--db=" + replicasBySite.get(place.site()));
     command.add("--supervised");
     command.addAll(flags);
-    NodeProcess node = new NodeProcess(place, command);
+    NodeProcess node =
+        new NodeProcess(
+            place,
+            command,
+            place.role().equals(DB) && options.postgres != null
+                ? Map.of("TIDEMARK_POSTGRES", options.postgres)
+                : Map.of());
     nodes.add(node);
     return node;
   }

@@ -15,10 +15,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tidemark.bench.Sample;
 import tidemark.cli.Control;
+import tidemark.cli.PostgresCommand;
 import tidemark.cli.UserError;
 import tidemark.cli.dev.DevOptions.Site;
 import tidemark.cli.dev.NodeProcess.Place;
 import tidemark.node.NodeFaults;
+import tidemark.postgres.connect.PostgresUrl;
 
 /** Runs a whole cluster on this machine until it is interrupted. */
 @Command(
@@ -58,6 +60,10 @@ public final class DevCommand implements Callable<Integer> {
   private void run(Path dir) throws Exception {
     long startNanos = System.nanoTime();
     checkReplicaCount(dir);
+    PostgresUrl postgres = options.postgres == null ? null : PostgresUrl.parse(options.postgres);
+    if (postgres != null) {
+      PostgresCommand.setUp(postgres, options.tables.filter());
+    }
     Ports ports = new Ports(options.basePort);
     int controlPort = ports.take(1);
     Cluster cluster = new Cluster(options, dir, ports);
@@ -69,14 +75,18 @@ public final class DevCommand implements Callable<Integer> {
     System.out.printf("starting %d nodes in %s%n", cluster.nodes().size(), dir);
     start(cluster, Cluster.DB);
     Path setUp = dir.resolve("set-up");
-    boolean loadsSample = !options.empty && !Files.exists(setUp);
+    boolean loadsSample = !options.empty && postgres == null && !Files.exists(setUp);
     if (loadsSample) {
       Sample.load(Ports.address(cluster.withRole(Cluster.DB).getFirst().place().sqlPort()));
     }
     Files.writeString(setUp, "");
     // Caches that join the log after the sample can never answer as of before it.
     start(cluster, Cluster.CACHE);
-    printConnections(cluster);
+    printConnections(
+        cluster,
+        postgres == null
+            ? "-U tidemark"
+            : "-U %s -d %s".formatted(postgres.user(), postgres.database()));
     if (loadsSample) {
       System.out.println("a query to try: SELECT name, stars FROM hotels WHERE id = 7;");
     }
@@ -108,23 +118,23 @@ public final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private static void printConnections(Cluster cluster) {
+  private static void printConnections(Cluster cluster, String login) {
     System.out.printf(
         "%n%-10s %10s %6s  %s%n", "site", "round trip", "nodes", "connect to its first node");
     List<NodeProcess> replicas = cluster.withRole(Cluster.DB);
-    printConnection("(database)", 0, replicas);
+    printConnection("(database)", 0, replicas, login);
     for (Site site : cluster.sites()) {
-      printConnection(site.name(), site.roundTripMillis(), cluster.caches(site.name()));
+      printConnection(site.name(), site.roundTripMillis(), cluster.caches(site.name()), login);
     }
     Place replica = replicas.getFirst().place();
     System.out.printf("%nstatus page: http://%s:%d/%n", Ports.HOST, replica.httpPort());
   }
 
   private static void printConnection(
-      String name, double roundTripMillis, List<NodeProcess> nodes) {
+      String name, double roundTripMillis, List<NodeProcess> nodes, String login) {
     System.out.printf(
-        "%-10s %7.0f ms %6d  psql -h %s -p %d -U tidemark%n",
-        name, roundTripMillis, nodes.size(), Ports.HOST, nodes.getFirst().place().sqlPort());
+        "%-10s %7.0f ms %6d  psql -h %s -p %d %s%n",
+        name, roundTripMillis, nodes.size(), Ports.HOST, nodes.getFirst().place().sqlPort(), login);
   }
 
   private static void stop(Cluster cluster, Control control) {

@@ -8,12 +8,15 @@ import java.util.Map;
 import java.util.Stack;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import tidemark.cli.ByteSize;
 import tidemark.cli.Names;
+import tidemark.cli.TableOptions;
 import tidemark.cli.UserError;
 import tidemark.transport.emulator.LinkConditions;
 
@@ -98,6 +101,16 @@ final class DevOptions {
 
   @Option(names = "--empty", description = "Load no sample data.")
   boolean empty;
+
+  @Option(
+      names = "--postgres",
+      paramLabel = "URL",
+      defaultValue = "${env:TIDEMARK_POSTGRES}",
+      description =
+          "Run in front of this PostgreSQL database, with no sample data. Runs `postgres setup` first.")
+  @Nullable String postgres;
+
+  @Mixin TableOptions tables = new TableOptions();
 
   @Option(
       names = "--cache-flag",

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,9 +45,12 @@ final class NodeProcess {
 
   private final Place place;
   private final List<String> command;
+  private final Map<String, String> secrets;
   private volatile @Nullable Run run;
 
-  NodeProcess(Place place, List<String> command) {
+  /** The secrets go into its environment, which unlike its command is not shown to other users. */
+  NodeProcess(Place place, List<String> command, Map<String, String> secrets) {
+    this.secrets = secrets;
     this.place = place;
     this.command = command;
   }
@@ -86,6 +90,7 @@ final class NodeProcess {
         .environment()
         .keySet()
         .removeIf(name -> name.startsWith("TIDEMARK_") && !name.equals("TIDEMARK_LOG_LEVEL"));
+    builder.environment().putAll(secrets);
     try {
       Run started = new Run(STARTER.submit(builder::start).get());
       run = started;

@@ -1,7 +1,9 @@
 package tidemark.node.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
+import tidemark.postgres.mirror.MirrorStatus;
 
 /** What a node's role says of itself for the status page. All calls are on the scheduler thread. */
 public interface Observed {
@@ -18,6 +20,11 @@ public interface Observed {
   /** How far each partition trails the time at home. Empty while it follows no log. */
   default List<Long> partitionLagMillis() {
     return List.of();
+  }
+
+  /** Null unless it leads, in front of PostgreSQL. */
+  default @Nullable MirrorStatus mirrorStatus() {
+    return null;
   }
 
   /** Counts since the node started. */

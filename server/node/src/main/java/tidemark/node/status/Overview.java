@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
+import tidemark.postgres.mirror.MirrorStatus;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,13 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
  * {@code nodes}, and counts in no other figure.
  *
  * @param queries the busiest, each second, on the few nodes of each site that report them
+ * @param postgres the leader's mirror, if there is one
  */
 public record Overview(
     String servedBy,
     boolean wholeCluster,
     List<Site> sites,
     List<NodeState> nodes,
-    List<QueryLoad> queries) {
+    List<QueryLoad> queries,
+    @Nullable MirrorStatus postgres) {
 
   private static final long SILENT_MILLIS = 3_000;
   private static final int MAX_QUERIES = 15;
@@ -84,7 +88,13 @@ public record Overview(
         gathered.isWholeCluster(),
         cachesBySite.entrySet().stream().map(site -> site(site.getKey(), site.getValue())).toList(),
         all.stream().map(Overview::node).toList(),
-        QueryLoad.top(queries.values(), MAX_QUERIES));
+        QueryLoad.top(queries.values(), MAX_QUERIES),
+        all.stream()
+            .filter(Aged::isLive)
+            .map(one -> one.report.postgres())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
   }
 
   private static Site site(String name, List<Aged> caches) {

@@ -1,9 +1,11 @@
 package tidemark.node.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.net.Peer;
+import tidemark.postgres.mirror.MirrorStatus;
 
 /** A node's last second. */
 record Report(
@@ -13,7 +15,8 @@ record Report(
     boolean isReady,
     List<Long> partitionLagMillis,
     Traffic perSecond,
-    List<QueryLoad> queries) {
+    List<QueryLoad> queries,
+    @Nullable MirrorStatus postgres) {
 
   byte[] encode() {
     ByteWriter out = new ByteWriter();
@@ -21,7 +24,11 @@ record Report(
     out.bool(isReplica).bool(hasDuty).bool(isReady);
     out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
     perSecond.writeTo(out);
-    return out.list(queries, QueryLoad::writeTo).toBytes();
+    out.list(queries, QueryLoad::writeTo).bool(postgres != null);
+    if (postgres != null) {
+      postgres.writeTo(out);
+    }
+    return out.toBytes();
   }
 
   static Report decode(byte[] bytes) {
@@ -33,6 +40,7 @@ record Report(
         in.bool(),
         in.list(ByteReader::varLong),
         Traffic.readFrom(in),
-        in.list(QueryLoad::readFrom));
+        in.list(QueryLoad::readFrom),
+        in.bool() ? MirrorStatus.readFrom(in) : null);
   }
 }

@@ -60,7 +60,8 @@ final class Reporter {
             node.isReady(),
             node.partitionLagMillis(),
             traffic.combine(lastTraffic, rate),
-            QueryLoad.top(loads, MAX_QUERIES));
+            QueryLoad.top(loads, MAX_QUERIES),
+            node.mirrorStatus());
     lastTraffic = traffic;
     lastQueries = queries;
     lastNanos = nowNanos;

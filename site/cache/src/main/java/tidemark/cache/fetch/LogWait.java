@@ -17,9 +17,6 @@ public final class LogWait {
 
   private static final long MIN_WAIT_NANOS = 50 * Scheduler.MILLIS;
 
-  /** A timestamp this far past the time at home is a mistake, which only home can confirm. */
-  private static final long FAR_FUTURE_MICROS = 2_000_000;
-
   private record Parked(long ts, long order, long untilNanos, Runnable resume) {}
 
   private final Scheduler scheduler;
@@ -45,9 +42,7 @@ public final class LogWait {
     long roundTrip = route.roundTripNanos();
     // A lost frame is repaired in one round trip. A stream that is silent for longer has stalled.
     boolean stalled = nowNanos - frameNanos > roundTrip * 3 / 2 + IDLE_GAP_NANOS;
-    return !stalled
-        && ts <= route.homeMicros() + FAR_FUTURE_MICROS
-        && parkFor(roundTrip + MIN_WAIT_NANOS, ts, resume);
+    return !stalled && route.isPlausible(ts) && parkFor(roundTrip + MIN_WAIT_NANOS, ts, resume);
   }
 
   /** Likewise, but for a given time, however the log is faring. */

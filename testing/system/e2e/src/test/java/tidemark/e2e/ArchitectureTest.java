@@ -44,7 +44,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sql", "transport", "store", "cache", "frontend"})
+  @ValueSource(strings = {"sql", "transport", "store", "postgres", "cache", "frontend"})
   void aModulesPackagesFormNoCycle(String module) {
     JavaClasses classes = PRODUCT.that(JavaClass.Predicates.resideInAnyPackage(packages(module)));
     slices().matching("tidemark.(**)").should().beFreeOfCycles().check(classes);
@@ -63,10 +63,11 @@ class ArchitectureTest {
     "feed, core sql log origin net protocol",
     "home, core sql log results origin net protocol",
     "store, core sql log results origin",
+    "postgres, core sql log origin store",
     "rows, core sql log origin",
     "cache, core sql log results origin net protocol rows",
     "frontend, core sql results origin",
-    "node, core sql log results origin net protocol transport feed home store rows cache frontend"
+    "node, core sql log results origin net protocol transport feed home store postgres rows cache frontend"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

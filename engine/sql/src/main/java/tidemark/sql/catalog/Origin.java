@@ -1,0 +1,46 @@
+package tidemark.sql.catalog;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+
+/**
+ * The PostgreSQL database that a catalog mirrors.
+ *
+ * @param walOffset what is added to a WAL position to make it a timestamp. It rises when the server
+ *     goes back in time, so that timestamps do not.
+ */
+public record Origin(String database, long walOffset) {
+  private static final Pattern POSITION = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
+
+  /** Far beyond any server's WAL, and low enough for an offset to be added. */
+  private static final long MAX_HIGH_HALF = 1L << 29;
+
+  /** A WAL position as PostgreSQL prints it, such as {@code 16/B374D848}; -1 if it is none. */
+  public static long parsePosition(String text) {
+    Matcher halves = POSITION.matcher(text);
+    long high = halves.matches() ? Long.parseLong(halves.group(1), 16) : MAX_HIGH_HALF;
+    return high < MAX_HIGH_HALF ? high << 32 | Long.parseLong(halves.group(2), 16) : -1;
+  }
+
+  public static String formatPosition(long position) {
+    return "%X/%X".formatted(position >>> 32, position & 0xFFFF_FFFFL);
+  }
+
+  /**
+   * The token for all that committed before the WAL had reached a position. It lies just beyond,
+   * since a seal at that very position may have been made while a schema change was invisible.
+   */
+  public long token(long position) {
+    return position + walOffset + 1;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.string(database).varLong(walOffset);
+  }
+
+  public static Origin readFrom(ByteReader in) {
+    return new Origin(in.string(), in.varLong());
+  }
+}

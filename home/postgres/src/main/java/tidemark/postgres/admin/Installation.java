@@ -1,0 +1,74 @@
+package tidemark.postgres.admin;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Consumer;
+import tidemark.postgres.admin.Publisher.Step;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+
+/** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
+public final class Installation {
+  private static final int PATIENT_TRIES = 60;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private Installation() {}
+
+  /**
+   * Makes the publication. The slot is left to a running home, since one that nobody reads only
+   * holds WAL. So is any table that is locked just now.
+   */
+  public static void setUp(Link link, TableFilter filter, Consumer<String> report)
+      throws SQLException {
+    for (Step step : Publisher.steps(link, CatalogReader.read(link, filter), Set.of())) {
+      try {
+        link.transact(step.sql());
+        report.accept("done: " + step.purpose());
+      } catch (SQLException e) {
+        if (!Link.isLocked(e)) {
+          throw e;
+        }
+        report.accept("left for later, as the table is locked: " + step.purpose());
+      }
+    }
+  }
+
+  public static void remove(Link link, Consumer<String> report)
+      throws SQLException, InterruptedException {
+    Slot slot = Slot.of(link);
+    Slot.State state = slot.state();
+    // The server takes a moment to notice that a node has gone.
+    for (int i = 0; i < PATIENT_TRIES && state != null && state.holder() != 0; i++) {
+      Thread.sleep(PAUSE);
+      state = slot.state();
+    }
+    if (state != null && state.holder() != 0) {
+      throw new SQLException(
+          "Tidemark is still following this database: stop its home nodes first");
+    }
+    if (state != null) {
+      slot.drop();
+      report.accept("done: drop the slot " + slot.name());
+    }
+    for (Step step : Publisher.removal(link, CatalogReader.read(link, TableFilter.ALL))) {
+      insist(link, step);
+      report.accept("done: " + step.purpose());
+    }
+  }
+
+  private static void insist(Link link, Step step) throws SQLException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        link.transact(step.sql());
+        return;
+      } catch (SQLException e) {
+        if (!Link.isLocked(e) || tries == PATIENT_TRIES) {
+          throw new SQLException("could not " + step.purpose() + ": " + Link.describe(e), e);
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+}

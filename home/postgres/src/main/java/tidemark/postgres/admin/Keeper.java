@@ -1,0 +1,126 @@
+package tidemark.postgres.admin;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+import tidemark.postgres.admin.Publisher.Step;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Keeps the publication in step with the schema while this node leads. It has a thread and a
+ * connection of its own, so that it goes on while the stream is stalled or broken.
+ */
+public final class Keeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final long PERIOD_NANOS = Scheduler.SECONDS;
+
+  private final PostgresUrl url;
+  private final TableFilter filter;
+  private final Thread thread =
+      Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
+  private final Semaphore nudges = new Semaphore(0);
+
+  /** The steps that failed when they were last tried, the one that has waited longest first. */
+  private final Set<Step> failed = new LinkedHashSet<>();
+
+  private volatile Set<Long> resting = Set.of();
+
+  public Keeper(PostgresUrl url, TableFilter filter) {
+    this.url = url;
+    this.filter = filter;
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** The catalog has changed. */
+  public void nudge() {
+    nudges.release();
+  }
+
+  /** Leaves these tables out until the next call, so that the server skips their changes. */
+  public void rest(Set<Long> tables) {
+    resting = tables;
+    nudge();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        try (Link link = Link.open(url)) {
+          keep(link);
+        } catch (SQLException | RuntimeException e) {
+          // The stream's own connection meets the same trouble, and reports it.
+          LOG.debug("Cannot keep the publication", e);
+          TimeUnit.NANOSECONDS.sleep(PERIOD_NANOS);
+        }
+      }
+    } catch (InterruptedException _) {
+      // It has been closed.
+    }
+  }
+
+  private void keep(Link link) throws SQLException, InterruptedException {
+    while (true) {
+      nudges.drainPermits();
+      ServerCatalog server = CatalogReader.read(link, filter);
+      List<Step> steps = Publisher.steps(link, server, resting);
+      if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
+        steps = List.of();
+      }
+      take(link, steps);
+      Fingerprint known = server.fingerprint();
+      while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
+          && steps.isEmpty()
+          && server.publication() != null
+          && known.look(link).hash().equals(known.hash())) {
+        // Nothing has changed.
+      }
+    }
+  }
+
+  /** A locked table costs seconds, so after one it looks again for anything more urgent. */
+  private void take(Link link, List<Step> steps) throws SQLException, InterruptedException {
+    failed.retainAll(Set.copyOf(steps));
+    List<Step> ordered = new ArrayList<>(steps);
+    ordered.removeAll(failed);
+    ordered.addAll(failed);
+    long startNanos = System.nanoTime();
+    for (Step step : ordered) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      try {
+        link.transact(step.sql());
+        LOG.info("Done in PostgreSQL: {}", step.purpose());
+      } catch (SQLException e) {
+        if (!failed.remove(step)) {
+          LOG.warn("Cannot {} yet: {}", step.purpose(), Link.describe(e));
+        }
+        failed.add(step);
+      }
+      if (System.nanoTime() - startNanos > PERIOD_NANOS) {
+        nudge();
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

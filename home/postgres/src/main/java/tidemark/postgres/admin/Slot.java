@@ -1,0 +1,76 @@
+package tidemark.postgres.admin;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Tidemark's replication slot. A database has one, so a home that is replaced leaves none behind.
+ */
+public final class Slot {
+  private static final int END_MILLIS = 2_000;
+
+  /**
+   * How it stands.
+   *
+   * @param isUsable false once the server has given up the WAL that it needs
+   * @param holder the process that is reading it, or 0
+   */
+  public record State(boolean isUsable, long confirmedPosition, int holder, String holderName) {}
+
+  private final Link link;
+  private final String name;
+
+  private Slot(Link link, String name) {
+    this.link = link;
+    this.name = name;
+  }
+
+  public static Slot of(Link link) throws SQLException {
+    return new Slot(
+        link,
+        link.one(
+            "SELECT 'tidemark_' || oid FROM pg_database WHERE datname = current_database()",
+            row -> row.getString(1)));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Null if it does not exist. */
+  public @Nullable State state() throws SQLException {
+    List<State> found =
+        link.list(
+            """
+            SELECT wal_status <> 'lost' AND to_jsonb(s) ->> 'invalidation_reason' IS NULL,
+              (confirmed_flush_lsn - '0/0')::int8, active_pid, coalesce(application_name, '')
+            FROM pg_replication_slots s LEFT JOIN pg_stat_activity ON pid = active_pid
+            WHERE slot_name = ?
+            """,
+            row -> new State(row.getBoolean(1), row.getLong(2), row.getInt(3), row.getString(4)),
+            name);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /**
+   * Waits for every open transaction that has written. From version 17 a standby can inherit it.
+   */
+  public void create(int serverVersion) throws SQLException {
+    link.executePatiently(
+        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput'%s)"
+            .formatted(name, serverVersion >= 17_0000 ? ", failover => true" : ""));
+  }
+
+  public void drop() throws SQLException {
+    link.list(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        _ -> true,
+        name);
+  }
+
+  public void evict(int holder) throws SQLException {
+    link.one("SELECT pg_terminate_backend(?, ?::int8)", _ -> true, holder, END_MILLIS);
+  }
+}

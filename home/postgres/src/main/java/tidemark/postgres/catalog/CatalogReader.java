@@ -1,0 +1,336 @@
+package tidemark.postgres.catalog;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.ServerCatalog.Btree;
+import tidemark.postgres.catalog.ServerCatalog.Collation;
+import tidemark.postgres.catalog.ServerCatalog.DataType;
+import tidemark.postgres.catalog.ServerCatalog.Database;
+import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.postgres.catalog.ServerCatalog.Partition;
+import tidemark.postgres.catalog.ServerCatalog.Publication;
+import tidemark.postgres.catalog.ServerCatalog.Published;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.catalog.ServerCatalog.Role;
+import tidemark.postgres.catalog.ServerCatalog.Schema;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Reads a {@link ServerCatalog}. It needs no privilege and locks no table of the user's. Whatever
+ * it reads must count in the {@link Fingerprint}.
+ */
+public final class CatalogReader {
+  private static final String USER_RELATIONS =
+      """
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname <> 'pg_toast'
+      """;
+
+  private final Link link;
+  private final TableFilter filter;
+
+  private CatalogReader(Link link, TableFilter filter) {
+    this.link = link;
+    this.filter = filter;
+  }
+
+  public static ServerCatalog read(Link link, TableFilter filter) throws SQLException {
+    link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    ServerCatalog catalog = new CatalogReader(link, filter).read();
+    link.execute("COMMIT");
+    return catalog;
+  }
+
+  private ServerCatalog read() throws SQLException {
+    Set<Long> included = included();
+    String tableIds = arrayOf(included);
+    Map<Long, DataType> types = types(tableIds);
+    return new ServerCatalog(
+        database(),
+        schemas(),
+        link.list(
+            "SELECT nspname, relname " + USER_RELATIONS + "ORDER BY 1, 2", row -> name(row, 1)),
+        tables(included, tableIds),
+        types,
+        collations(tableIds),
+        roles(),
+        routines(),
+        link.one(
+            "SELECT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384)", row -> row.getBoolean(1)),
+        publication(),
+        Fingerprint.read(link, tableIds, arrayOf(types.keySet())));
+  }
+
+  /** The tables that the filter admits, and their partitions at every level. */
+  private Set<Long> included() throws SQLException {
+    Map<Long, Name> roots =
+        byId(
+            "SELECT c.oid, nspname, relname "
+                + USER_RELATIONS
+                + "AND relkind IN ('r', 'p') AND NOT relispartition",
+            row -> name(row, 2));
+    roots.values().removeIf(name -> !filter.admits(name));
+    return new TreeSet<>(
+        link.list(
+            """
+            WITH RECURSIVE tree (oid) AS (
+              SELECT unnest(?::text::oid[])
+              UNION
+              SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
+                JOIN pg_class c ON c.oid = inhrelid AND relispartition)
+            SELECT oid FROM tree
+            """,
+            row -> row.getLong(1),
+            arrayOf(roots.keySet())));
+  }
+
+  private Database database() throws SQLException {
+    return link.one(
+        """
+        SELECT oid, datname, datdba, pg_encoding_to_char(encoding),
+          current_setting('server_version_num')::int,
+          (SELECT oid FROM pg_roles WHERE rolname = current_user)
+        FROM pg_database WHERE datname = current_database()
+        """,
+        row ->
+            new Database(
+                row.getLong(1),
+                row.getString(2),
+                row.getLong(3),
+                row.getString(4),
+                row.getInt(5),
+                row.getLong(6)));
+  }
+
+  private Map<Long, Schema> schemas() throws SQLException {
+    return byId(
+        "SELECT oid, nspname, %s FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%%'"
+            .formatted(grantees("nspacl", "acldefault('n', nspowner)", "USAGE")),
+        row -> new Schema(row.getLong(1), row.getString(2), new TreeSet<>(ids(row, 3))));
+  }
+
+  private Map<Long, Relation> tables(Set<Long> included, String tableIds) throws SQLException {
+    Map<Long, List<Attribute>> columns = columns(tableIds);
+    Map<Long, List<Btree>> indexes = indexes(tableIds);
+    Map<Long, List<Partition>> children =
+        grouped(
+            "SELECT inhparent, inhrelid, inhdetachpending, xmin FROM pg_inherits ORDER BY 2",
+            row -> new Partition(row.getLong(2), row.getBoolean(3), row.getString(4)));
+    return byId(
+        """
+        SELECT c.oid, relnamespace, nspname, relname, relkind = 'p', relispartition,
+          (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
+          relpersistence = 'p', relrowsecurity, relreplident, relfilenode, relowner, %s
+        %s AND relkind IN ('r', 'p')
+        """
+            .formatted(grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS),
+        row -> {
+          long oid = row.getLong(1);
+          boolean isPartitioned = row.getBoolean(5);
+          boolean isPartition = row.getBoolean(6);
+          long parent = row.getLong(7);
+          return new Relation(
+              oid,
+              row.getLong(2),
+              name(row, 3),
+              included.contains(oid),
+              isPartitioned,
+              isPartition ? parent : 0,
+              (parent != 0 && !isPartition) || (children.containsKey(oid) && !isPartitioned),
+              row.getBoolean(8),
+              row.getBoolean(9),
+              row.getString(10).charAt(0),
+              row.getLong(11),
+              row.getLong(12),
+              new TreeSet<>(ids(row, 13)),
+              isPartitioned ? children.getOrDefault(oid, List.of()) : List.of(),
+              columns.getOrDefault(oid, List.of()),
+              indexes.getOrDefault(oid, List.of()));
+        });
+  }
+
+  private Map<Long, List<Attribute>> columns(String tableIds) throws SQLException {
+    return grouped(
+        """
+        SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attgenerated <> '',
+          attcollation
+        FROM pg_attribute
+        WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
+        """,
+        row ->
+            new Attribute(
+                row.getInt(2),
+                row.getString(3),
+                row.getLong(4),
+                row.getInt(5),
+                row.getBoolean(6),
+                row.getBoolean(7),
+                row.getLong(8)),
+        tableIds);
+  }
+
+  private Map<Long, List<Btree>> indexes(String tableIds) throws SQLException {
+    return grouped(
+        """
+        SELECT indrelid, relname, (indkey::int2[])[0:indnkeyatts - 1]::int8[],
+          indisunique AND indimmediate AND indpred IS NULL, indisprimary, indisreplident, indexrelid
+        FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
+        WHERE indrelid = ANY (?::text::oid[]) AND indisvalid AND amname = 'btree' ORDER BY 1, 2
+        """,
+        row ->
+            new Btree(
+                row.getLong(7),
+                row.getString(2),
+                ids(row, 3).stream().map(Long::intValue).toList(),
+                row.getBoolean(4),
+                row.getBoolean(5),
+                row.getBoolean(6)),
+        tableIds);
+  }
+
+  private Map<Long, DataType> types(String tableIds) throws SQLException {
+    return byId(
+        """
+        WITH RECURSIVE used (oid) AS (
+          SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0
+          UNION
+          SELECT unnest(ARRAY[typbasetype, typelem]) FROM used JOIN pg_type USING (oid))
+        SELECT t.oid, nspname, typname, typtype, typbasetype,
+          CASE WHEN typlen = -1 THEN typelem END,
+          ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+          ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid)::text
+        FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
+        """,
+        row ->
+            new DataType(
+                row.getLong(1),
+                name(row, 2),
+                row.getString(4).charAt(0),
+                row.getLong(5),
+                row.getLong(6),
+                List.of((String[]) row.getArray(7).getArray()),
+                row.getString(8)),
+        tableIds);
+  }
+
+  /** The locale's column has changed its name between versions, hence the JSON. */
+  private Map<Long, Collation> collations(String tableIds) throws SQLException {
+    return byId(
+        """
+        SELECT 100::oid, datlocprovider, coalesce(
+          to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datcollate), true
+        FROM pg_database d WHERE datname = current_database()
+        UNION ALL
+        SELECT oid, collprovider, coalesce(
+          to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale', collcollate, ''),
+          collisdeterministic
+        FROM pg_collation c WHERE oid <> 100 AND oid IN (
+          SELECT attcollation FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]))
+        """,
+        row ->
+            new Collation(
+                row.getLong(1), row.getString(2).charAt(0), row.getString(3), row.getBoolean(4)),
+        tableIds);
+  }
+
+  /** From version 16 each membership says whether it is inherited. Before, the member did. */
+  private Map<Long, Role> roles() throws SQLException {
+    return byId(
+        """
+        SELECT oid, rolname, rolsuper, rolcanlogin, ARRAY(
+          SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
+            AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit) ORDER BY 1)
+        FROM pg_roles r
+        """,
+        row ->
+            new Role(
+                row.getLong(1),
+                row.getString(2),
+                row.getBoolean(3),
+                row.getBoolean(4),
+                ids(row, 5)));
+  }
+
+  private List<Name> routines() throws SQLException {
+    return link.list(
+        """
+        SELECT nspname, name FROM pg_namespace n JOIN (
+          SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
+          UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
+        ) routine (schema, name) ON n.oid = schema
+        WHERE nspname NOT LIKE 'pg\\_t%' ORDER BY 1, 2
+        """,
+        row -> name(row, 1));
+  }
+
+  private @Nullable Publication publication() throws SQLException {
+    Map<Long, Published> tables =
+        byId(
+            """
+            SELECT prrelid, prqual IS NULL AND prattrs IS NULL AND r.xmax = '0', r.oid
+            FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
+            """,
+            row -> new Published(row.getBoolean(2), row.getString(3)),
+            ServerCatalog.PUBLICATION);
+    List<Publication> found =
+        link.list(
+            """
+            SELECT pubowner,
+              pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
+                AND xmax = '0',
+              puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid),
+              oid || '/' || xmin
+            FROM pg_publication p WHERE pubname = ?
+            """,
+            row ->
+                new Publication(
+                    row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getString(4), tables),
+            ServerCatalog.PUBLICATION);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** By the first column, in its order. */
+  private <T> Map<Long, T> byId(String sql, Link.RowReader<T> reader, Object... arguments)
+      throws SQLException {
+    Map<Long, T> values = new TreeMap<>();
+    grouped(sql, reader, arguments).forEach((id, group) -> values.put(id, group.getFirst()));
+    return values;
+  }
+
+  private <T> Map<Long, List<T>> grouped(String sql, Link.RowReader<T> reader, Object... arguments)
+      throws SQLException {
+    return link.list(sql, row -> Map.entry(row.getLong(1), reader.read(row)), arguments).stream()
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+  }
+
+  /** A list that is empty has no dimensions, which {@code aclexplode} refuses. */
+  private static String grantees(String list, String otherwise, String privilege) {
+    return """
+    ARRAY(SELECT grantee::int8 FROM aclexplode(nullif(coalesce(%s, %s), '{}'))
+      WHERE privilege_type = '%s')
+    """
+        .formatted(list, otherwise, privilege);
+  }
+
+  private static Name name(ResultSet row, int column) throws SQLException {
+    return new Name(row.getString(column), row.getString(column + 1));
+  }
+
+  private static List<Long> ids(ResultSet row, int column) throws SQLException {
+    return List.of((Long[]) row.getArray(column).getArray());
+  }
+
+  private static String arrayOf(Set<Long> ids) {
+    return ids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+}

@@ -1,0 +1,43 @@
+package tidemark.postgres.catalog;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+
+/**
+ * A table that can be mirrored.
+ *
+ * @param keys what identifies a row, and then the secondary indexes
+ * @param leaves the tables that hold its rows: itself, or its partitions
+ * @param shape stays the same for just as long as the stream keeps a copy of its rows current. Null
+ *     until every leaf is published.
+ */
+public record Followable(
+    Relation table,
+    List<Carried> columns,
+    List<IndexKey> keys,
+    List<Leaf> leaves,
+    @Nullable UUID shape)
+    implements Verdict {
+  /** Columns, by their positions. */
+  public record IndexKey(String name, List<Integer> columns) {}
+
+  /**
+   * A table that holds rows.
+   *
+   * @param positions for each of its own columns, in order, where that is in the root
+   * @param wantedIdentity the index that must become its replica identity before it can be
+   *     published, if any
+   */
+  public record Leaf(Relation table, List<Integer> positions, @Nullable String wantedIdentity) {}
+
+  public Followable withKeys(List<IndexKey> others) {
+    return new Followable(table, columns, others, leaves, shape);
+  }
+
+  public List<Integer> keyColumns() {
+    return keys.getFirst().columns;
+  }
+}

@@ -1,0 +1,239 @@
+package tidemark.postgres.catalog;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
+import tidemark.postgres.catalog.Followable.IndexKey;
+import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.ServerCatalog.Btree;
+import tidemark.postgres.catalog.ServerCatalog.DataType;
+import tidemark.postgres.catalog.ServerCatalog.Partition;
+import tidemark.postgres.catalog.ServerCatalog.Publication;
+import tidemark.postgres.catalog.ServerCatalog.Published;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+
+/**
+ * Decides which tables can be mirrored. It must err towards passing them through: PostgreSQL
+ * refuses the application's own updates of a published table whose rows it cannot identify.
+ */
+final class Judge {
+  private static final char DEFAULT_IDENTITY = 'd';
+  private static final char FULL_IDENTITY = 'f';
+  private static final char INDEX_IDENTITY = 'i';
+
+  private final ServerCatalog server;
+  private final Rights own;
+
+  private static final class Objection extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Objection(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  Judge(ServerCatalog server) {
+    this.server = server;
+    own = server.rights(server.database().self());
+  }
+
+  Verdict judge(Relation table) {
+    try {
+      require(table.isIncluded(), "it is excluded");
+      require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
+      require(!table.inherits(), "it has a parent or a child by inheritance");
+      require(!table.hasRowSecurity(), "it has row-level security");
+      List<Carried> columns = columns(table);
+      IndexKey key = key(table);
+      for (int position : key.columns()) {
+        Carried column = columns.get(position);
+        require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
+      }
+      List<Leaf> leaves = new ArrayList<>();
+      List<Object> shape =
+          new ArrayList<>(List.of(ColumnTypes.VERSION, table.oid(), key.columns(), layout(table)));
+      addLeaves(table, table, key, leaves, shape);
+      return new Followable(
+          table, columns, keys(table, key, columns), leaves, shapeIfPublished(leaves, shape));
+    } catch (Objection objection) {
+      return new Verdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
+    }
+  }
+
+  private List<Carried> columns(Relation table) throws Objection {
+    List<Carried> columns = new ArrayList<>();
+    for (Attribute attribute : table.columns()) {
+      Carried column = ColumnTypes.of(server, attribute);
+      if (column == null) {
+        throw new Objection("sites cannot hold the type of its column " + attribute.name());
+      }
+      columns.add(column);
+    }
+    return columns;
+  }
+
+  /** The replica identity's index, else the primary key, else a unique index without nulls. */
+  private static IndexKey key(Relation table) throws Objection {
+    Btree index =
+        candidateKeys(table)
+            .min(Comparator.comparingInt(key -> key.isIdentity() ? 0 : key.isPrimary() ? 1 : 2))
+            .orElseThrow(
+                () ->
+                    new Objection(
+                        "it has no primary key or unique index that is over NOT NULL columns and"
+                            + " is not deferrable"));
+    return new IndexKey(index.name(), positions(table, index.columns()));
+  }
+
+  private static Stream<Btree> candidateKeys(Relation table) {
+    return table.indexes().stream()
+        .filter(Btree::isUnique)
+        .filter(
+            index ->
+                positions(table, index.columns()).stream()
+                    .allMatch(
+                        position -> position >= 0 && table.columns().get(position).notNull()));
+  }
+
+  /** Of each index, the leading columns that sites can order. A partial index is made whole. */
+  private static List<IndexKey> keys(Relation table, IndexKey primary, List<Carried> columns) {
+    List<IndexKey> keys = new ArrayList<>(List.of(primary));
+    List<IndexKey> longestFirst =
+        table.indexes().stream()
+            .map(
+                index ->
+                    new IndexKey(
+                        index.name(),
+                        positions(table, index.columns()).stream()
+                            .takeWhile(at -> at >= 0 && columns.get(at).isOrdered())
+                            .toList()))
+            .sorted(Comparator.comparingInt(key -> -key.columns().size()))
+            .toList();
+    for (IndexKey key : longestFirst) {
+      if (keys.stream()
+          .noneMatch(kept -> Collections.indexOfSubList(kept.columns(), key.columns()) == 0)) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  private void addLeaves(
+      Relation root, Relation table, IndexKey key, List<Leaf> leaves, List<Object> shape)
+      throws Objection {
+    for (Partition partition : table.partitions()) {
+      Relation child = server.tables().get(partition.oid());
+      if (child == null) {
+        throw new Objection("it has a foreign partition");
+      }
+      require(!partition.isDetaching(), "a partition of it is being detached");
+      shape.add(partition.version());
+      addLeaves(root, child, key, leaves, shape);
+    }
+    if (!table.isPartitioned()) {
+      Leaf leaf = leaf(root, table, key);
+      leaves.add(leaf);
+      shape.add(List.of(table.oid(), table.file(), layout(table), leaf.positions()));
+      if (table.identity() == FULL_IDENTITY) {
+        // Nothing else would show that its key was dropped for a while, and rows shared one.
+        shape.add(candidateKeys(table).map(Btree::oid).toList());
+      }
+    }
+  }
+
+  private Leaf leaf(Relation root, Relation table, IndexKey key) throws Objection {
+    String it = table.parent() == 0 ? "it" : "its partition " + table.name();
+    require(table.isLogged(), it + " is unlogged");
+    require(!table.hasRowSecurity(), it + " has row-level security");
+    require(
+        table.columns().stream().noneMatch(Attribute::isGenerated), it + " has a generated column");
+    require(
+        own.mayRead(table)
+            && own.mayUse(Objects.requireNonNull(server.schemas().get(table.schema()))),
+        it + " cannot be read by Tidemark's role");
+    require(
+        own.actsAs(table.owner()) || server.published(table.oid()) != null,
+        it + " is not owned by Tidemark's role");
+    List<String> rootNames = root.columns().stream().map(Attribute::name).toList();
+    List<Integer> inRoot =
+        table.columns().stream().map(column -> rootNames.indexOf(column.name())).toList();
+    List<Btree> matching =
+        candidateKeys(table)
+            .filter(
+                index ->
+                    positions(table, index.columns()).stream()
+                        .map(inRoot::get)
+                        .collect(Collectors.toSet())
+                        .equals(Set.copyOf(key.columns())))
+            .toList();
+    require(!matching.isEmpty(), it + " has no index on the key");
+    boolean isIdentified =
+        switch (table.identity()) {
+          case FULL_IDENTITY -> true;
+          case DEFAULT_IDENTITY -> matching.stream().anyMatch(Btree::isPrimary);
+          case INDEX_IDENTITY -> matching.stream().anyMatch(Btree::isIdentity);
+          default -> false;
+        };
+    // An identity that the owner chose, or that a subscriber may rely on, is left alone.
+    require(
+        isIdentified
+            || (table.identity() == DEFAULT_IDENTITY
+                && table.indexes().stream().noneMatch(Btree::isPrimary)),
+        it + " has a REPLICA IDENTITY that does not give its key");
+    return new Leaf(table, inRoot, isIdentified ? null : matching.getFirst().name());
+  }
+
+  /**
+   * Names do not count, since the stream gives columns in order. An enum's labels are its values.
+   */
+  private List<String> layout(Relation table) {
+    return table.columns().stream()
+        .map(column -> column.number() + ":" + typeVersion(column.type()))
+        .toList();
+  }
+
+  private String typeVersion(long oid) {
+    DataType type = server.types().get(oid);
+    return type == null
+        ? ""
+        : oid + type.labelsVersion() + typeVersion(type.base()) + typeVersion(type.element());
+  }
+
+  private @Nullable UUID shapeIfPublished(List<Leaf> leaves, List<Object> shape) {
+    Publication publication = server.publication();
+    if (publication == null || !publication.isSound()) {
+      return null;
+    }
+    shape.add(publication.version());
+    for (Leaf leaf : leaves) {
+      Published entry = server.published(leaf.table().oid());
+      if (entry == null || !entry.isSound() || leaf.wantedIdentity() != null) {
+        return null;
+      }
+      shape.add(entry.version());
+    }
+    return UUID.nameUUIDFromBytes(shape.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** An expression's is -1. */
+  private static List<Integer> positions(Relation table, List<Integer> numbers) {
+    List<Integer> all = table.columns().stream().map(Attribute::number).toList();
+    return numbers.stream().map(all::indexOf).distinct().toList();
+  }
+
+  private static void require(boolean holds, String objection) throws Objection {
+    if (!holds) {
+      throw new Objection(objection);
+    }
+  }
+}

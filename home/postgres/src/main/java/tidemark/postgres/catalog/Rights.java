@@ -1,0 +1,52 @@
+package tidemark.postgres.catalog;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.catalog.ServerCatalog.Role;
+import tidemark.postgres.catalog.ServerCatalog.Schema;
+
+/**
+ * What one role may do. It is worked out from the catalog's rows, because functions such as {@code
+ * has_table_privilege} answer from a cache that can trail the snapshot.
+ */
+public final class Rights {
+  private static final long DATABASE_OWNER = 6171;
+  private static final long READ_ALL_DATA = 6181;
+
+  private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
+  private final boolean isSuperuser;
+
+  Rights(ServerCatalog server, long role) {
+    Role own = server.roles().get(role);
+    isSuperuser = own != null && own.isSuperuser();
+    hold(server, role);
+  }
+
+  private void hold(ServerCatalog server, long oid) {
+    Role role = server.roles().get(oid);
+    if (role != null && held.add(oid)) {
+      role.inherits().forEach(inherited -> hold(server, inherited));
+      if (oid == server.database().owner()) {
+        hold(server, DATABASE_OWNER);
+      }
+    }
+  }
+
+  public boolean mayRead(Relation table) {
+    return readsAll() || !Collections.disjoint(table.readers(), held);
+  }
+
+  public boolean mayUse(Schema schema) {
+    return readsAll() || !Collections.disjoint(schema.users(), held);
+  }
+
+  public boolean actsAs(long owner) {
+    return isSuperuser || held.contains(owner);
+  }
+
+  private boolean readsAll() {
+    return isSuperuser || held.contains(READ_ALL_DATA);
+  }
+}

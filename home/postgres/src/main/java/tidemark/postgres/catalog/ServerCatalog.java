@@ -1,0 +1,156 @@
+package tidemark.postgres.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.connect.Link;
+
+/**
+ * One snapshot of what PostgreSQL's catalog says of a database. Object ids are {@code long}s, and a
+ * {@code version} is any text that differs once the catalog rows behind it have been written.
+ *
+ * @param relations every relation that users have made and that is not temporary, of any kind
+ * @param tables the ordinary and partitioned ones among them
+ * @param types those of the included tables' columns, and those that they are made of
+ * @param routines the functions and operators that users have made
+ * @param publication Tidemark's, if it exists
+ */
+public record ServerCatalog(
+    Database database,
+    Map<Long, Schema> schemas,
+    List<Name> relations,
+    Map<Long, Relation> tables,
+    Map<Long, DataType> types,
+    Map<Long, Collation> collations,
+    Map<Long, Role> roles,
+    List<Name> routines,
+    boolean hasUserCasts,
+    @Nullable Publication publication,
+    Fingerprint fingerprint) {
+  /** Stands for every role among grantees. */
+  public static final long PUBLIC = 0;
+
+  /** The name of Tidemark's publication. */
+  public static final String PUBLICATION = "tidemark";
+
+  /** Its collation is the one whose id is 100, and {@code self} is Tidemark's own role. */
+  public record Database(
+      long oid, String name, long owner, String encoding, int serverVersion, long self) {}
+
+  public record Name(String schema, String name) {
+    public String quoted() {
+      return Link.quote(schema) + "." + Link.quote(name);
+    }
+
+    @Override
+    public String toString() {
+      return schema + "." + name;
+    }
+  }
+
+  /** Its users are the grantees of {@code USAGE}. */
+  public record Schema(long oid, String name, Set<Long> users) {}
+
+  /**
+   * A table.
+   *
+   * @param isIncluded whether the filter admits it or, for a partition, its root. Only then are its
+   *     columns and indexes read.
+   * @param parent the table of which it is a partition, or 0
+   * @param inherits whether it is a parent or a child, other than by partitioning
+   * @param identity {@code pg_class.relreplident}
+   * @param file changes when it is rewritten or truncated
+   * @param readers the grantees of {@code SELECT} on the whole table
+   * @param partitions its own, of whatever kind
+   */
+  public record Relation(
+      long oid,
+      long schema,
+      Name name,
+      boolean isIncluded,
+      boolean isPartitioned,
+      long parent,
+      boolean inherits,
+      boolean isLogged,
+      boolean hasRowSecurity,
+      char identity,
+      long file,
+      long owner,
+      Set<Long> readers,
+      List<Partition> partitions,
+      List<Attribute> columns,
+      List<Btree> indexes) {}
+
+  public record Partition(long oid, boolean isDetaching, String version) {}
+
+  /** A column that has not been dropped. */
+  public record Attribute(
+      int number,
+      String name,
+      long type,
+      int typmod,
+      boolean notNull,
+      boolean isGenerated,
+      long collation) {}
+
+  /**
+   * A valid B-tree index.
+   *
+   * @param columns the numbers of its key columns, with 0 for an expression
+   * @param isUnique over all rows, and not deferrably
+   */
+  public record Btree(
+      long oid,
+      String name,
+      List<Integer> columns,
+      boolean isUnique,
+      boolean isPrimary,
+      boolean isIdentity) {}
+
+  /**
+   * A type.
+   *
+   * @param kind {@code pg_type.typtype}
+   * @param base a domain's, or 0
+   * @param element an array's, or 0
+   * @param labels an enum's, in order
+   */
+  public record DataType(
+      long oid,
+      Name name,
+      char kind,
+      long base,
+      long element,
+      List<String> labels,
+      String labelsVersion) {}
+
+  /** Its provider is {@code pg_collation.collprovider}, but never the default. */
+  public record Collation(long oid, char provider, String locale, boolean isDeterministic) {}
+
+  /** It has the rights of the roles that it {@code inherits}, and so on upward. */
+  public record Role(
+      long oid, String name, boolean isSuperuser, boolean canLogIn, List<Long> inherits) {}
+
+  /**
+   * A publication.
+   *
+   * @param isSound whether it sends every kind of change under each table's own name, and nobody is
+   *     altering it
+   * @param isBroad whether it covers whole schemas, or all tables
+   */
+  public record Publication(
+      long owner, boolean isSound, boolean isBroad, String version, Map<Long, Published> tables) {}
+
+  /** A table's entry is sound if it has no filters, and nobody is removing it. */
+  public record Published(boolean isSound, String version) {}
+
+  public Rights rights(long role) {
+    return new Rights(this, role);
+  }
+
+  /** Null if Tidemark's publication does not list the table. */
+  public @Nullable Published published(long table) {
+    return publication == null ? null : publication.tables.get(table);
+  }
+}

@@ -1,0 +1,38 @@
+package tidemark.postgres.catalog;
+
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Set;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Which transactions a statement could see.
+ *
+ * @param xmax this one and all later were unfinished
+ * @param running the earlier ones that were
+ */
+public record Snapshot(long xmax, Set<Long> running) {
+  public static Snapshot read(Link link) throws SQLException {
+    return link.one("SELECT pg_current_snapshot()::text", row -> parse(row.getString(1)));
+  }
+
+  static Snapshot parse(String text) {
+    String[] parts = text.split(":", -1);
+    Set<Long> running = new HashSet<>();
+    for (String xid : parts[2].isEmpty() ? new String[0] : parts[2].split(",", -1)) {
+      running.add(Long.parseLong(xid));
+    }
+    return new Snapshot(Long.parseLong(parts[1]), running);
+  }
+
+  /** Takes a streamed id, which has only the low 32 bits, to be the nearest that ends in them. */
+  public boolean sees(int committedXid) {
+    long xid = xmax + (committedXid - (int) xmax);
+    return xid < xmax && !running.contains(xid);
+  }
+
+  /** Whether that transaction is the only one to have finished since the earlier snapshot. */
+  public boolean addsOnly(int xid, Snapshot earlier) {
+    return xid == (int) earlier.xmax && xmax == earlier.xmax + 1 && running.equals(earlier.running);
+  }
+}

@@ -1,0 +1,45 @@
+package tidemark.postgres.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
+import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.Table;
+
+/** Makes the catalog that sites get. They drop their results whenever its bytes change. */
+public final class Translation {
+  /** A table whose rows are in the store, under an id for each of its keys. */
+  public record Stored(Followable source, List<Integer> indexIds) {}
+
+  private Translation() {}
+
+  /** The tables are those that are served, and no index has had {@code nextId} or above. */
+  public static Catalog catalog(
+      ServerCatalog server, List<Stored> served, long walOffset, int nextId) {
+    return Catalog.mirroring(
+        new Origin(server.database().name(), walOffset),
+        nextId,
+        served.stream().map(Translation::table).toList());
+  }
+
+  /** Only the first index is unique, so a constraint that is dropped cannot mislead a plan. */
+  public static Table table(Stored stored) {
+    Followable source = stored.source;
+    List<Index> indexes = new ArrayList<>();
+    for (Followable.IndexKey key : source.keys()) {
+      boolean isFirst = indexes.isEmpty();
+      indexes.add(
+          new Index(
+              stored.indexIds.get(indexes.size()), key.name(), key.columns(), isFirst, isFirst));
+    }
+    Name name = source.table().name();
+    return new Table(
+        name.schema().equals("public") ? name.name() : name.toString(),
+        source.columns().stream().map(Carried::column).toList(),
+        List.copyOf(indexes),
+        List.of());
+  }
+}

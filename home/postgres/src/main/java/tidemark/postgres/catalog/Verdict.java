@@ -1,0 +1,21 @@
+package tidemark.postgres.catalog;
+
+import java.util.List;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+
+/** Whether a table can be mirrored. */
+public sealed interface Verdict permits Followable, Verdict.PassedThrough {
+  Relation table();
+
+  /** The reason finishes a sentence such as "It is passed through, as ...". */
+  record PassedThrough(Relation table, String reason) implements Verdict {}
+
+  /** One for each table that is not a partition. */
+  static List<Verdict> on(ServerCatalog server) {
+    Judge judge = new Judge(server);
+    return server.tables().values().stream()
+        .filter(table -> table.parent() == 0)
+        .map(judge::judge)
+        .toList();
+  }
+}

@@ -1,0 +1,204 @@
+package tidemark.postgres.connect;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.postgresql.Driver;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** One of Tidemark's own connections. One thread uses it, and any may close it. */
+public final class Link implements AutoCloseable {
+  /** The SQLSTATE of a lock that could not be had in time. */
+  public static final String LOCKED = "55P03";
+
+  private static final int SILENCE_SECONDS = 15;
+
+  /**
+   * These override the role's own settings. The timeouts free our locks if this process stalls, and
+   * with {@code row_security} off a policy fails a copy instead of shortening it.
+   */
+  private static final List<String> SETTINGS =
+      List.of(
+          "search_path=pg_catalog",
+          "row_security=off",
+          "synchronous_commit=on",
+          "default_transaction_isolation=read\\ committed",
+          "default_transaction_read_only=off",
+          "client_min_messages=warning",
+          "statement_timeout=0",
+          "lock_timeout=1500",
+          "idle_session_timeout=0",
+          "idle_in_transaction_session_timeout=8000",
+          "tcp_user_timeout=8000",
+          "plan_cache_mode=force_generic_plan",
+          "max_parallel_workers_per_gather=0",
+          "jit=off");
+
+  /** Makes one value of a row. */
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private final Connection connection;
+
+  private Link(Connection connection) {
+    this.connection = connection;
+  }
+
+  public static Link open(PostgresUrl url) throws SQLException {
+    return connect(url, "tidemark", List.of(), new Properties());
+  }
+
+  /** A connection that takes replication commands. */
+  public static Link openReplication(PostgresUrl url, String name, List<String> settings)
+      throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("replication", "database");
+    properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("socketFactory", PacedSockets.class.getName());
+    return connect(url, name, settings, properties);
+  }
+
+  private static Link connect(
+      PostgresUrl url, String name, List<String> settings, Properties properties)
+      throws SQLException {
+    properties.setProperty("user", url.user());
+    if (url.password() != null) {
+      properties.setProperty("password", url.password());
+    }
+    properties.setProperty("ApplicationName", name);
+    properties.setProperty("assumeMinServerVersion", "15");
+    properties.setProperty("connectTimeout", "5");
+    properties.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS));
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("prepareThreshold", "1");
+    if (url.hosts().size() > 1) {
+      properties.setProperty("targetServerType", "primary");
+      properties.setProperty("hostRecheckSeconds", "0");
+    }
+    properties.setProperty(
+        "options",
+        Stream.concat(SETTINGS.stream(), settings.stream())
+            .map(setting -> "-c " + setting)
+            .collect(Collectors.joining(" ")));
+    url.parameters().forEach((parameter, value) -> translate(parameter, value, properties));
+    String address =
+        "jdbc:postgresql://%s/%s"
+            .formatted(url.hostList(), URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
+    return new Link(Objects.requireNonNull(new Driver().connect(address, properties)));
+  }
+
+  private static void translate(String parameter, String value, Properties properties) {
+    if (parameter.equals("sslrootcert") && value.equals("system")) {
+      properties.setProperty("sslfactory", "org.postgresql.ssl.DefaultJavaSSLFactory");
+      properties.setProperty("sslmode", "verify-full");
+      return;
+    }
+    properties.putIfAbsent(
+        switch (parameter) {
+          case "channel_binding" -> "channelBinding";
+          case "connect_timeout" -> "loginTimeout";
+          default -> parameter;
+        },
+        value);
+  }
+
+  /** A name as SQL text. */
+  public static String quote(String identifier) {
+    return '"' + identifier.replace("\"", "\"\"") + '"';
+  }
+
+  /** A string as SQL text, whatever {@code standard_conforming_strings} is. */
+  public static String literal(String text) {
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  public <T> List<T> list(String sql, RowReader<T> reader, Object... arguments)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
+      List<T> values = new ArrayList<>();
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          values.add(reader.read(rows));
+        }
+      }
+      return values;
+    }
+  }
+
+  /** For a query that always gives a row. */
+  public <T> T one(String sql, RowReader<T> reader, Object... arguments) throws SQLException {
+    return list(sql, reader, arguments).getFirst();
+  }
+
+  public String setting(String name) throws SQLException {
+    return one("SELECT current_setting(?)", row -> row.getString(1), name);
+  }
+
+  public void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  /** For a statement that may rightly wait for a long time. The server ends it if we go away. */
+  public void executePatiently(String sql) throws SQLException {
+    execute("SET lock_timeout = 0; SET client_connection_check_interval = 1000");
+    connection.setNetworkTimeout(Runnable::run, 0);
+    execute(sql);
+    connection.setNetworkTimeout(Runnable::run, SILENCE_SECONDS * 1_000);
+    execute("RESET lock_timeout; RESET client_connection_check_interval");
+  }
+
+  /** Runs statements as one transaction. */
+  public void transact(String sql) throws SQLException {
+    try {
+      execute("BEGIN; " + sql + "; COMMIT");
+    } catch (SQLException e) {
+      execute("ROLLBACK");
+      throw e;
+    }
+  }
+
+  public static boolean isLocked(SQLException failure) {
+    return LOCKED.equals(failure.getSQLState());
+  }
+
+  /** One line, which says what the server said or why it could not be reached. */
+  public static String describe(SQLException failure) {
+    return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+  }
+
+  public Connection jdbc() {
+    return connection;
+  }
+
+  public CopyManager copying() throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Does not wait for the thread that is using it, whose call then fails. */
+  @Override
+  public void close() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package tidemark.postgres.connect;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.SocketFactory;
+import tidemark.core.Scheduler;
+
+/**
+ * Sockets that pause for a millisecond when a busy stream runs dry. PostgreSQL sends each change by
+ * itself, and waking a reader for each costs it more than decoding does. While nobody is reading,
+ * the kernel joins them.
+ */
+public final class PacedSockets extends SocketFactory {
+  private static final long PAUSE_NANOS = Scheduler.MILLIS;
+  private static final long WINDOW_NANOS = 10 * Scheduler.MILLIS;
+
+  /** About 15,000 small commits a second. */
+  private static final int BUSY_BYTES_PER_WINDOW = 30_000;
+
+  @Override
+  public Socket createSocket() {
+    return new Socket() {
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return new PacedInput(super.getInputStream());
+      }
+    };
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw unconnectedOnly();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw unconnectedOnly();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw unconnectedOnly();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw unconnectedOnly();
+  }
+
+  private static UnsupportedOperationException unconnectedOnly() {
+    return new UnsupportedOperationException("the driver connects its sockets itself");
+  }
+
+  private static final class PacedInput extends FilterInputStream {
+    private long windowNanos = System.nanoTime();
+    private long windowBytes;
+    private boolean isBusy;
+
+    PacedInput(InputStream socket) {
+      super(socket);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - windowNanos >= WINDOW_NANOS) {
+        isBusy = windowBytes * WINDOW_NANOS >= BUSY_BYTES_PER_WINDOW * (nowNanos - windowNanos);
+        windowNanos = nowNanos;
+        windowBytes = 0;
+      }
+      if (isBusy && in.available() == 0) {
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+      int count = in.read(into, offset, length);
+      windowBytes += count;
+      return count;
+    }
+  }
+}

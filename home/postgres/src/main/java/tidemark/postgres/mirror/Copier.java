@@ -1,0 +1,143 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.store.intake.Intake;
+
+/**
+ * The threads and connections that copy tables. Each task is one short step, and goes to the back
+ * of the queue after it, so a small table never waits for a large one.
+ */
+final class Copier implements AutoCloseable {
+  static final int WORKERS = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
+  private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
+  private static final int IDLE_SECONDS = 2;
+
+  /** One step of a copy. */
+  interface Step {
+    void run(Link link) throws SQLException, InterruptedException;
+  }
+
+  private final PostgresUrl url;
+  private final Intake intake;
+  private final Demands demands;
+  private final LongAdder copiedRows;
+  private final ScheduledThreadPoolExecutor workers =
+      new ScheduledThreadPoolExecutor(
+          WORKERS,
+          Thread.ofPlatform().name("postgres-copier-", 1).daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  // Guarded by this.
+  private final ArrayDeque<Link> idle = new ArrayDeque<>();
+  private final Set<Link> busy = new HashSet<>();
+  private final Set<Merge> copies = new HashSet<>();
+  private boolean wasUsed;
+  private boolean isClosed;
+
+  Copier(PostgresUrl url, Intake intake, Demands demands, LongAdder copiedRows) {
+    this.url = url;
+    this.intake = intake;
+    this.demands = demands;
+    this.copiedRows = copiedRows;
+    var _ =
+        workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  synchronized void copy(MirroredTable table) {
+    copies.add(table.merge());
+    new TableCopy(this, table, new PageReader(table, intake, demands, copiedRows)).start();
+  }
+
+  /** A step that finds its table locked is run again. Any other failure ends the copy. */
+  void schedule(Merge merge, long delayNanos, Step step) {
+    var _ = workers.schedule(() -> run(merge, step), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void run(Merge merge, Step step) {
+    if (merge.isAbandoned()) {
+      return;
+    }
+    Link link = null;
+    boolean isSound = false;
+    try {
+      link = borrow();
+      step.run(link);
+      isSound = true;
+    } catch (SQLException e) {
+      if (Link.isLocked(e)) {
+        schedule(merge, LOCKED_PAUSE_NANOS, step);
+      } else {
+        merge.fail(new SqlException(String.valueOf(e.getSQLState()), Link.describe(e)));
+      }
+    } catch (SqlException e) {
+      merge.fail(e);
+    } catch (InterruptedException _) {
+      merge.abandon();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.error("A copy failed unexpectedly", e);
+      merge.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
+    } finally {
+      giveBack(link, isSound);
+    }
+  }
+
+  private Link borrow() throws SQLException {
+    Link link;
+    synchronized (this) {
+      link = idle.poll();
+    }
+    link = link == null ? Link.open(url) : link;
+    synchronized (this) {
+      busy.add(link);
+      wasUsed = true;
+    }
+    return link;
+  }
+
+  private synchronized void giveBack(@Nullable Link link, boolean isSound) {
+    if (link != null) {
+      busy.remove(link);
+      if (isSound && !isClosed) {
+        idle.add(link);
+      } else {
+        link.close();
+      }
+    }
+  }
+
+  private synchronized void tidy() {
+    copies.removeIf(merge -> merge.isAbandoned() || merge.isWhole());
+    if (!wasUsed) {
+      idle.forEach(Link::close);
+      idle.clear();
+    }
+    wasUsed = false;
+  }
+
+  /** Once it returns, nothing more is stored. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    copies.forEach(Merge::abandon);
+    workers.shutdownNow();
+    idle.forEach(Link::close);
+    busy.forEach(Link::close);
+  }
+}

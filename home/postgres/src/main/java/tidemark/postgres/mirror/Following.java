@@ -1,0 +1,251 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.postgres.admin.Keeper;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.stream.Anchor;
+import tidemark.postgres.stream.ChangeStream;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Origin;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.Seal;
+import tidemark.store.intake.Upstream;
+
+/**
+ * Follows PostgreSQL for one tenure, over as many connections as that takes.
+ *
+ * <p>A slot alone does not show that nothing was missed: one that was restored, made again or
+ * inherited by a lagging standby resumes without complaint. So the slot is confirmed only up to the
+ * start of the last sealed commit, and a new stream must begin by repeating that commit. If it does
+ * not, every table leaves the catalog and is copied again.
+ */
+final class Following implements Upstream.Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+  /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
+  private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
+
+  private final MirrorSettings settings;
+  private final Intake intake;
+  private final Mirror.Counters counters;
+  private final Keeper keeper;
+  private final String streamName;
+  private final Demands demands = new Demands();
+  private final Thread thread =
+      Thread.ofPlatform().name("postgres-sealer").daemon().unstarted(this::run);
+  private volatile @Nullable Link control;
+  private volatile @Nullable Tables tables;
+  private volatile @Nullable String trouble = "connecting";
+  private volatile boolean isStopped;
+
+  /** Guarded by this. While it is false no heartbeat is under way. */
+  private boolean isSealing;
+
+  Following(MirrorSettings settings, Intake intake, Mirror.Counters counters) {
+    this.settings = settings;
+    this.intake = intake;
+    this.counters = counters;
+    keeper = new Keeper(settings.url(), settings.filter());
+    streamName = Requirements.streamName(intake.history());
+  }
+
+  void start() {
+    keeper.start();
+    thread.start();
+  }
+
+  /** An empty catalog promises nothing, so sites can join while PostgreSQL cannot be followed. */
+  @Override
+  public synchronized void prove(Reply<Long> reply) {
+    Catalog catalog = intake.catalog();
+    if (isSealing || catalog.origin() == null || !catalog.tables().isEmpty()) {
+      demands.add(reply);
+    } else {
+      demands.restartClock();
+      demands.add(reply);
+      long taken = demands.take();
+      intake.confirm(closedTs -> demands.answer(taken, closedTs));
+    }
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    demands.expire();
+  }
+
+  @Override
+  public void stop(SqlException why) {
+    isStopped = true;
+    demands.end(why);
+    keeper.close();
+    thread.interrupt();
+    Link link = control;
+    if (link != null) {
+      link.close();
+    }
+  }
+
+  @Nullable MirrorStatus status() {
+    Tables current = tables;
+    String why = trouble == null && demands.isStalled() ? "the stream is behind" : trouble;
+    return isStopped ? null : new MirrorStatus(why, current == null ? List.of() : current.status());
+  }
+
+  private void run() {
+    try {
+      if (intake.catalog().origin() == null) {
+        forgetAll();
+      }
+      while (!isStopped) {
+        try (Link link = Link.open(settings.url())) {
+          control = link;
+          follow(link);
+        } catch (SQLException e) {
+          report(Link.describe(e), null);
+        } catch (RuntimeException | OutOfMemoryError e) {
+          report(e.toString(), e);
+        }
+        Thread.sleep(RETRY_PAUSE);
+      }
+    } catch (InterruptedException | SqlException _) {
+      // The tenure is over.
+    }
+  }
+
+  private void report(String why, @Nullable Throwable bug) {
+    if (!isStopped && !why.equals(trouble)) {
+      LOG.warn("Not following {}: {}", settings.url(), why, bug);
+    }
+    trouble = why;
+  }
+
+  private void follow(Link link) throws SQLException, InterruptedException {
+    List<Lack> lacks = Requirements.toFollow(link);
+    if (!lacks.isEmpty()) {
+      standAside(link);
+      throw new SQLException(lacks.getFirst().toString());
+    }
+    ServerCatalog server = CatalogReader.read(link, settings.filter());
+    Slot slot = Slot.of(link);
+    Slot.State state = takeOver(slot);
+    Anchor anchor = Place.decode(intake.position()).anchor();
+    if (anchor != null && !canResume(link, state, anchor)) {
+      startOver("the slot is lost, or is not where it was left");
+      return;
+    }
+    if (anchor == null) {
+      if (server.publication() == null) {
+        trouble = "waiting for the publication to be made";
+        return;
+      }
+      trouble = "making the slot, which waits for open transactions";
+      slot.drop();
+      slot.create(server.database().serverVersion());
+    }
+    try (ChangeStream stream =
+            ChangeStream.open(
+                settings.url(),
+                streamName,
+                slot.name(),
+                anchor == null ? 0 : anchor.position(),
+                settings.limits(),
+                keeper::rest);
+        Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
+      Tables current = new Tables(intake, copier, server, settings.limits().heldBytes());
+      tables = current;
+      Source source = new Source(link, slot, stream, settings.filter(), keeper);
+      setSealing(true);
+      Sealer sealer = new Sealer(source, intake, current, demands, counters);
+      if (anchor == null || source.next().anchor().equals(anchor)) {
+        sealer.sealOnce();
+        LOG.info("Following {}", settings.url());
+        trouble = null;
+        sealer.run();
+      } else {
+        startOver("the server's history is not the one that was followed");
+      }
+    } catch (SQLException e) {
+      if (anchor == null || !UNREADABLE_SLOT.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      startOver(Link.describe(e));
+    } finally {
+      setSealing(false);
+      keeper.rest(Set.of());
+    }
+  }
+
+  private synchronized void setSealing(boolean value) {
+    isSealing = value;
+  }
+
+  /** A former leader of this cluster may still hold the slot. Another cluster is left alone. */
+  private Slot.@Nullable State takeOver(Slot slot) throws SQLException {
+    Slot.State state = slot.state();
+    if (state != null && state.holder() != 0) {
+      if (!state.holderName().equals(streamName)) {
+        throw new SQLException(
+            "the slot %s is in use by %s. A database can have only one Tidemark cluster"
+                .formatted(slot.name(), Link.quote(state.holderName())));
+      }
+      slot.evict(state.holder());
+    }
+    return state;
+  }
+
+  private static boolean canResume(Link link, Slot.@Nullable State slot, Anchor anchor)
+      throws SQLException {
+    return slot != null
+        && slot.isUsable()
+        && slot.confirmedPosition() <= anchor.position()
+        && link.one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", row -> row.getLong(1))
+            > anchor.position();
+  }
+
+  /** Only a person can mend what is lacking, and until then the slot would only hold WAL. */
+  private void standAside(Link link) throws SQLException, InterruptedException {
+    if (Place.decode(intake.position()).anchor() != null
+        && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+      Slot slot = Slot.of(link);
+      takeOver(slot);
+      slot.drop();
+      forgetAll();
+    }
+  }
+
+  private void startOver(String why) throws InterruptedException {
+    LOG.warn("Copying every table again: {}", why);
+    counters.restarts().increment();
+    forgetAll();
+  }
+
+  private void forgetAll() throws InterruptedException {
+    tables = null;
+    long walOffset = Place.decode(intake.position()).walOffset();
+    Origin origin = new Origin(settings.url().database(), walOffset);
+    Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
+    intake.seal(
+        new Seal(
+            intake.closedTs() + 1,
+            0,
+            List.of(),
+            new Seal.Schema(empty, Kept.encode(List.of())),
+            Set.of(),
+            new Place(walOffset, null).encode()),
+        _ -> {});
+  }
+}

@@ -1,0 +1,56 @@
+package tidemark.postgres.mirror;
+
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Metrics;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.Upstream;
+
+/** A PostgreSQL database as the store's upstream. It is followed while this replica leads. */
+public final class Mirror implements Upstream {
+  record Counters(
+      LongAdder seals, LongAdder fingerprints, LongAdder copiedRows, LongAdder restarts) {}
+
+  private final MirrorSettings settings;
+  private final Counters counters;
+  private volatile @Nullable Following following;
+
+  public Mirror(MirrorSettings settings, Metrics metrics) {
+    this.settings = settings;
+    counters =
+        new Counters(
+            metrics.counter("tidemark_postgres_seals_total", "Heartbeats that closed a timestamp."),
+            metrics.counter(
+                "tidemark_postgres_fingerprints_total", "Checks of PostgreSQL's catalog by seals."),
+            metrics.counter("tidemark_postgres_copied_rows_total", "Rows copied from PostgreSQL."),
+            metrics.counter(
+                "tidemark_postgres_restarts_total",
+                "Times that the stream lost its place, so that every table was copied again."));
+    for (MirrorStatus.State state : MirrorStatus.State.values()) {
+      metrics.gauge(
+          "tidemark_postgres_tables",
+          "PostgreSQL's tables, at the leader.",
+          () -> {
+            MirrorStatus status = status();
+            return status == null ? 0 : status.count(state);
+          },
+          "state",
+          state.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  @Override
+  public Follower follow(Intake intake) {
+    Following started = new Following(settings, intake, counters);
+    following = started;
+    started.start();
+    return started;
+  }
+
+  /** Null unless this replica leads. Any thread may call it. */
+  public @Nullable MirrorStatus status() {
+    Following current = following;
+    return current == null ? null : current.status();
+  }
+}

@@ -1,0 +1,270 @@
+package tidemark.postgres.mirror;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
+import tidemark.postgres.catalog.ColumnTypes.Decoder;
+import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.Translation;
+import tidemark.postgres.catalog.Translation.Stored;
+import tidemark.postgres.stream.Change;
+import tidemark.postgres.stream.Layout;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.Delta;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.RowKey;
+
+/** One copy of a table in the store, and what the stream has done to it since the last seal. */
+final class MirroredTable {
+  private static final int MAX_ROW_BYTES = 8 << 20;
+
+  /** Where a leaf's columns go, for as long as the stream describes it in this way. */
+  private record Mapping(Layout layout, int[] positions) {}
+
+  private final Intake intake;
+  private final UUID shape;
+  private final Table table;
+  private final List<Decoder> decoders;
+  private final Map<Long, Mapping> mappings = new HashMap<>();
+  private volatile Stored stored;
+  private Delta delta;
+
+  /** Null once it is served. */
+  private volatile @Nullable Merge merge;
+
+  private volatile String progress = "about to start";
+
+  private MirroredTable(Intake intake, Stored stored) {
+    this.intake = intake;
+    this.stored = stored;
+    shape = Objects.requireNonNull(stored.source().shape());
+    table = Translation.table(stored);
+    decoders = stored.source().columns().stream().map(Carried::decoder).toList();
+    delta = new Delta(table);
+  }
+
+  static MirroredTable served(Intake intake, Followable source, Kept kept) {
+    return new MirroredTable(intake, new Stored(source.withKeys(kept.keys()), kept.indexIds()));
+  }
+
+  static MirroredTable toCopy(Intake intake, Followable source, long maxBytes) {
+    List<Integer> ids = source.keys().stream().map(_ -> intake.newIndexId()).toList();
+    MirroredTable table = new MirroredTable(intake, new Stored(source, ids));
+    table.merge = new Merge(intake, maxBytes);
+    return table;
+  }
+
+  /** Takes up new names and rights. The shape is the same. */
+  void describeAs(Followable source) {
+    stored = new Stored(source.withKeys(stored.source().keys()), stored.indexIds());
+  }
+
+  boolean hasKeysOf(Followable source) {
+    Function<Followable, Set<List<Integer>>> columns =
+        each -> each.keys().stream().map(Followable.IndexKey::columns).collect(Collectors.toSet());
+    return columns.apply(source).equals(columns.apply(stored.source()));
+  }
+
+  /** Gives the memory that this adds. Throws {@code SqlException} if it cannot be followed. */
+  long apply(Change change) {
+    long bytesBefore = delta.bytes();
+    Change.Images images = change.decode(positions(change.layout()), decoders);
+    Merge copying = merge;
+    if (copying == null) {
+      apply(images, null);
+    } else {
+      synchronized (copying) {
+        apply(images, copying);
+      }
+    }
+    return delta.bytes() - bytesBefore;
+  }
+
+  private void apply(Change.Images images, @Nullable Merge copying) {
+    @Nullable Object[] before = images.before();
+    @Nullable Object[] after = images.after();
+    RowKey oldKey = key(Objects.requireNonNull(before == null ? after : before));
+    if (after == null) {
+      put(oldKey, null, copying);
+      return;
+    }
+    if (before != null) {
+      fill(after, before, true);
+    }
+    RowKey newKey = before == null ? oldKey : key(after);
+    if (!isComplete(after)) {
+      @Nullable Object[] known = knownValues(oldKey, copying);
+      if (known != null) {
+        fill(after, known, false);
+      }
+    }
+    if (!newKey.equals(oldKey)) {
+      put(oldKey, null, copying);
+    }
+    if (isComplete(after)) {
+      put(newKey, encode(after), copying);
+    } else if (copying != null) {
+      copying.putPartial(newKey, after);
+    } else {
+      throw new SqlException(
+          SqlState.INTERNAL_ERROR, "a row that was updated is not in the mirror");
+    }
+  }
+
+  private @Nullable Object @Nullable [] knownValues(RowKey key, @Nullable Merge copying) {
+    @Nullable Object[] partial = copying == null ? null : copying.partial(key);
+    if (partial != null) {
+      return partial;
+    }
+    byte[] row = delta.covers(key) ? delta.row(key) : intake.row(table, key);
+    return row == null ? null : Rows.decode(row);
+  }
+
+  private void put(RowKey key, byte @Nullable [] row, @Nullable Merge copying) {
+    delta.put(key, row);
+    if (copying != null) {
+      copying.onWhole(key);
+    }
+  }
+
+  /** The stream's old row has nulls in place of the columns that it leaves out. */
+  static void fill(@Nullable Object[] values, @Nullable Object[] older, boolean skipsNulls) {
+    for (int i = 0; i < values.length; i++) {
+      if (Change.UNCHANGED.equals(values[i]) && !(skipsNulls && older[i] == null)) {
+        values[i] = older[i];
+      }
+    }
+  }
+
+  private static boolean isComplete(@Nullable Object[] values) {
+    for (Object value : values) {
+      if (Change.UNCHANGED.equals(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static byte[] encode(@Nullable Object[] values) {
+    byte[] row = Rows.encode(values);
+    if (row.length > MAX_ROW_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is larger than " + (MAX_ROW_BYTES >> 20) + " MB");
+    }
+    return row;
+  }
+
+  RowKey key(@Nullable Object[] values) {
+    return new RowKey(table.key(table.primaryKey(), values));
+  }
+
+  /** A schema change that is undone between two seals shows only here. */
+  @SuppressWarnings("ReferenceEquality")
+  private int[] positions(Layout layout) {
+    Mapping known = mappings.get(layout.table());
+    if (known != null && known.layout == layout) {
+      return known.positions;
+    }
+    Followable source = stored.source();
+    Leaf leaf =
+        source.leaves().stream()
+            .filter(each -> each.table().oid() == layout.table())
+            .findAny()
+            .orElseThrow();
+    List<Long> types = leaf.table().columns().stream().map(Attribute::type).toList();
+    Set<Integer> key =
+        source.keyColumns().stream().map(leaf.positions()::indexOf).collect(Collectors.toSet());
+    if (Collections.indexOfSubList(layout.types(), types) != 0
+        || (layout.identity() != null && !layout.identity().equals(key))) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns or its key are changing");
+    }
+    int[] positions = leaf.positions().stream().mapToInt(Integer::intValue).toArray();
+    mappings.put(layout.table(), new Mapping(layout, positions));
+    return positions;
+  }
+
+  void onSealed() {
+    delta = new Delta(table);
+    Merge copying = merge;
+    if (copying != null) {
+      copying.onSealed();
+    }
+  }
+
+  void serve() {
+    merge = null;
+  }
+
+  void abandon() {
+    Merge copying = merge;
+    if (copying != null) {
+      copying.abandon();
+    }
+  }
+
+  boolean isServed() {
+    return merge == null;
+  }
+
+  boolean isWhole() {
+    return merge().isWhole();
+  }
+
+  @Nullable SqlException failure() {
+    return merge().failure();
+  }
+
+  /** Only until it is served. */
+  Merge merge() {
+    return Objects.requireNonNull(merge);
+  }
+
+  UUID shape() {
+    return shape;
+  }
+
+  Stored stored() {
+    return stored;
+  }
+
+  Kept kept() {
+    return new Kept(shape, stored.source().keys(), stored.indexIds());
+  }
+
+  String name() {
+    return stored.source().table().name().toString();
+  }
+
+  Table table() {
+    return table;
+  }
+
+  List<Decoder> decoders() {
+    return decoders;
+  }
+
+  Delta delta() {
+    return delta;
+  }
+
+  String progress() {
+    return progress;
+  }
+
+  void setProgress(String text) {
+    progress = text;
+  }
+}

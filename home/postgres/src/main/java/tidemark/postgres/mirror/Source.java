@@ -1,0 +1,121 @@
+package tidemark.postgres.mirror;
+
+import java.security.SecureRandom;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.postgres.admin.Keeper;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.stream.Anchor;
+import tidemark.postgres.stream.ChangeStream;
+import tidemark.postgres.stream.Commit;
+
+/** What a seal asks of PostgreSQL, over one pair of connections. */
+final class Source {
+  private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
+
+  /** One that waited for a dead standby for ever would keep its server process, too. */
+  private static final int HEARTBEAT_SECONDS = 2;
+
+  private static final String HEARTBEAT =
+      """
+      SELECT pg_logical_emit_message(true, '%s', int8send(?)), pg_current_xact_id()::text::int8
+      WHERE NOT %s
+      """
+          .formatted(Commit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
+
+  /** Any role can send a message like ours, but not in our transaction. */
+  record Heartbeat(int xid, long mark) {
+    boolean is(Commit commit) {
+      return commit.xid() == xid && commit.mark() == mark;
+    }
+  }
+
+  private final Link link;
+  private final Slot slot;
+  private final ChangeStream stream;
+  private final TableFilter filter;
+  private final Keeper keeper;
+  private final PreparedStatement heartbeat;
+  private long mark = new SecureRandom().nextLong();
+  private long watchedNanos;
+
+  Source(Link link, Slot slot, ChangeStream stream, TableFilter filter, Keeper keeper)
+      throws SQLException {
+    this.link = link;
+    this.slot = slot;
+    this.stream = stream;
+    this.filter = filter;
+    this.keeper = keeper;
+    heartbeat = link.jdbc().prepareStatement(HEARTBEAT);
+    heartbeat.setQueryTimeout(HEARTBEAT_SECONDS);
+    watchedNanos = System.nanoTime();
+  }
+
+  /**
+   * Commits a heartbeat as durably as any write. Null if a synchronous standby did not confirm it:
+   * a commit whose wait is cancelled succeeds, with only a warning.
+   */
+  @Nullable Heartbeat beat() throws SQLException {
+    heartbeat.setLong(1, ++mark);
+    try (ResultSet row = heartbeat.executeQuery()) {
+      if (!row.next()) {
+        throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
+      }
+      watchedNanos = System.nanoTime();
+      return heartbeat.getWarnings() == null ? new Heartbeat((int) row.getLong(2), mark) : null;
+    }
+  }
+
+  /** Waits for as long as the stream is alive, harmless and read from this same server. */
+  Commit next() throws SQLException, InterruptedException {
+    Commit commit;
+    do {
+      commit = stream.poll(WATCH_NANOS);
+      watch();
+    } while (commit == null);
+    return commit;
+  }
+
+  /** Also notices a server that is stopping, which would wait for the stream to go. */
+  void watch() throws SQLException {
+    if (System.nanoTime() - watchedNanos < WATCH_NANOS) {
+      return;
+    }
+    watchedNanos = System.nanoTime();
+    if (link.one("SELECT " + Requirements.WRITES_WOULD_WAIT, row -> row.getBoolean(1))) {
+      throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
+    }
+    Slot.State state = slot.state();
+    if (state == null || state.holder() != stream.serverProcess()) {
+      throw new SQLException("the stream no longer holds the slot");
+    }
+  }
+
+  Snapshot snapshot() throws SQLException {
+    return Snapshot.read(link);
+  }
+
+  Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+    return known.look(link);
+  }
+
+  ServerCatalog readChangedCatalog() throws SQLException {
+    keeper.nudge();
+    return CatalogReader.read(link, filter);
+  }
+
+  /** Any thread may call it. */
+  void confirm(Anchor anchor) {
+    stream.confirm(anchor);
+  }
+}

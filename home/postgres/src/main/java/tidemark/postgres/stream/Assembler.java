@@ -1,0 +1,179 @@
+package tidemark.postgres.stream;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the messages of {@code pgoutput}, protocol 2, into commits.
+ *
+ * <p>A large transaction arrives in blocks while it is still running, between the small ones. If it
+ * changes too much of a table, those changes are shed: copying the table again is quicker than
+ * following them, and holds up no other table.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
+final class Assembler {
+  private final StreamLimits limits;
+  private final Consumer<Set<Long>> onShedding;
+  private final Map<Long, Layout> layouts = new HashMap<>();
+  private final Map<Integer, OpenTransaction> open = new HashMap<>();
+  private @Nullable OpenTransaction current;
+  private boolean isInBlock;
+  private long otherBytes;
+
+  /** The listener is told, at each change, which tables unfinished transactions are shedding. */
+  Assembler(StreamLimits limits, Consumer<Set<Long>> onShedding) {
+    this.limits = limits;
+    this.onShedding = onShedding;
+  }
+
+  /** Takes the next message, and gives the commit that it completes, if any. */
+  @Nullable Commit accept(ByteBuffer in) {
+    byte kind = in.get();
+    switch (kind) {
+      case 'B' -> enter(in.getInt(in.position() + 2 * Long.BYTES), false);
+      case 'S' -> enter(in.getInt(), true);
+      case 'E' -> current = null;
+      case 'C' -> {
+        return commit(Objects.requireNonNull(current).xid, in);
+      }
+      case 'c' -> {
+        return commit(in.getInt(), in);
+      }
+      case 'A' -> abort(in.getInt(), in.getInt());
+      case 'O', 'Y' -> {}
+      default -> {
+        OpenTransaction transaction = current;
+        // A message that is not transactional stands by itself.
+        if (transaction != null) {
+          acceptInside(kind, transaction, isInBlock ? in.getInt() : transaction.xid, in);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void enter(int xid, boolean isBlock) {
+    OpenTransaction transaction = open.computeIfAbsent(xid, OpenTransaction::new);
+    current = transaction;
+    isInBlock = isBlock;
+    otherBytes = open.size() == 1 ? 0 : heldBytes() - transaction.bytes();
+  }
+
+  private void acceptInside(byte kind, OpenTransaction transaction, int subxid, ByteBuffer in) {
+    Map<Long, Layout> known = isInBlock ? transaction.layouts : layouts;
+    switch (kind) {
+      case 'I', 'U', 'D' -> {
+        Layout layout = Objects.requireNonNull(known.get(oid(in)));
+        int rows = transaction.add(subxid, layout, in.array(), in.position());
+        if (rows > limits.tableRows()) {
+          shed(transaction, layout.table());
+        }
+        while (otherBytes + transaction.bytes() > limits.heldBytes()) {
+          OpenTransaction largest =
+              Collections.max(open.values(), Comparator.comparingLong(OpenTransaction::bytes));
+          shed(largest, largest.largestTable());
+          otherBytes = heldBytes() - transaction.bytes();
+        }
+      }
+      case 'R' -> {
+        Layout layout = layout(in);
+        known.put(layout.table(), layout);
+      }
+      case 'T' -> {
+        int count = in.getInt();
+        in.get();
+        for (int i = 0; i < count; i++) {
+          transaction.spoil(oid(in));
+        }
+      }
+      case 'M' -> {
+        in.position(in.position() + 1 + Long.BYTES);
+        if (string(in).equals(Commit.HEARTBEAT) && in.getInt() == Long.BYTES) {
+          transaction.mark = in.getLong();
+        }
+      }
+      default -> throw new IllegalStateException("an unknown kind of message: " + (char) kind);
+    }
+  }
+
+  private Commit commit(int xid, ByteBuffer in) {
+    OpenTransaction transaction = finish(xid);
+    layouts.putAll(transaction.layouts);
+    in.get();
+    return transaction.commit(in.getLong(), in.getLong(), in.getLong());
+  }
+
+  private void abort(int xid, int subxid) {
+    OpenTransaction transaction = open.get(xid);
+    if (transaction != null && xid == subxid) {
+      finish(xid);
+    } else if (transaction != null) {
+      transaction.rollBack(subxid);
+    }
+  }
+
+  private OpenTransaction finish(int xid) {
+    OpenTransaction transaction = Objects.requireNonNull(open.remove(xid));
+    current = null;
+    if (!transaction.shed().isEmpty()) {
+      reportShedding();
+    }
+    return transaction;
+  }
+
+  private void shed(OpenTransaction transaction, long table) {
+    transaction.shed(table);
+    reportShedding();
+  }
+
+  private void reportShedding() {
+    onShedding.accept(
+        open.values().stream().flatMap(each -> each.shed().stream()).collect(Collectors.toSet()));
+  }
+
+  private long heldBytes() {
+    return open.values().stream().mapToLong(OpenTransaction::bytes).sum();
+  }
+
+  private static Layout layout(ByteBuffer in) {
+    long table = oid(in);
+    string(in);
+    string(in);
+    boolean isFull = in.get() == 'f';
+    List<Long> types = new ArrayList<>();
+    Set<Integer> identity = new HashSet<>();
+    for (int i = 0, count = in.getShort(); i < count; i++) {
+      if ((in.get() & 1) != 0) {
+        identity.add(i);
+      }
+      string(in);
+      types.add(oid(in));
+      in.getInt();
+    }
+    return new Layout(table, types, isFull ? null : identity);
+  }
+
+  private static long oid(ByteBuffer in) {
+    return Integer.toUnsignedLong(in.getInt());
+  }
+
+  private static String string(ByteBuffer in) {
+    int start = in.position();
+    while (in.get() != 0) {
+      // It ends with a zero.
+    }
+    return new String(in.array(), start, in.position() - start - 1, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,158 @@
+package tidemark.postgres.stream;
+
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyDual;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.sql.catalog.Origin;
+
+/**
+ * One connection to the slot. When its reader falls behind it stops reading, and so does the
+ * server.
+ */
+public final class ChangeStream implements AutoCloseable {
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+  private static final int COMMIT_BYTES = 400;
+  private static final int HEADER_BYTES = 25;
+  private static final long REPORT_NANOS = 250 * Scheduler.MILLIS;
+
+  /** Small blocks, so that a large transaction is noticed early and holds up others briefly. */
+  private static final List<String> SETTINGS =
+      List.of("logical_decoding_work_mem=4MB", "wal_sender_timeout=10000");
+
+  private final Link link;
+  private final int serverProcess;
+  private final CopyDual wire;
+  private final Assembler assembler;
+  private final BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
+  private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
+  private final Thread thread =
+      Thread.ofPlatform().name("postgres-stream").daemon().unstarted(this::run);
+  private volatile long confirmedPosition;
+  private volatile @Nullable SQLException failure;
+
+  private ChangeStream(Link link, String slot, long position, Assembler assembler)
+      throws SQLException {
+    this.link = link;
+    this.assembler = assembler;
+    serverProcess = link.jdbc().unwrap(PGConnection.class).getBackendPID();
+    wire =
+        link.copying()
+            .copyDual(
+                """
+                START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', publication_names '%s', \
+                binary 'true', streaming 'true', messages 'true')\
+                """
+                    .formatted(slot, Origin.formatPosition(position), ServerCatalog.PUBLICATION));
+  }
+
+  /**
+   * Starts with the commit at a position, or wherever the slot stands if that is later.
+   *
+   * @param onShedding is told on the stream's thread which tables are not being followed, because a
+   *     large transaction is changing them
+   */
+  public static ChangeStream open(
+      PostgresUrl url,
+      String name,
+      String slot,
+      long position,
+      StreamLimits limits,
+      Consumer<Set<Long>> onShedding)
+      throws SQLException {
+    Link link = Link.openReplication(url, name, SETTINGS);
+    try {
+      ChangeStream stream =
+          new ChangeStream(link, slot, position, new Assembler(limits, onShedding));
+      stream.thread.start();
+      return stream;
+    } catch (SQLException e) {
+      link.close();
+      throw e;
+    }
+  }
+
+  public int serverProcess() {
+    return serverProcess;
+  }
+
+  /** Null if no commit comes in time. */
+  public @Nullable Commit poll(long nanos) throws SQLException, InterruptedException {
+    Commit commit = commits.poll(nanos, TimeUnit.NANOSECONDS);
+    SQLException failed = failure;
+    if (commit != null) {
+      room.release(weight(commit));
+    } else if (failed != null) {
+      throw failed;
+    }
+    return commit;
+  }
+
+  /** Lets the server forget every commit before this one. Any thread may call it. */
+  public void confirm(Anchor anchor) {
+    confirmedPosition = anchor.position();
+  }
+
+  private void run() {
+    try {
+      long reportedNanos = System.nanoTime();
+      for (byte[] message; (message = wire.readFromCopy()) != null; ) {
+        boolean isAsked = message[0] == 'k' && message[message.length - 1] != 0;
+        if (message[0] == 'w') {
+          take(ByteBuffer.wrap(message).position(HEADER_BYTES));
+        }
+        if (isAsked || System.nanoTime() - reportedNanos > REPORT_NANOS) {
+          report();
+          reportedNanos = System.nanoTime();
+        }
+      }
+      failure = new SQLException("PostgreSQL ended the stream");
+    } catch (SQLException e) {
+      failure = e;
+    } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+      failure = new SQLException("the stream failed: " + e, e);
+    } finally {
+      link.close();
+    }
+  }
+
+  private void take(ByteBuffer message) throws InterruptedException {
+    Commit commit = assembler.accept(message);
+    if (commit != null) {
+      room.acquire(weight(commit));
+      commits.add(commit);
+    }
+  }
+
+  private static int weight(Commit commit) {
+    return (int) Math.min(COMMIT_BYTES + commit.bytes(), MAX_QUEUED_BYTES);
+  }
+
+  /** What has been written, flushed and applied; then no time, and no request for a reply. */
+  private void report() throws SQLException {
+    long position = confirmedPosition;
+    ByteWriter status = new ByteWriter().int8('r').int64(position).int64(position).int64(position);
+    status.int64(0).bool(false);
+    wire.writeToCopy(status.array(), 0, status.size());
+    wire.flushCopy();
+  }
+
+  @Override
+  public void close() {
+    link.close();
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,178 @@
+package tidemark.postgres.mirror;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import tidemark.core.ByteReader;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.origin.Database;
+import tidemark.results.Fill;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
+import tidemark.store.DiskDatabase;
+import tidemark.store.raft.StoreSettings;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/** Real replicas in this process, which mirror one database. */
+final class Home implements AutoCloseable {
+  private record Running(DiskDatabase store, Mirror mirror, EventLoopScheduler thread) {}
+
+  final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+
+  private final Path root;
+  private final MirrorSettings settings;
+  private final List<StoreSettings.Member> members = new ArrayList<>();
+  private final Map<String, Running> running = new ConcurrentHashMap<>();
+
+  Home(Path root, int size, MirrorSettings settings) throws IOException {
+    this.root = root;
+    this.settings = settings;
+    for (int i = 1; i <= size; i++) {
+      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + free.getLocalPort()));
+      }
+    }
+    for (StoreSettings.Member member : members) {
+      start(member.name());
+    }
+  }
+
+  void start(String name) throws IOException {
+    Metrics metrics =
+        new Metrics() {
+          @Override
+          public LongAdder counter(String metric, String help, String... labels) {
+            return counters.computeIfAbsent(metric, _ -> new LongAdder());
+          }
+
+          @Override
+          public void gauge(String metric, String help, DoubleSupplier value, String... labels) {}
+        };
+    Mirror mirror = new Mirror(settings, metrics);
+    EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
+    StoreSettings store =
+        new StoreSettings(
+            root.resolve(name),
+            name,
+            members,
+            InetAddress.getLoopbackAddress(),
+            null,
+            256 << 20,
+            mirror);
+    running.put(name, new Running(DiskDatabase.open(store, thread, metrics), mirror, thread));
+  }
+
+  void stop(String name) {
+    Running node = running.remove(name);
+    node.store.close();
+    node.thread.close();
+  }
+
+  long count(String metric) {
+    return counters.get("tidemark_" + metric + "_total").sum();
+  }
+
+  String leader() {
+    return running.entrySet().stream()
+        .filter(node -> node.getValue().mirror.status() != null)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseThrow(() -> new SqlException(Database.UNAVAILABLE, "nobody leads"));
+  }
+
+  MirrorStatus status() {
+    return running.get(leader()).mirror.status();
+  }
+
+  /** Asks the leader once. */
+  <T> T ask(BiConsumer<Database, Reply<T>> request) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    Running node = running.get(leader());
+    node.thread.execute(
+        () ->
+            request.accept(
+                node.store.database(), Reply.of(future::complete, future::completeExceptionally)));
+    try {
+      return future.orTimeout(30, TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof SqlException error ? error : e;
+    }
+  }
+
+  /** A timestamp that covers every write so far. */
+  long prove() {
+    return Wait.forValue("a seal", () -> this.<Long>ask(Database::prove));
+  }
+
+  /** Does not wait, and says nothing if there is no proof. */
+  void proveLater(Runnable onProved) {
+    for (Running node : running.values()) {
+      node.thread.execute(
+          () -> node.store.database().prove(Reply.of(_ -> onProved.run(), _ -> {})));
+    }
+  }
+
+  long closedTs() {
+    return ask((database, reply) -> reply.succeed(database.closedTs()));
+  }
+
+  Catalog catalog() {
+    return ask((database, reply) -> reply.succeed(database.catalog()));
+  }
+
+  /**
+   * The rows as {@code 1,a;2,b}, at a timestamp or with 0 the newest; null if it is passed through.
+   */
+  String selectAt(long ts, String sql) {
+    Call call = new Call(new Shape(sql, List.of()), new byte[0], "UTC", 0);
+    try {
+      Fill fill = ask((database, reply) -> database.read(call, ts, reply));
+      List<String> lines = new ArrayList<>();
+      for (ByteReader in = new ByteReader(fill.rows().bytes()); in.remaining() > 0; ) {
+        lines.add(
+            Arrays.stream(Rows.decode(in.bytes()))
+                .map(String::valueOf)
+                .collect(Collectors.joining(",")));
+      }
+      return String.join(";", lines);
+    } catch (SqlException e) {
+      if (e.state().equals("42P01")) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** A strong read, as a site would be answered. */
+  String select(String sql) {
+    prove();
+    return selectAt(0, sql);
+  }
+
+  /** The first strong read that is not passed through. */
+  String awaitServed(String sql) {
+    return Wait.forValue("the mirror to serve " + sql, () -> select(sql));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+  }
+}

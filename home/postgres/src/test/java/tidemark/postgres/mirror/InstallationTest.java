@@ -1,0 +1,95 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.postgres.admin.Installation;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+
+class InstallationTest extends MirrorTest {
+  @Test
+  void removalLeavesNothingBehind() throws Exception {
+    app.run("CREATE TABLE joined (a int NOT NULL UNIQUE)");
+    makeSmallTable();
+    String traces =
+        "SELECT (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_replication_slots),"
+            + " relreplident FROM pg_class WHERE relname = 'joined'";
+    Link link = closing(Link.open(url()));
+    assertEquals(List.of(), Requirements.all(link, url()));
+    assertEquals("0,0,d", app.select(traces));
+    Installation.setUp(link, TableFilter.ALL, _ -> {});
+    assertEquals("joined;t", published());
+    List<String> again = new ArrayList<>();
+    Installation.setUp(link, TableFilter.ALL, again::add);
+    assertEquals(List.of(), again);
+    startHome();
+    assertMirrored("SELECT * FROM t, joined");
+    assertEquals("2,1,i", app.select(traces));
+    home.close();
+    Installation.remove(link, _ -> {});
+    assertEquals("0,0,d", app.select(traces));
+    Installation.remove(link, again::add);
+    assertEquals(List.of(), again);
+  }
+
+  @Test
+  void eachRemedyMendsWhatIsLacking() throws Exception {
+    discardServerAfterwards();
+    administer(
+        "ALTER ROLE app NOREPLICATION", "ALTER DATABASE \"" + database + "\" OWNER TO tidemark");
+    configure("max_slot_wal_keep_size", "-1");
+    List<Lack> lacks = Requirements.all(closing(Link.open(url())), url());
+    assertEquals(3, lacks.size(), lacks.toString());
+    for (Lack lack : lacks) {
+      administer(lack.remedy().split("; ", -1));
+    }
+    Link link = closing(Link.open(url()));
+    Wait.until("nothing to be lacking", () -> Requirements.all(link, url()).isEmpty());
+  }
+
+  @Test
+  void aLockedTableMakesNobodyQueueAndHoldsUpNoOther() throws Exception {
+    app.run(
+        "CREATE TABLE joined (a int NOT NULL UNIQUE)", "CREATE TABLE locked (a int PRIMARY KEY)");
+    Client holder = connect("app");
+    holder.run("BEGIN", "SELECT FROM joined", "LOCK locked IN SHARE UPDATE EXCLUSIVE MODE");
+    serveSmallTable();
+    app.run("SET lock_timeout = 500");
+    for (int i = 0; i < 200; i++) {
+      app.run("INSERT INTO joined VALUES (%1$d); INSERT INTO locked VALUES (%1$d)".formatted(i));
+    }
+    holder.run("COMMIT");
+    assertMirrored("SELECT count(*) FROM joined JOIN locked USING (a)");
+  }
+
+  @Test
+  void rightsAreThoseThatPostgresGives() throws Exception {
+    discardServerAfterwards();
+    makeSmallTable();
+    administer(
+        "CREATE ROLE readers; CREATE ROLE member IN ROLE readers; CREATE ROLE far IN ROLE member",
+        "CREATE ROLE aloof NOINHERIT IN ROLE readers; CREATE ROLE auditor IN ROLE pg_read_all_data");
+    app.run(
+        "GRANT SELECT ON t TO readers",
+        "CREATE TABLE open (id int); GRANT SELECT ON open TO PUBLIC",
+        "CREATE TABLE closed (id int); REVOKE ALL ON closed FROM app",
+        "CREATE TABLE owners (id int); GRANT SELECT ON owners TO pg_database_owner; REVOKE ALL ON owners FROM app");
+    ServerCatalog catalog = CatalogReader.read(closing(Link.open(url())), TableFilter.ALL);
+    for (ServerCatalog.Role role : catalog.roles().values()) {
+      for (ServerCatalog.Relation table : catalog.tables().values()) {
+        assertEquals(
+            app.select(
+                "SELECT has_table_privilege(%d, %d, 'SELECT')".formatted(role.oid(), table.oid())),
+            String.valueOf(catalog.rights(role.oid()).mayRead(table)),
+            role.name() + " on " + table.name());
+      }
+    }
+  }
+}

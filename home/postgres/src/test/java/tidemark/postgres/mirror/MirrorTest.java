@@ -1,0 +1,206 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.testkit.Postgres;
+
+/**
+ * Runs on each version of PostgreSQL that is installed. Each test has a database of its own, whose
+ * owner {@code app} has {@code REPLICATION} and no other privilege, as on a managed service.
+ */
+@ParameterizedClass
+@MethodSource("tidemark.testkit.Postgres#versions")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class MirrorTest {
+  static final String PASSWORD = "p@ss/w%rd";
+
+  @Parameter Path programs;
+
+  Postgres server;
+  String database;
+  Client app;
+  Home home;
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private Path folder;
+  private int databases;
+
+  @BeforeEach
+  void makeDatabase(@TempDir Path temporary) throws Exception {
+    folder = temporary;
+    if (server == null) {
+      server = Postgres.startLogical(programs);
+      administer("CREATE ROLE app LOGIN REPLICATION PASSWORD '" + PASSWORD + "'");
+    }
+    database = "shop " + ++databases;
+    administer("CREATE DATABASE \"" + database + "\" OWNER app");
+    app = connect("app");
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable each : opened.reversed()) {
+      each.close();
+    }
+    opened.clear();
+    if (server != null) {
+      Wait.until(
+          "the slot to be dropped",
+          () -> {
+            administer("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+            return true;
+          });
+    }
+  }
+
+  @AfterParameterizedClassInvocation
+  void stopServer() throws IOException {
+    if (server != null) {
+      server.close();
+      server = null;
+    }
+  }
+
+  /** For a test that changes the whole server. The next one gets another. */
+  void discardServerAfterwards() {
+    opened.addFirst(this::stopServer);
+  }
+
+  <T extends AutoCloseable> T closing(T resource) {
+    opened.add(resource);
+    return resource;
+  }
+
+  Client connect(String user) throws SQLException {
+    return closing(new Client(server.port(), database, user));
+  }
+
+  /** As the superuser. */
+  void administer(String... statements) throws SQLException {
+    try (Client superuser = new Client(server.port(), "postgres", "tidemark")) {
+      superuser.run(statements);
+    }
+  }
+
+  void configure(String setting, String value) throws SQLException {
+    administer("ALTER SYSTEM SET %s = '%s'".formatted(setting, value), "SELECT pg_reload_conf()");
+    Wait.until(
+        setting + " to be in force",
+        () -> {
+          try (Client fresh = new Client(server.port(), "postgres", "tidemark")) {
+            return fresh.select("SHOW " + setting).equals(value);
+          }
+        });
+  }
+
+  PostgresUrl url(Postgres... hosts) {
+    String list =
+        Stream.concat(Stream.of(server), Stream.of(hosts))
+            .map(host -> "127.0.0.1:" + host.port())
+            .collect(Collectors.joining(","));
+    return PostgresUrl.parse(
+        "postgresql://app:p%40ss%2Fw%25rd@" + list + "/" + database.replace(" ", "%20"), _ -> null);
+  }
+
+  void startHome() throws IOException {
+    startHome(1, new MirrorSettings(url(), TableFilter.ALL, StreamLimits.DEFAULT));
+  }
+
+  void startHome(int size, MirrorSettings settings) throws IOException {
+    home = closing(new Home(folder, size, settings));
+  }
+
+  /** A table {@code t} with rows 1 to 3, served. */
+  void serveSmallTable() throws Exception {
+    makeSmallTable();
+    startHome();
+    assertMirrored("SELECT * FROM t ORDER BY id");
+  }
+
+  void makeSmallTable() throws SQLException {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int)",
+        "INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)");
+  }
+
+  /** The very first answer that the mirror gives must be PostgreSQL's. */
+  void assertMirrored(String sql) throws SQLException {
+    assertEquals(app.select(sql), home.awaitServed(sql), sql);
+  }
+
+  /** It must be served now, and have been throughout, under this index. */
+  void assertStillMirrored(int indexId, String sql) throws SQLException {
+    assertEquals(app.select(sql), home.select(sql), sql);
+    assertNotNull(home.catalog().index(indexId), "it was copied again");
+  }
+
+  int indexOf(String table) {
+    return home.catalog().requireTable(table).primaryKey().id();
+  }
+
+  void awaitPassedThrough(String table, String reason) {
+    Wait.until(
+        table + " to be passed through: " + reason,
+        () ->
+            home.status().tables().stream()
+                .anyMatch(
+                    each ->
+                        each.name().equals("public." + table)
+                            && each.state() == MirrorStatus.State.PASSED_THROUGH
+                            && each.detail().contains(reason)));
+    assertNull(home.select("SELECT 1 FROM " + table));
+  }
+
+  void awaitTrouble(String part) {
+    Wait.until(
+        "trouble with " + part, () -> String.valueOf(home.status().trouble()).contains(part));
+  }
+
+  String published() throws SQLException {
+    return app.select(
+        "SELECT tablename FROM pg_publication_tables WHERE pubname = 'tidemark' ORDER BY 1");
+  }
+
+  static CompletableFuture<Void> inBackground(Callable<?> work) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            work.call();
+          } catch (Exception e) {
+            throw new CompletionException(e);
+          }
+        },
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  static CompletableFuture<Void> inBackground(Client client, String... statements) {
+    return inBackground(
+        () -> {
+          client.run(statements);
+          return null;
+        });
+  }
+}

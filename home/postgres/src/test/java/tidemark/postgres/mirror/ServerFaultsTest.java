@@ -1,0 +1,237 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.origin.Database;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.testkit.Postgres;
+
+/** PostgreSQL stops, goes back in time, waits for a standby, or loses the slot. */
+class ServerFaultsTest extends MirrorTest {
+  private static final String ALL = "SELECT * FROM t ORDER BY id";
+
+  @Test
+  void aStopIsNotHeldUpAndNeitherItNorACrashCostsACopy() throws Exception {
+    serveSmallTable();
+    int index = indexOf("t");
+    app.run("UPDATE t SET n = 1");
+    server.stop();
+    assertNoProof();
+    server.resume();
+    app = connect("app");
+    app.run("UPDATE t SET n = n + 1");
+    assertStillMirrored(index, ALL);
+    app.run("UPDATE t SET n = n + 1");
+    server.crash();
+    server.resume();
+    app = connect("app");
+    app.run("UPDATE t SET n = n + 1");
+    assertStillMirrored(index, ALL);
+  }
+
+  @Test
+  void aRestoredDiskIsCaughtAndTimestampsStillRise() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    server.stop();
+    server.saveDisk();
+    server.resume();
+    app = connect("app");
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 20000) g");
+    assertMirrored("SELECT count(*) FROM t");
+    long lostTs = home.prove();
+    server.crash();
+    server.restoreDisk();
+    server.resume();
+    app = connect("app");
+    assertMirrored(ALL);
+    assertTrue(home.prove() > lostTs);
+    app.run("UPDATE t SET n = 0");
+    long token = home.catalog().origin().token(app.position());
+    assertTrue(token > lostTs && home.prove() >= token);
+    assertEquals(app.select(ALL), home.selectAt(token, ALL));
+  }
+
+  @Test
+  void aRestoredDiskWhoseWalHasGrownPastTheOldPlaceIsCaught() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    server.stop();
+    server.saveDisk();
+    server.resume();
+    connect("app").run("DELETE FROM t");
+    assertEquals("", home.select(ALL));
+    home.stop("db-1");
+    server.crash();
+    server.restoreDisk();
+    server.resume();
+    app = connect("app");
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 20000) g");
+    home.start("db-1");
+    assertMirrored("SELECT count(*) FROM t");
+    assertEquals(1, home.count("postgres_restarts"));
+  }
+
+  @Test
+  void aSlotThatIsMadeAgainIsCaught() throws Exception {
+    serveSmallTable();
+    home.stop("db-1");
+    String slot = app.select("SELECT slot_name FROM pg_replication_slots");
+    app.run("UPDATE t SET n = 0");
+    Wait.forValue("the slot", () -> app.select("SELECT pg_drop_replication_slot('" + slot + "')"));
+    app.run("SELECT pg_create_logical_replication_slot('" + slot + "', 'pgoutput')");
+    home.start("db-1");
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void anAbandonedSlotGivesUpItsWalAndIsReplaced() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    home.stop("db-1");
+    configure("max_slot_wal_keep_size", "1MB");
+    Wait.until(
+        "the slot to be lost",
+        () -> {
+          app.run("UPDATE t SET n = n + 1");
+          administer("SELECT pg_switch_wal()", "CHECKPOINT");
+          return app.select("SELECT wal_status FROM pg_replication_slots").equals("lost");
+        });
+    configure("max_slot_wal_keep_size", "1GB");
+    home.start("db-1");
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void aFailoverToALaggingStandbyShowsOnlyWhatThatHas() throws Exception {
+    discardServerAfterwards();
+    makeSmallTable();
+    Postgres standby = closing(server.startStandby());
+    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, StreamLimits.DEFAULT));
+    assertMirrored(ALL);
+    standby.stop();
+    app.run("DELETE FROM t");
+    assertEquals("", home.select(ALL));
+    server.crash();
+    standby.resume();
+    standby.promote();
+    app = closing(new Client(standby.port(), database, "app"));
+    app.run("UPDATE t SET n = 1");
+    assertEquals("1,1;2,1;3,1", home.awaitServed(ALL));
+  }
+
+  @Test
+  void nothingIsSealedWhileASynchronousStandbyIsSilent() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    configure("synchronous_standby_names", "absent");
+    Client superuser = connect("tidemark");
+    String waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    Wait.until("a heartbeat to wait", () -> !superuser.select("SELECT pid " + waiting).isEmpty());
+    CompletableFuture<Void> write = inBackground(connect("app"), "UPDATE t SET n = 0");
+    // A cancelled heartbeat succeeds, with a warning. And any role can send a message like ours.
+    CompletableFuture<Void> forger =
+        inBackground(
+            () -> {
+              while (!write.isDone()) {
+                superuser.run(
+                    "SET synchronous_commit = local",
+                    "SELECT pg_cancel_backend(pid) "
+                        + waiting
+                        + " AND application_name = 'tidemark'",
+                    "SELECT pg_logical_emit_message(true, 'tidemark', int8send(1)), pg_sleep(0.1)");
+              }
+              return null;
+            });
+    assertNoProof();
+    assertEquals("1,10;2,20;3,30", home.selectAt(0, ALL));
+    configure("synchronous_standby_names", "");
+    write.join();
+    forger.join();
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void aStreamedCommitIsNotServedUntilPostgresShowsIt() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    configure("synchronous_standby_names", "standby");
+    serveSmallTable();
+    // Heartbeats wait only for the standby's disk, and this write waits for its paused replay.
+    Client replay = closing(new Client(standby.port(), "postgres", "tidemark"));
+    replay.run("SELECT pg_wal_replay_pause()");
+    Wait.until(
+        "the pause",
+        () -> replay.select("SELECT pg_get_wal_replay_pause_state()").equals("paused"));
+    CompletableFuture<Void> write =
+        inBackground(connect("app"), "SET synchronous_commit = remote_apply", "UPDATE t SET n = 0");
+    Wait.until(
+        "the write to wait",
+        () ->
+            app.select(
+                    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'UPDATE%'")
+                .equals("1"));
+    assertNoProof();
+    assertEquals("1,10;2,20;3,30", home.selectAt(0, ALL));
+    replay.run("SELECT pg_wal_replay_resume()");
+    write.join();
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void standsAsideRatherThanBecomeASynchronousStandby() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    closing(server.startStandby());
+    configure("synchronous_standby_names", "*");
+    app.run("UPDATE t SET n = 0");
+    awaitTrouble("synchronous_standby_names");
+    Wait.until(
+        "the slot to go", () -> app.select("SELECT slot_name FROM pg_replication_slots").isEmpty());
+    assertNull(home.select(ALL));
+    configure("synchronous_standby_names", "standby");
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void sitesCanJoinWhileTheSlotWaitsForAnOpenWrite() throws Exception {
+    makeSmallTable();
+    Client open = connect("app");
+    open.run("BEGIN", "UPDATE t SET n = 0");
+    startHome();
+    awaitTrouble("making the slot");
+    assertNull(home.select(ALL));
+    assertEquals(database, home.catalog().origin().database());
+    open.run("COMMIT");
+    assertMirrored(ALL);
+  }
+
+  @Test
+  void aSecondClusterLeavesTheSlotAlone(@TempDir Path elsewhere) throws Exception {
+    serveSmallTable();
+    int index = indexOf("t");
+    Home second =
+        closing(
+            new Home(
+                elsewhere, 1, new MirrorSettings(url(), TableFilter.ALL, StreamLimits.DEFAULT)));
+    Wait.until(
+        "it to say why", () -> second.status().trouble().contains("only one Tidemark cluster"));
+    app.run("UPDATE t SET n = 0");
+    assertStillMirrored(index, ALL);
+  }
+
+  private void assertNoProof() {
+    SqlException refusal = assertThrows(SqlException.class, () -> home.<Long>ask(Database::prove));
+    assertEquals(SqlState.READ_REFUSED, refusal.state());
+  }
+}

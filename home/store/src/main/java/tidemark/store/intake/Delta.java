@@ -1,0 +1,65 @@
+package tidemark.store.intake;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Layer;
+
+/** The last state of some rows of one table. It must not change once an {@link Intake} has it. */
+public final class Delta {
+  private static final int BYTES_PER_ENTRY = 110;
+
+  private final Table table;
+  private final Map<RowKey, byte[]> rows = new LinkedHashMap<>();
+  private long bytes;
+
+  public Delta(Table table) {
+    this.table = table;
+  }
+
+  /** A null row is a deletion. */
+  public void put(RowKey key, byte @Nullable [] row) {
+    byte[] stored = row == null ? Layer.DELETED : row;
+    byte[] replaced = rows.put(key, stored);
+    bytes += stored.length;
+    bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
+  }
+
+  /** Says nothing of the key any more. */
+  public void forget(RowKey key) {
+    rows.remove(key);
+  }
+
+  /** Null if the row is deleted, or is not here. */
+  public byte @Nullable [] row(RowKey key) {
+    byte[] row = rows.get(key);
+    return row == null || Layer.isDeleted(row) ? null : row;
+  }
+
+  public boolean covers(RowKey key) {
+    return rows.containsKey(key);
+  }
+
+  public int size() {
+    return rows.size();
+  }
+
+  /** About the memory that it takes. */
+  public long bytes() {
+    return bytes;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  int primaryIndexId() {
+    return table.primaryKey().id();
+  }
+
+  public Set<RowKey> keys() {
+    return rows.keySet();
+  }
+}

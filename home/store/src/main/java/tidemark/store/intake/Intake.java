@@ -1,0 +1,393 @@
+package tidemark.store.intake;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.log.Frame;
+import tidemark.log.LogRecord;
+import tidemark.log.SchemaChange;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Chunk;
+import tidemark.store.rows.Cursor;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.Run;
+import tidemark.store.rows.Storage;
+import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.StoreErrors;
+import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.View;
+import tidemark.store.state.LogEntry;
+import tidemark.store.state.LogEntry.Batch;
+import tidemark.store.state.LogEntry.Mirrored;
+import tidemark.store.state.Meta;
+import tidemark.store.state.ReplicatedLog;
+
+/**
+ * The door by which an {@link Upstream}'s rows enter the store, for one tenure. Any thread may use
+ * it, but only one may seal. Once the tenure is over every method throws 57P03.
+ *
+ * <p>Its head is the state after all that it has been given, durable or not. A table is copied into
+ * indexes that no catalog names yet, so copied rows need no log records, and their batches close no
+ * new timestamp.
+ */
+public final class Intake {
+  private static final int MAX_IN_FLIGHT = 16;
+  private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
+
+  /** Copies leave room, since each seal waits for the batches ahead of it. */
+  private static final int MAX_COPIES_IN_FLIGHT = 3;
+
+  private static final int STAGED_CHUNKS_PER_BATCH = 4;
+  private static final byte[] NONE = {};
+
+  private record Sent(List<Delta> deltas, int bytes, long nanos, LongConsumer onApplied) {}
+
+  private final long tenure;
+  private final Environment environment;
+  private final StoreLimits limits;
+  private final Consumer<byte[]> log;
+  private final ReplicatedLog replicas;
+  private final Storage storage;
+  private final UUID history;
+
+  // All guarded by this.
+  private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
+  private final Set<Integer> storedIndexes;
+  private View view;
+  private Catalog catalog;
+  private byte[] position;
+  private byte[] sources;
+  private long closedTs;
+  private long lastRunId;
+  private int nextIndexId;
+  private long bytesInFlight;
+  private boolean isOver;
+
+  public Intake(
+      long tenure,
+      View start,
+      Environment environment,
+      StoreLimits limits,
+      Consumer<byte[]> log,
+      ReplicatedLog replicas,
+      Storage storage) {
+    this.tenure = tenure;
+    this.environment = environment;
+    this.limits = limits;
+    this.log = log;
+    this.replicas = replicas;
+    this.storage = storage;
+    history = Objects.requireNonNull(start.history()).id();
+    view = start.retain();
+    catalog = start.plans().catalog();
+    position = Meta.upstreamPosition(start.stored());
+    sources = Meta.upstreamSources(start.stored());
+    closedTs = start.closedTs();
+    lastRunId = start.progress().lastRunId();
+    storedIndexes = indexesIn(start);
+    nextIndexId =
+        storedIndexes.stream().reduce(catalog.nextId(), (next, id) -> Math.max(next, id + 1));
+  }
+
+  /** An earlier tenure may have left copies unfinished. */
+  private static Set<Integer> indexesIn(View view) {
+    Set<Integer> ids = new TreeSet<>();
+    for (Layer layer : view.layers()) {
+      for (int id = 0; ; id++) {
+        try (Cursor rows = layer.scan(StorageKeys.startOf(id), StorageKeys.LAST, false)) {
+          if (rows == null || !rows.next()) {
+            break;
+          }
+          id = StorageKeys.indexId(rows.key());
+          ids.add(id);
+        }
+      }
+    }
+    return ids;
+  }
+
+  /** The same on every replica of this store, and on no other. */
+  public UUID history() {
+    return history;
+  }
+
+  public synchronized long closedTs() {
+    return closedTs;
+  }
+
+  public synchronized Catalog catalog() {
+    return catalog;
+  }
+
+  /** That of the last seal; no bytes if there has been none. */
+  public synchronized byte[] position() {
+    return position;
+  }
+
+  /** Those that came with the catalog; no bytes if none has. */
+  public synchronized byte[] sources() {
+    return sources;
+  }
+
+  /** A number that no catalog has named, and under which nothing is stored. */
+  public synchronized int newIndexId() {
+    return nextIndexId++;
+  }
+
+  /** A row at the head, or null. */
+  public byte @Nullable [] row(Table table, RowKey key) {
+    try (Head head = new Head()) {
+      return head.row(table.primaryKey().id(), key);
+    }
+  }
+
+  /** Blocks until copied rows would hold up neither the seals nor the replicas. */
+  public void awaitRoomToCopy() throws InterruptedException {
+    storage.awaitRoom();
+    while (replicas.isBacklogged()) {
+      checkOpen();
+      Thread.sleep(10);
+    }
+    awaitFewerThan(MAX_COPIES_IN_FLIGHT);
+  }
+
+  /** Stores rows of a table that is not in the catalog. Each must be new, or equal to the old. */
+  public void copy(Delta rows) {
+    byte[] writes = IntakeWrites.ofCopied(rows);
+    synchronized (this) {
+      noteStored(rows);
+      send(unsealed(List.of(), writes), List.of(rows), _ -> {});
+    }
+  }
+
+  /**
+   * Gives the head's timestamp once a new batch is durable, which shows that this replica leads.
+   */
+  public synchronized void confirm(LongConsumer onApplied) {
+    send(unsealed(List.of(), NONE), List.of(), onApplied);
+  }
+
+  /** Moves the head on. It blocks while too much is on its way, but not until this is durable. */
+  public void seal(Seal seal, LongConsumer onApplied) throws InterruptedException {
+    long commitTs = closedTs() + 1;
+    if (seal.closedTs() < commitTs) {
+      throw new IllegalArgumentException("a seal must close a later timestamp");
+    }
+    Seal.Schema schema = seal.schema();
+    Catalog before = catalog();
+    Catalog after = schema == null ? before : schema.catalog().withVersion(commitTs);
+    IntakeWrites writes = new IntakeWrites(commitTs);
+
+    try (Head head = new Head()) {
+      for (Delta delta : seal.deltas()) {
+        int id = delta.primaryIndexId();
+        boolean isLogged = before.tableOfIndex(id) != null && after.tableOfIndex(id) != null;
+        writes.add(delta, key -> head.row(id, key), isLogged);
+      }
+    }
+    List<Long> runIds =
+        writes.needsStaging() ? List.of(stage(writes.freeze(limits.chunkBytes()))) : List.of();
+    byte[] inline = runIds.isEmpty() ? writes.inline() : NONE;
+    byte[] encodedCatalog = schema == null ? NONE : after.encode();
+    List<LogRecord> records = writes.records();
+    if (schema != null) {
+      records.addFirst(new SchemaChange(commitTs, encodedCatalog));
+    }
+    Frame frame = Frame.of(commitTs - 1, seal.closedTs(), records);
+    awaitFewerThan(MAX_IN_FLIGHT);
+    synchronized (this) {
+      seal.deltas().forEach(this::noteStored);
+      Mirrored mirrored =
+          new Mirrored(
+              environment.wallMicros().getAsLong(),
+              takeUnwanted(seal.keptIndexes()),
+              seal.position(),
+              schema == null ? NONE : schema.sources());
+      send(
+          new Batch(
+              tenure,
+              frame,
+              seal.commits(),
+              records.isEmpty() ? 0 : commitTs,
+              schema != null || writes.isBulk(),
+              encodedCatalog,
+              List.of(),
+              runIds,
+              List.of(),
+              inline,
+              List.of(),
+              NONE,
+              mirrored),
+          seal.deltas(),
+          onApplied);
+      closedTs = seal.closedTs();
+      catalog = after;
+      position = seal.position();
+      sources = schema == null ? sources : schema.sources();
+    }
+  }
+
+  private long stage(Run run) throws InterruptedException {
+    long runId = ++lastRunId;
+
+    List<Chunk> chunks = run.chunks();
+    for (int next = 0; next < chunks.size(); ) {
+      List<LogEntry.Staged> pieces = new ArrayList<>();
+      for (int bytes = 0;
+          next < chunks.size() && bytes < STAGED_CHUNKS_PER_BATCH * limits.chunkBytes();
+          next++) {
+        pieces.add(new LogEntry.Staged(runId, chunks.get(next).bytes()));
+        bytes += chunks.get(next).bytes().length;
+      }
+      synchronized (this) {
+        awaitFewerThan(MAX_IN_FLIGHT);
+        send(unsealed(pieces, NONE), List.of(), _ -> {});
+      }
+    }
+    return runId;
+  }
+
+  private void noteStored(Delta delta) {
+    delta.table().indexes().forEach(index -> storedIndexes.add(index.id()));
+  }
+
+  private List<Integer> takeUnwanted(@Nullable Set<Integer> kept) {
+    List<Integer> unwanted =
+        kept == null ? List.of() : storedIndexes.stream().filter(id -> !kept.contains(id)).toList();
+    unwanted.forEach(storedIndexes::remove);
+    return unwanted;
+  }
+
+  private Batch unsealed(List<LogEntry.Staged> pieces, byte[] writes) {
+    return new Batch(
+        tenure,
+        Frame.of(closedTs, closedTs, List.of()),
+        0,
+        0,
+        false,
+        NONE,
+        pieces,
+        List.of(),
+        List.of(),
+        writes,
+        List.of(),
+        NONE,
+        new Mirrored(environment.wallMicros().getAsLong(), List.of(), NONE, NONE));
+  }
+
+  private synchronized void send(Batch batch, List<Delta> deltas, LongConsumer onApplied) {
+    checkOpen();
+    byte[] entry = batch.encode();
+    inFlight.add(new Sent(deltas, entry.length, environment.nanos().getAsLong(), onApplied));
+    bytesInFlight += entry.length;
+    environment.sequencer().execute(() -> log.accept(entry));
+  }
+
+  private synchronized void awaitFewerThan(int batches) throws InterruptedException {
+    while (!isOver && (inFlight.size() >= batches || bytesInFlight >= MAX_BYTES_IN_FLIGHT)) {
+      wait();
+    }
+    checkOpen();
+  }
+
+  private synchronized void checkOpen() {
+    if (isOver) {
+      throw StoreErrors.notLeading();
+    }
+  }
+
+  /** Starts the upstream's follower. */
+  public Leadership lead(Upstream upstream) {
+    Upstream.Follower follower = upstream.follow(this);
+    return new Leadership() {
+      @Override
+      public void prove(Reply<Long> reply) {
+        follower.prove(reply);
+      }
+
+      @Override
+      public void onApplied(View newest) {
+        retireOldest(newest).onApplied.accept(newest.closedTs());
+      }
+
+      @Override
+      public long stalledNanos(long nowNanos) {
+        synchronized (Intake.this) {
+          return inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().nanos;
+        }
+      }
+
+      @Override
+      public void onTick(long nowNanos) {
+        follower.onTick(nowNanos);
+      }
+
+      @Override
+      public void end(SqlException why) {
+        close();
+        follower.stop(why);
+      }
+    };
+  }
+
+  private synchronized Sent retireOldest(View newest) {
+    Sent done = inFlight.remove();
+    bytesInFlight -= done.bytes;
+    view.release();
+    view = newest.retain();
+    notifyAll();
+    return done;
+  }
+
+  private synchronized void close() {
+    isOver = true;
+    view.release();
+    notifyAll();
+  }
+
+  /** The rows at the head as it is now. Any thread may read them. */
+  private final class Head implements AutoCloseable {
+    private final List<Delta> newestFirst = new ArrayList<>();
+    private final View durable;
+
+    Head() {
+      synchronized (Intake.this) {
+        checkOpen();
+        inFlight.reversed().forEach(sent -> newestFirst.addAll(sent.deltas));
+        durable = view.retain();
+      }
+    }
+
+    byte @Nullable [] row(int primaryIndexId, RowKey key) {
+      for (Delta delta : newestFirst) {
+        if (delta.primaryIndexId() == primaryIndexId && delta.covers(key)) {
+          return delta.row(key);
+        }
+      }
+      byte[] stored = StorageKeys.of(primaryIndexId, key.bytes());
+      for (Layer layer : durable.layers()) {
+        byte[] row = layer.get(stored);
+        if (row != null) {
+          return Layer.isDeleted(row) ? null : row;
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void close() {
+      durable.release();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package tidemark.store.intake;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.log.BulkChange;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.log.RowChange.IndexKeys;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Chunk;
+import tidemark.store.rows.CoveringRanges;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.Packer;
+import tidemark.store.rows.Run;
+import tidemark.store.rows.StorageKeys;
+
+/** What deltas mean for storage and for the log. */
+final class IntakeWrites {
+  /** Beyond this much in one batch, further tables are logged in outline. */
+  private static final int MAX_LISTED_BYTES = 8 << 20;
+
+  private static final int MAX_INLINE_BYTES = 4 << 20;
+  private static final int PARALLEL_ROWS = 2_000;
+
+  private record Write(byte[] key, byte[] row) {}
+
+  private record Outline(Table table, long changedColumns, List<Integer> reordered) {}
+
+  private final long commitTs;
+  private final List<Write> writes = new ArrayList<>();
+  private final List<LogRecord> records = new ArrayList<>();
+  private final List<Outline> outlines = new ArrayList<>();
+  private long writtenBytes;
+  private long listedBytes;
+
+  IntakeWrites(long commitTs) {
+    this.commitTs = commitTs;
+  }
+
+  /** A {@link Chunk} of rows that replace nothing but themselves. */
+  static byte[] ofCopied(Delta delta) {
+    Table table = delta.table();
+    List<Index> indexes = table.indexes();
+    ByteWriter out = new ByteWriter((int) delta.bytes());
+    for (RowKey key : delta.keys()) {
+      byte[] row = Objects.requireNonNull(delta.row(key));
+      List<byte[]> keys = keys(table, key, row);
+      for (int i = 0; i < indexes.size(); i++) {
+        Chunk.append(out, StorageKeys.of(indexes.get(i).id(), keys.get(i)), row);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /** Any thread may be asked for the old rows. */
+  void add(Delta delta, Function<RowKey, byte @Nullable []> oldRows, boolean isLogged) {
+    List<RowKey> keys = List.copyOf(delta.keys());
+    List<RowChange> changes =
+        (keys.size() < PARALLEL_ROWS ? keys.stream() : keys.parallelStream())
+            .map(key -> change(delta.table(), key, oldRows.apply(key), delta.row(key)))
+            .filter(Objects::nonNull)
+            .toList();
+    long bytes = 0;
+    for (RowChange change : changes) {
+      bytes += length(change.oldRow()) + length(change.newRow());
+      for (IndexKeys moved : change.keys()) {
+        bytes += 8 + length(moved.newKey());
+        write(moved, change.newRow());
+      }
+    }
+    if (isLogged && listedBytes + bytes <= MAX_LISTED_BYTES) {
+      listedBytes += bytes;
+      records.addAll(changes);
+    } else if (isLogged && !changes.isEmpty()) {
+      outlines.add(outline(delta.table(), changes));
+    }
+  }
+
+  boolean isBulk() {
+    return !outlines.isEmpty();
+  }
+
+  /** Whether the rows are too many to ride with their seal. */
+  boolean needsStaging() {
+    return isBulk() || writtenBytes > MAX_INLINE_BYTES;
+  }
+
+  byte[] inline() {
+    ByteWriter out = new ByteWriter((int) writtenBytes + 4 * writes.size());
+    writes.forEach(write -> Chunk.append(out, write.key, write.row));
+    return out.toBytes();
+  }
+
+  /** Packs the rows for staging, which completes the records. */
+  Run freeze(int chunkBytes) {
+    Write[] sorted = writes.toArray(Write[]::new);
+    Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
+    Packer packer = new Packer(chunkBytes);
+    for (Write write : sorted) {
+      packer.add(write.key, write.row);
+    }
+    Run run = packer.finish();
+    for (Outline outline : outlines) {
+      List<KeyRange> ranges = new ArrayList<>();
+      for (Index index : outline.table.indexes()) {
+        CoveringRanges covering = new CoveringRanges(index.id());
+        covering.cover(run.asOf(0));
+        covering.addTo(ranges);
+      }
+      records.add(
+          new BulkChange(commitTs, outline.changedColumns, ranges, outline.reordered, null));
+    }
+    return run;
+  }
+
+  List<LogRecord> records() {
+    return records;
+  }
+
+  private @Nullable RowChange change(
+      Table table, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+    if (Arrays.equals(oldRow, newRow)) {
+      return null;
+    }
+    List<byte[]> oldKeys = oldRow == null ? null : keys(table, key, oldRow);
+    List<byte[]> newKeys = newRow == null ? null : keys(table, key, newRow);
+    List<IndexKeys> moves = new ArrayList<>(table.indexes().size());
+    for (int i = 0; i < table.indexes().size(); i++) {
+      moves.add(
+          new IndexKeys(
+              table.indexes().get(i).id(),
+              oldKeys == null ? null : oldKeys.get(i),
+              newKeys == null ? null : newKeys.get(i)));
+    }
+    long columns = table.changedColumns(oldRow, newRow);
+    return new RowChange(commitTs, Keys.partition(key.bytes()), columns, moves, oldRow, newRow);
+  }
+
+  private static List<byte[]> keys(Table table, RowKey key, byte[] row) {
+    return table.indexes().size() == 1 ? List.of(key.bytes()) : table.keys(row);
+  }
+
+  private void write(IndexKeys moved, byte @Nullable [] newRow) {
+    if (moved.oldKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
+      write(StorageKeys.of(moved.indexId(), moved.oldKey()), Layer.DELETED);
+    }
+    if (moved.newKey() != null) {
+      write(StorageKeys.of(moved.indexId(), moved.newKey()), Objects.requireNonNull(newRow));
+    }
+  }
+
+  private void write(byte[] key, byte[] row) {
+    writes.add(new Write(key, row));
+    writtenBytes += key.length + row.length;
+  }
+
+  private static Outline outline(Table table, List<RowChange> changes) {
+    long columns = 0;
+    Set<Integer> reordered = new TreeSet<>();
+    for (RowChange change : changes) {
+      columns |= change.changedColumns();
+      for (IndexKeys moved : change.keys()) {
+        if (moved.newKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
+          reordered.add(moved.indexId());
+        }
+      }
+    }
+    return new Outline(table, columns, List.copyOf(reordered));
+  }
+
+  private static int length(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
+}

@@ -1,0 +1,105 @@
+package tidemark.cli;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tidemark.postgres.admin.Installation;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/** Checks a PostgreSQL database, prepares it for Tidemark, and undoes that. */
+@Command(
+    synopsisSubcommandLabel = "COMMAND",
+    description = {
+      "Prepare a PostgreSQL database for Tidemark to run in front of it.",
+      "URL is libpq's: postgresql://user@host:port/database?sslmode=require. The password may be in"
+          + " it, in PGPASSWORD or in ~/.pgpass."
+    })
+public final class PostgresCommand {
+  @Command(
+      description = {
+        "Say what the server and the role lack, and which tables the sites will serve.",
+        "Changes nothing. Exits with 0 only if `setup` would work."
+      })
+  int check(@Parameters(paramLabel = "URL") String text, @Mixin TableOptions tables)
+      throws SQLException {
+    PostgresUrl url = PostgresUrl.parse(text);
+    try (Link link = connect(url)) {
+      System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
+      List<Lack> lacks = Requirements.all(link, url);
+      if (Requirements.isSupportedVersion(link)) {
+        Verdict.on(CatalogReader.read(link, tables.filter())).stream()
+            .map(PostgresCommand::describe)
+            .sorted()
+            .forEach(System.out::println);
+      }
+      System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));
+      return lacks.isEmpty() ? 0 : 1;
+    }
+  }
+
+  @Command(
+      description = {
+        "Make the publication through which Tidemark follows the tables. Safe to run again.",
+        "A running home makes the replication slot, and keeps the publication up to date."
+      })
+  void setup(@Parameters(paramLabel = "URL") String text, @Mixin TableOptions tables)
+      throws SQLException {
+    setUp(PostgresUrl.parse(text), tables.filter());
+  }
+
+  @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")
+  void remove(@Parameters(paramLabel = "URL") String text)
+      throws SQLException, InterruptedException {
+    PostgresUrl url = PostgresUrl.parse(text);
+    try (Link link = connect(url)) {
+      Installation.remove(link, System.out::println);
+      System.out.printf("Nothing of Tidemark's is left in %s%n", url);
+    }
+  }
+
+  public static void setUp(PostgresUrl url, TableFilter filter) throws SQLException {
+    try (Link link = connect(url)) {
+      List<Lack> lacks = Requirements.all(link, url);
+      if (!lacks.isEmpty()) {
+        throw new UserError("cannot run in front of %s yet.%n%s", url, describe(lacks));
+      }
+      Installation.setUp(link, filter, System.out::println);
+      System.out.printf("%s is set up for Tidemark%n", url);
+    }
+  }
+
+  private static Link connect(PostgresUrl url) {
+    try {
+      return Link.open(url);
+    } catch (SQLException e) {
+      throw new UserError("cannot connect to %s: %s", url, Link.describe(e));
+    }
+  }
+
+  private static String describe(List<Lack> lacks) {
+    return lacks.stream()
+        .map(lack -> "lacking: %s%n  to mend it: %s".formatted(lack.what(), lack.remedy()))
+        .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  private static String describe(Verdict verdict) {
+    return verdict.table().name()
+        + switch (verdict) {
+          case Verdict.PassedThrough passed -> ": passed through, as " + passed.reason();
+          case Followable table
+              when table.leaves().stream().anyMatch(leaf -> leaf.wantedIdentity() != null) ->
+              ": served in the sites, once `setup` has made its unique index its replica identity";
+          case Followable _ -> ": served in the sites";
+        };
+  }
+}
