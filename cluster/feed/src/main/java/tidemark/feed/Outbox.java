@@ -37,7 +37,7 @@ final class Outbox {
   }
 
   void sendReliably(Peer to, byte[] message) {
-    Lane lane = message.length <= MAX_URGENT_BYTES ? Lane.REQUEST : Lane.BULK;
+    Lane lane = message.length <= MAX_URGENT_BYTES ? Lane.REQUEST : Lane.AWAITED;
     network.send(to, Service.FEED, lane, message);
   }
 }

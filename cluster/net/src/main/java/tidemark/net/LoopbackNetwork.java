@@ -36,4 +36,14 @@ public final class LoopbackNetwork implements Network {
       network.send(to, service, lane, message);
     }
   }
+
+  @Override
+  public boolean isQueued(byte[] message) {
+    return network.isQueued(message);
+  }
+
+  @Override
+  public boolean isFull(String site) {
+    return network.isFull(site);
+  }
 }

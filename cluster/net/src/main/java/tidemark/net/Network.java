@@ -33,6 +33,8 @@ public interface Network {
     LIVE,
     /** Retransmitted, and never held up by another message's lost packet. */
     REQUEST,
+    /** For what is large but waited for: retransmitted, paced, and sent ahead of bulk. */
+    AWAITED,
     /** Retransmitted, and sent when the other lanes leave room. */
     BULK
   }
@@ -55,4 +57,14 @@ public interface Network {
    * message if too much is queued for the peer. The array must not change afterwards.
    */
   void send(Peer to, Service service, Lane lane, byte[] message);
+
+  /** Whether a message, sent once to another site, still waits at this end for room on the link. */
+  default boolean isQueued(byte[] message) {
+    return false;
+  }
+
+  /** Whether the link to another site has had more to carry than it can in the last seconds. */
+  default boolean isFull(String site) {
+    return false;
+  }
 }

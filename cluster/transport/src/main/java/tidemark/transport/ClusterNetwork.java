@@ -22,6 +22,7 @@ import tidemark.transport.loop.Sockets;
 import tidemark.transport.quic.QuicEndpoint;
 import tidemark.transport.tcp.TcpConnection;
 import tidemark.transport.tls.Credentials;
+import tidemark.transport.wire.Backoff;
 import tidemark.transport.wire.Complaints;
 import tidemark.transport.wire.Connection;
 import tidemark.transport.wire.Envelope;
@@ -36,7 +37,12 @@ import tidemark.transport.wire.Traffic.Drop;
 public final class ClusterNetwork implements Network, AutoCloseable {
 
   /** Keeps a receiver that resends on every failure from spinning. */
-  private static final long REDIAL_DELAY_NANOS = 10 * Scheduler.MILLIS;
+  private static final Backoff REDIAL = new Backoff(10 * Scheduler.MILLIS, 200 * Scheduler.MILLIS);
+
+  /** Failures that are closer together than this belong to one outage. */
+  private static final long OUTAGE_GAP_NANOS = Scheduler.SECONDS;
+
+  private record Outage(long sinceNanos, long lastFailureNanos) {}
 
   private static final long KEEP_CONNECTED_PERIOD_NANOS = 250 * Scheduler.MILLIS;
 
@@ -52,7 +58,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Peer> keptConnected = new HashMap<>();
-  private final Set<String> justFailed = new HashSet<>();
+  private final Map<String, Outage> outages = new HashMap<>();
   private final Set<String> hintsDue = new HashSet<>();
   private Cut cut = Cut.NONE;
   private volatile boolean acceptsFarSites;
@@ -140,6 +146,16 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean isQueued(byte[] message) {
+    return farSites.isQueued(message);
+  }
+
+  @Override
+  public boolean isFull(String site) {
+    return farSites.isFull(site);
+  }
+
   /** Stops listening and tells other sites. Connections in the site end with the scheduler. */
   @Override
   public void close() {
@@ -159,8 +175,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
     Peer target = keptConnected.getOrDefault(peer.name(), peer);
     if (isInSite(target)) {
-      long delayNanos = justFailed.contains(target.name()) ? REDIAL_DELAY_NANOS : 0;
-      connection = TcpConnection.dial(node, target, delayNanos);
+      connection = TcpConnection.dial(node, target, redialDelayNanos(target.name()));
     } else if (!acceptsFarSites) {
       connection = farSites.dial(target);
     } else {
@@ -168,6 +183,23 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
     connections.put(target.name(), connection);
     return connection;
+  }
+
+  private long redialDelayNanos(String name) {
+    Outage outage = outages.get(name);
+    if (outage == null) {
+      return 0;
+    }
+    long waitNanos = REDIAL.waitNanos(outage.lastFailureNanos() - outage.sinceNanos());
+    return Math.max(0, outage.lastFailureNanos() + waitNanos - node.scheduler().nowNanos());
+  }
+
+  private void noteFailure(String name) {
+    long nowNanos = node.scheduler().nowNanos();
+    Outage earlier = outages.get(name);
+    Outage outage = new Outage(earlier == null ? nowNanos : earlier.sinceNanos(), nowNanos);
+    outages.put(name, outage);
+    node.scheduler().schedule(OUTAGE_GAP_NANOS, () -> outages.remove(name, outage));
   }
 
   private void connectKeptPeers() {
@@ -242,8 +274,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     public void onClosed(Connection connection) {
       String name = connection.peer().name();
       if (connections.remove(name, connection) && !closed) {
-        justFailed.add(name);
-        node.scheduler().schedule(REDIAL_DELAY_NANOS, () -> justFailed.remove(name));
+        noteFailure(name);
         hintUnreachable(connection.peer());
       }
     }

@@ -45,8 +45,8 @@ public final class HomeServer {
   private static final int MAX_FETCH_RANGES = 1024;
   private static final int MAX_FETCH_BYTES = 4 << 20;
 
-  /** Larger replies go behind other traffic. */
-  private static final int BULK_REPLY_BYTES = 16 << 10;
+  /** Larger replies are paced. */
+  private static final int PACED_REPLY_BYTES = 16 << 10;
 
   private record RequestId(String peer, long id) {}
 
@@ -88,6 +88,7 @@ public final class HomeServer {
   private final SharedLayouts layouts;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
+  private final LeavingReplies leaving;
   private long reassuredAtTs;
 
   /** {@code onAnswered} is told the site of each cache that is sent an answer. */
@@ -106,6 +107,7 @@ public final class HomeServer {
     this.limits = limits;
     this.fills = new SharedFills(database, limits.cacheBytes());
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
+    this.leaving = new LeavingReplies(scheduler, network);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
   }
@@ -118,7 +120,7 @@ public final class HomeServer {
   private void onRequest(Peer from, byte[] message) {
     ByteReader in = new ByteReader(message);
     Exchange exchange = new Exchange(from, in.int64());
-    if (running.containsKey(exchange.id)) {
+    if (running.containsKey(exchange.id) || leaving.has(from, exchange.id.id())) {
       return;
     }
     History history = database.history();
@@ -221,6 +223,7 @@ public final class HomeServer {
       exchange.fail(new SqlException(SqlState.OVERLOADED, "the site is fetching rows too fast"));
       return;
     }
+    exchange.pacedLane = Lane.BULK;
     budget.fetchRanges.take(ranges.size());
     budget.fetched.add(ranges.size());
     database.fetch(
@@ -276,6 +279,7 @@ public final class HomeServer {
     final Peer peer;
     final RequestId id;
     long startedNanos;
+    Lane pacedLane = Lane.AWAITED;
 
     Exchange(Peer peer, long id) {
       this.peer = peer;
@@ -326,9 +330,13 @@ public final class HomeServer {
     }
 
     void send(ByteWriter out) {
-      Lane lane = out.size() > BULK_REPLY_BYTES ? Lane.BULK : Lane.REQUEST;
+      byte[] message = out.toBytes();
+      boolean paced = message.length > PACED_REPLY_BYTES;
       onAnswered.accept(peer.site());
-      network.send(peer, Service.HOME_REPLY, lane, out.toBytes());
+      network.send(peer, Service.HOME_REPLY, paced ? pacedLane : Lane.REQUEST, message);
+      if (paced && !peer.site().equals(network.self().site())) {
+        leaving.add(peer, id.id(), message);
+      }
     }
   }
 }

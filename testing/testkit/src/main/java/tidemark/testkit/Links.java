@@ -109,7 +109,11 @@ public final class Links {
       return;
     }
     long oneWay = delayNanos(from, to);
-    long delay = oneWay + (lane == Lane.BULK && !local ? queueNanos(from, to, message.length) : 0);
+    long delay =
+        oneWay
+            + ((lane == Lane.BULK || lane == Lane.AWAITED) && !local
+                ? queueNanos(from, to, message.length)
+                : 0);
     while (happens(weather.loss())) {
       if (lane == Lane.LIVE && !local) {
         return;

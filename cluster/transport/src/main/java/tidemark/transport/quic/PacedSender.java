@@ -4,30 +4,33 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.quic.DefaultQuicStreamFrame;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicStreamChannel;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
 import tidemark.transport.wire.Envelope;
 
 /**
- * Feeds messages to QUIC a slice at a time, at the pace that the {@link SitePath} allows. Requests
- * go first, each on a stream of its own; then live messages, and then bulk.
+ * Feeds messages to QUIC a slice at a time, at the pace that the {@link SitePath} allows. The log
+ * and what clients wait for share that pace by weight. Bulk gets what they leave.
  */
 final class PacedSender {
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
-  /** Live messages are of no use after a few seconds. */
+  /** Proofs of freshness wait in the same queue, and are of no use much later than this. */
+  private static final long MAX_LIVE_WAIT_NANOS = 300 * Scheduler.MILLIS;
+
   private static final long MAX_QUEUED_LIVE_BYTES = 4 << 20;
 
-  /**
-   * A stream ends with the message that takes it past this. On one endless stream, each repaired
-   * packet would release a round trip's worth of bytes, and reading them would delay the other
-   * lanes.
-   */
-  private static final int STREAM_BYTES = 128 << 10;
+  /** Room for any proof. They are let in however long the queue is, since reads depend on them. */
+  private static final int PROOF_BYTES = 256;
+
+  /** Longer messages have a queue apart, so that shorter ones need not wait for them. */
+  private static final int SHORT_BYTES = 256 << 10;
 
   /**
    * About half of what one QUIC thread can receive. A busier thread is late with the other lanes.
@@ -36,134 +39,134 @@ final class PacedSender {
 
   private static final long NO_STREAM_RETRY_NANOS = 10 * Scheduler.MILLIS;
 
-  /** Messages that wait their turn, and how far the first has got. */
-  private static final class Backlog {
-    final Lane lane;
-    final ArrayDeque<Envelope> messages = new ArrayDeque<>();
-    long bytes;
-    int sentOfFirst;
-    long streamBytes;
-    @Nullable QuicStreamChannel stream;
-
-    Backlog(Lane lane) {
-      this.lane = lane;
-    }
-  }
-
   private final QuicChannel channel;
   private final SitePath path;
   private final PathSampler sampler;
-  private final Backlog requests = new Backlog(Lane.REQUEST);
-  private final Backlog live = new Backlog(Lane.LIVE);
-  private final Backlog bulk = new Backlog(Lane.BULK);
+  private final PacedQueue live;
+  private final PacedQueue catchUp;
+  private final PacedQueue shortAwaited;
+  private final PacedQueue longAwaited;
+  private final PacedQueue bulk;
+  private final Pump urgent;
+  private final Pump patient;
   private long nextSliceNanos = System.nanoTime();
-  private boolean running;
 
-  PacedSender(QuicChannel channel, SitePath path, PathSampler sampler) {
+  PacedSender(QuicChannel channel, SitePath path, PathSampler sampler, Set<byte[]> queuedBodies) {
     this.channel = channel;
     this.path = path;
     this.sampler = sampler;
+    live = new PacedQueue(Lane.LIVE, 8, queuedBodies);
+    catchUp = new PacedQueue(Lane.AWAITED, 8, queuedBodies);
+    shortAwaited = new PacedQueue(Lane.AWAITED, 4, queuedBodies);
+    longAwaited = new PacedQueue(Lane.AWAITED, 1, queuedBodies);
+    bulk = new PacedQueue(Lane.BULK, 1, queuedBodies);
+    urgent = new Pump(List.of(live, catchUp, shortAwaited, longAwaited));
+    patient = new Pump(List.of(bulk));
   }
 
   /** False if the message was dropped because too much is queued. */
   boolean add(Envelope message) {
-    Backlog backlog =
-        switch (message.lane()) {
-          case REQUEST -> requests;
-          case LIVE -> live;
-          case BULK -> bulk;
-        };
-    if (backlog.bytes > (backlog.lane == Lane.LIVE ? MAX_QUEUED_LIVE_BYTES : MAX_QUEUED_BYTES)) {
-      return false;
+    long nowNanos = System.nanoTime();
+    PacedQueue queue = queueFor(message);
+    boolean full =
+        queue.lane == Lane.LIVE
+            ? queue.bytes() > MAX_QUEUED_LIVE_BYTES
+                || (queue.ageNanos(nowNanos) > MAX_LIVE_WAIT_NANOS
+                    && message.body().length > PROOF_BYTES)
+            : queue.bytes() > MAX_QUEUED_BYTES;
+    if (!full) {
+      (queue.lane == Lane.BULK ? patient : urgent).add(queue, message, nowNanos);
     }
-    backlog.messages.add(message);
-    backlog.bytes += message.framedBytes();
-    if (!running) {
-      running = true;
-      after(0, this::reserveSlice);
-    }
-    return true;
+    return !full;
+  }
+
+  private PacedQueue queueFor(Envelope message) {
+    return switch (message.lane()) {
+      case LIVE -> live;
+      case BULK -> bulk;
+      case REQUEST, AWAITED ->
+          message.service() == Service.FEED
+              ? catchUp
+              : message.body().length <= SHORT_BYTES ? shortAwaited : longAwaited;
+    };
   }
 
   boolean holdsLive() {
-    return live.bytes > 0;
+    return live.bytes() > 0;
   }
 
   /** Returns how many messages were dropped. */
   int stop() {
-    int dropped = 0;
-    for (Backlog backlog : List.of(requests, live, bulk)) {
-      dropped += backlog.messages.size();
-      backlog.messages.clear();
-    }
-    return dropped;
+    return urgent.clear() + patient.clear();
   }
 
-  private void reserveSlice() {
-    Backlog backlog = requests.bytes > 0 ? requests : live.bytes > 0 ? live : bulk;
-    if (backlog.messages.isEmpty()) {
-      running = false;
-      return;
-    }
-    sampler.maybeSample();
-    int bytes = (int) Math.min(backlog.bytes, path.sliceBytes());
-    long nowNanos = System.nanoTime();
-    long sliceNanos = bytes * Scheduler.SECONDS / MAX_BYTES_PER_SECOND;
-    long ownWaitNanos = Math.max(nextSliceNanos - nowNanos, -sliceNanos);
-    nextSliceNanos = nowNanos + ownWaitNanos + sliceNanos;
-    long waitNanos = Math.max(ownWaitNanos, path.reserve(nowNanos, bytes, backlog.lane));
-    after(waitNanos, () -> sendSlice(backlog, bytes));
-  }
+  /** Sends from some queues, one slice after another, for as long as any has something. */
+  private final class Pump {
+    private final List<PacedQueue> queues;
+    private long lastServed;
+    private boolean running;
 
-  private void sendSlice(Backlog backlog, int bytes) {
-    if (backlog.messages.isEmpty() || !channel.isActive()) {
-      return;
+    Pump(List<PacedQueue> queues) {
+      this.queues = queues;
     }
-    if (backlog.stream == null) {
-      backlog.stream = QuicSender.openStream(channel);
-    }
-    QuicStreamChannel stream = backlog.stream;
-    if (stream == null) {
-      after(NO_STREAM_RETRY_NANOS, this::reserveSlice);
-      return;
-    }
-    ByteBuf slice = channel.alloc().directBuffer(bytes + Envelope.HEADER_BYTES);
-    boolean endsStream = false;
-    while (!endsStream && slice.readableBytes() < bytes && !backlog.messages.isEmpty()) {
-      endsStream =
-          copyFirst(backlog, slice, bytes)
-              && (backlog.lane == Lane.REQUEST
-                  || backlog.streamBytes + slice.readableBytes() >= STREAM_BYTES);
-    }
-    backlog.bytes -= slice.readableBytes();
-    backlog.streamBytes += slice.readableBytes();
-    if (endsStream) {
-      backlog.streamBytes = 0;
-      backlog.stream = null;
-    }
-    // The write completes once QUIC's window has taken it, so at most one slice waits there.
-    stream
-        .writeAndFlush(new DefaultQuicStreamFrame(slice, endsStream))
-        .addListener(_ -> reserveSlice());
-  }
 
-  /** Fills the slice from the first message, and returns whether that finished the message. */
-  private static boolean copyFirst(Backlog backlog, ByteBuf slice, int sliceBytes) {
-    Envelope message = backlog.messages.getFirst();
-    if (backlog.sentOfFirst == 0) {
-      message.writeHeader(slice);
-      backlog.sentOfFirst = Envelope.HEADER_BYTES;
+    void add(PacedQueue queue, Envelope message, long nowNanos) {
+      // A queue earns nothing by being idle.
+      queue.served = Math.max(queue.served, lastServed);
+      queue.add(message, nowNanos);
+      if (!running) {
+        running = true;
+        after(0, this::reserveSlice);
+      }
     }
-    int left = message.framedBytes() - backlog.sentOfFirst;
-    int count = Math.clamp(sliceBytes - slice.readableBytes(), 0, left);
-    slice.writeBytes(message.body(), backlog.sentOfFirst - Envelope.HEADER_BYTES, count);
-    backlog.sentOfFirst += count;
-    if (count < left) {
-      return false;
+
+    int clear() {
+      return queues.stream().mapToInt(PacedQueue::clear).sum();
     }
-    backlog.messages.removeFirst();
-    backlog.sentOfFirst = 0;
-    return true;
+
+    private @Nullable PacedQueue next() {
+      return queues.stream()
+          .filter(queue -> queue.bytes() > 0)
+          .min(Comparator.comparingLong(queue -> queue.served))
+          .orElse(null);
+    }
+
+    private void reserveSlice() {
+      PacedQueue queue = next();
+      if (queue == null) {
+        running = false;
+        return;
+      }
+      lastServed = queue.served;
+      sampler.maybeSample();
+      int bytes = (int) Math.min(queue.bytes(), path.sliceBytes());
+      long nowNanos = System.nanoTime();
+      long sliceNanos = bytes * Scheduler.SECONDS / MAX_BYTES_PER_SECOND;
+      long ownWaitNanos = Math.max(nextSliceNanos - nowNanos, -sliceNanos);
+      nextSliceNanos = nowNanos + ownWaitNanos + sliceNanos;
+      long waitNanos = Math.max(ownWaitNanos, path.reserve(nowNanos, bytes, queue.lane));
+      after(waitNanos, () -> sendSlice(queue, bytes));
+    }
+
+    private void sendSlice(PacedQueue queue, int bytes) {
+      if (queue.bytes() == 0 || !channel.isActive()) {
+        return;
+      }
+      if (queue.stream == null) {
+        queue.stream = QuicSender.openStream(channel);
+      }
+      QuicStreamChannel stream = queue.stream;
+      if (stream == null) {
+        after(NO_STREAM_RETRY_NANOS, this::reserveSlice);
+        return;
+      }
+      ByteBuf slice = channel.alloc().directBuffer(bytes + Envelope.HEADER_BYTES);
+      boolean endsStream = queue.fill(slice, bytes);
+      // The write completes once QUIC's window has taken it, so at most one slice waits there.
+      stream
+          .writeAndFlush(new DefaultQuicStreamFrame(slice, endsStream))
+          .addListener(_ -> reserveSlice());
+    }
   }
 
   /** Even with no delay, the loop reads its sockets first. */

@@ -9,8 +9,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.transport.loop.Addresses;
+import tidemark.transport.wire.Backoff;
 import tidemark.transport.wire.Connection;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Hello;
@@ -21,15 +23,13 @@ import tidemark.transport.wire.Traffic;
  * Keeps a cache connected to one replica of another site. Runs on the dialling thread.
  *
  * <p>Silence may be a cut, a pause or a restart. So the old session stays while new handshakes
- * start at a steady pace, and whichever answers first is used. No handshake waits out QUIC's
- * back-off.
+ * start, less often as the outage goes on, and whichever answers first is used. No handshake waits
+ * out QUIC's own back-off, which has no useful bound.
  */
 final class QuicDialler implements QuicSession.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(QuicDialler.class);
 
-  private static final int TICKS_BETWEEN_HANDSHAKES = 2;
-  private static final int TICKS_UNTIL_LONG_OUTAGE = 240;
-  private static final int TICKS_BETWEEN_HANDSHAKES_IN_LONG_OUTAGE = 8;
+  private static final Backoff REDIAL = new Backoff(250 * Scheduler.MILLIS, Scheduler.SECONDS);
   private static final int MAX_WAITING_TICKS = 16;
   private static final int MAX_WAITING_BYTES = 16 << 20;
 
@@ -47,6 +47,10 @@ final class QuicDialler implements QuicSession.Owner {
   private Silence silence = new Silence();
   private long ticks;
   private long ticksDown;
+
+  /** How far into the outage the next handshake is due. */
+  private long redialNanos;
+
   private boolean resolving;
 
   /**
@@ -84,6 +88,7 @@ final class QuicDialler implements QuicSession.Owner {
         }
         givenUp = false;
         ticksDown = 0;
+        redialNanos = 0;
         sentSinceTick = false;
         return;
       }
@@ -94,11 +99,9 @@ final class QuicDialler implements QuicSession.Owner {
     }
     sentSinceTick = false;
     dropOverdueMessages();
-    int period =
-        ticksDown < TICKS_UNTIL_LONG_OUTAGE
-            ? TICKS_BETWEEN_HANDSHAKES
-            : TICKS_BETWEEN_HANDSHAKES_IN_LONG_OUTAGE;
-    if (ticksDown++ % period == 0) {
+    long outageNanos = ticksDown++ * Silence.TICK_NANOS;
+    if (outageNanos >= redialNanos) {
+      redialNanos += REDIAL.waitNanos(outageNanos);
       startHandshake();
     }
   }

@@ -63,6 +63,7 @@ public final class QuicEndpoint implements AutoCloseable {
   private final NodeContext node;
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
   private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
+  private final Set<byte[]> queuedBodies = ConcurrentHashMap.newKeySet();
   private final List<QuicDialler> diallers = new ArrayList<>();
   private final EventLoopGroup loops;
   private final EventLoop diallingLoop;
@@ -170,7 +171,7 @@ public final class QuicEndpoint implements AutoCloseable {
   }
 
   private void install(QuicChannel channel, QuicSession.Owner owner) {
-    QuicSession session = new QuicSession(node, channel, owner);
+    QuicSession session = new QuicSession(node, channel, owner, queuedBodies);
     sessions.add(session);
     channel.closeFuture().addListener(_ -> sessions.remove(session));
     channel.pipeline().addLast(session);
@@ -185,6 +186,15 @@ public final class QuicEndpoint implements AutoCloseable {
           node.scheduler().execute(() -> path.publish(site, node.traffic().metrics()));
           return path;
         });
+  }
+
+  public boolean isQueued(byte[] body) {
+    return queuedBodies.contains(body);
+  }
+
+  public boolean isFull(String site) {
+    SitePath path = paths.get(site);
+    return path != null && path.isFull(System.nanoTime());
   }
 
   boolean isClosed() {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.handler.codec.quic.QuicStreamType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -25,7 +26,7 @@ import tidemark.transport.wire.Traffic;
  *   <li>Small requests go as datagrams too, and a little later on a shared stream. That stream is
  *       only a backstop, so a lost packet there holds up no other request.
  *   <li>Larger requests, and those that the link has no room to copy, get a stream each.
- *   <li>Bulk messages and the largest requests are paced.
+ *   <li>Awaited and bulk messages, and the largest requests, are paced.
  * </ul>
  */
 final class QuicSender {
@@ -51,13 +52,13 @@ final class QuicSender {
   /** Written to streams, but not yet taken by QUIC because its window is full. */
   private long blockedBytes;
 
-  QuicSender(QuicChannel channel, SitePath path, Traffic traffic) {
+  QuicSender(QuicChannel channel, SitePath path, Traffic traffic, Set<byte[]> queuedBodies) {
     this.channel = channel;
     this.path = path;
     this.traffic = traffic;
     sampler = new PathSampler(channel, path);
     datagrams = new DatagramSender(channel, path);
-    paced = new PacedSender(channel, path, sampler);
+    paced = new PacedSender(channel, path, sampler, queuedBodies);
     liveAlarm = new Alarm(channel.eventLoop(), this::sendGatheredLive);
     backstopAlarm = new Alarm(channel.eventLoop(), this::writeBackstop);
   }
@@ -81,7 +82,10 @@ final class QuicSender {
     for (Envelope message : messages) {
       Lane lane = message.isMessage() ? message.lane() : Lane.REQUEST;
       int bytes = message.framedBytes();
-      if (lane == Lane.BULK || bytes > MAX_UNPACED_BYTES || (lane == Lane.LIVE && paceLive)) {
+      if (lane == Lane.BULK
+          || lane == Lane.AWAITED
+          || bytes > MAX_UNPACED_BYTES
+          || (lane == Lane.LIVE && paceLive)) {
         sendPaced(message);
       } else if (lane == Lane.LIVE) {
         live.add(message);

@@ -11,6 +11,7 @@ import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
 import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +46,14 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   private final QuicChannel channel;
   private final Owner owner;
   private final Executor thread;
+  private final Set<byte[]> queuedBodies;
   private final ParcelReceiver parcels = new ParcelReceiver(this::onEnvelope);
   private @Nullable QuicSender sender;
   private boolean proven;
   private boolean closed;
 
-  QuicSession(NodeContext node, QuicChannel channel, Owner owner) {
+  QuicSession(NodeContext node, QuicChannel channel, Owner owner, Set<byte[]> queuedBodies) {
+    this.queuedBodies = queuedBodies;
     this.node = node;
     this.channel = channel;
     this.owner = owner;
@@ -72,7 +75,7 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   }
 
   QuicSender startSending(SitePath path) {
-    sender = new QuicSender(channel, path, node.traffic());
+    sender = new QuicSender(channel, path, node.traffic(), queuedBodies);
     return sender;
   }
 

@@ -28,6 +28,9 @@ public final class SitePath {
 
   private static final long PROOF_MEMORY_NANOS = 120 * Scheduler.SECONDS;
 
+  /** Longer than it takes to grow back into a queue after a cut. */
+  private static final long FULL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
+
   private static final double MIN_BULK_RATE = 128 << 10;
   private static final double FIRST_BULK_RATE = 8 << 20;
   private static final double MAX_BULK_RATE = 256 << 20;
@@ -62,6 +65,8 @@ public final class SitePath {
   private double capacity = Double.POSITIVE_INFINITY;
   private double probingGrowth = MIN_GROWTH;
   private long nextSliceNanos;
+  private long nextUrgentNanos;
+  private long fullUntilNanos;
   private long lastCutNanos;
   private long provenUntilNanos;
   private long previousQueueNanos;
@@ -74,6 +79,8 @@ public final class SitePath {
   SitePath(long nowNanos) {
     meter = new PathMeter(nowNanos);
     nextSliceNanos = nowNanos;
+    nextUrgentNanos = nowNanos;
+    fullUntilNanos = nowNanos;
     lastCutNanos = nowNanos;
     provenUntilNanos = nowNanos;
   }
@@ -83,10 +90,18 @@ public final class SitePath {
     return Math.clamp((long) bulkRate / 1000, Shard.MAX_PAYLOAD_BYTES, MAX_SLICE_BYTES);
   }
 
-  /** Books the next turn on the link for a slice, and returns how long to wait for it. */
+  /**
+   * Books a turn on the link for a slice, and returns how long to wait for it. Only bulk waits for
+   * the turns that bulk has booked, on this connection or any other.
+   */
   synchronized long reserve(long nowNanos, int bytes, Lane lane) {
+    long turnNanos = (long) (bytes / bulkRate * Scheduler.SECONDS);
     long waitNanos = Math.max(nextSliceNanos - nowNanos, -CATCH_UP_NANOS);
-    nextSliceNanos = nowNanos + waitNanos + (long) (bytes / bulkRate * Scheduler.SECONDS);
+    nextSliceNanos = nowNanos + waitNanos + turnNanos;
+    if (lane != Lane.BULK) {
+      waitNanos = Math.max(nextUrgentNanos - nowNanos, -CATCH_UP_NANOS);
+      nextUrgentNanos = nowNanos + waitNanos + turnNanos;
+    }
     pacedBytes += bytes;
     pacedLive |= lane == Lane.LIVE;
     return Math.max(waitNanos, 0);
@@ -168,16 +183,24 @@ public final class SitePath {
       bulkRate = Math.max(proven ? MIN_BULK_RATE : FIRST_BULK_RATE, bulkRate);
       excess -= before - bulkRate;
       // A pause drains the queue.
-      nextSliceNanos += Math.min(interval.queueNanos(), meter.roundTripNanos() / 2);
+      long pauseNanos = Math.min(interval.queueNanos(), meter.roundTripNanos() / 2);
+      nextSliceNanos += pauseNanos;
+      nextUrgentNanos += pauseNanos;
     }
     if (severe && excess > 0 && !pacedLive) {
       cutRedundancy(excess, interval.perSecond(redundantBytes));
     }
     if (proven) {
+      fullUntilNanos = nowNanos + FULL_MEMORY_NANOS;
       provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
     }
     probingGrowth = MIN_GROWTH;
     lastCutNanos = nowNanos;
+  }
+
+  /** Whether the link has lately made this node send less, or holds the log back now. */
+  synchronized boolean isFull(long nowNanos) {
+    return fullUntilNanos - nowNanos > 0 || (pacedLive && isProven(nowNanos));
   }
 
   private boolean isProven(long nowNanos) {
