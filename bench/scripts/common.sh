@@ -6,7 +6,8 @@ tidemark=$(readlink -f "$scripts/../../tidemark")
 # The checkout whose servers are measured. The load always comes from this one.
 servers=$(readlink -f "${SERVERS:-$scripts/../..}")/tidemark
 base_port=${BASE_PORT:-7500}
-work=$(mktemp -d)
+work=${WORK:-$(mktemp -d)}
+mkdir -p "$work"
 cluster=$work/cluster
 dev_pid=
 
@@ -50,7 +51,7 @@ clean_up() {
     mkdir -p "$KEEP_LOGS"
     find "$work" -name '*.log' -not -regex '.*/[0-9]+\.log' -exec cp --backup=numbered {} "$KEEP_LOGS" \;
   fi
-  rm -rf "$work"
+  [[ -n ${WORK:-} ]] || rm -rf "$work"
 }
 
 trap clean_up EXIT

@@ -22,7 +22,7 @@ create_primary() {
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 max_connections = 600
-shared_buffers = 4GB
+shared_buffers = 8GB
 max_wal_size = 16GB
 checkpoint_timeout = 30min
 random_page_cost = 1.1
@@ -36,12 +36,13 @@ CONF
 }
 
 create_standby() {
-  psql -q -h 127.0.0.1 -p "$primary_port" -U tidemark -c 'VACUUM (FREEZE, ANALYZE)'
+  psql -q -h 127.0.0.1 -p "$primary_port" -U tidemark -c 'CREATE EXTENSION pg_prewarm' -c 'VACUUM (FREEZE, ANALYZE)'
   as_postgres_user pg_basebackup -h 127.0.0.1 -p "$primary_port" -U tidemark -D "$postgres_dir/standby" -R -c fast
 }
 
 # start_postgres NAME PORT CPUS
 start_postgres() {
+  stop_postgres "$1"
   as_postgres_user taskset -c "$3" pg_ctl -s start -D "$postgres_dir/$1" -l "$postgres_dir/$1.log" -o "-p $2"
 }
 
@@ -53,7 +54,6 @@ stop_postgres() {
 
 # Starts the standby on these CPUs, and describes both servers to bench.
 start_standby() {
-  stop_postgres standby
   start_postgres standby "$standby_port" "$1"
   cat >"$postgres_dir/cluster.json" <<JSON
 {"nodes": [

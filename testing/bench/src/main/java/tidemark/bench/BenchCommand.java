@@ -31,6 +31,7 @@ import tidemark.bench.report.Result;
 import tidemark.bench.report.ScenarioChoice;
 import tidemark.bench.report.Scoreboard;
 import tidemark.bench.report.Second;
+import tidemark.bench.report.Window;
 import tidemark.bench.scenario.Scenario;
 import tidemark.bench.scenario.Stage;
 import tidemark.bench.team.Hub;
@@ -68,6 +69,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "The timed part. Default: 60, or what the scenario needs.")
   private @Nullable Integer duration;
+
+  @Option(
+      names = "--find-rate",
+      description =
+          "After the whole warm-up at --read-rate, finds the highest rate that keeps p99 under 5 ms for --duration, and then runs as long at half of it. Give it enough --threads.")
+  private boolean findsRate;
 
   @Option(
       names = "--scenario",
@@ -120,6 +127,9 @@ public final class BenchCommand implements Callable<Integer> {
         traffic.rampSeconds >= 0 && traffic.rampSeconds <= warmUpSeconds,
         "--ramp must be from 0 to --warm-up");
     teamOptions.validate();
+    require(
+        !findsRate || (teamOptions.alone() && choice.name().equals("steady")),
+        "--find-rate takes one generator and no scenario");
 
     Database database = connect.database();
     Optional<Database.Contents> loaded = database.contents(connect.workload);
@@ -128,6 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
     Scenario.of(choice).validate(workload);
     boolean labelled = database.labelsAnswers();
     LoadSettings settings = traffic.settings(cluster, connect.login(), data, workload);
+    require(!findsRate || settings.readsPerSite() > 0, "--find-rate needs a --read-rate above 0");
     require(
         labelled || teamOptions.alone() || !settings.check(),
         "several generators cannot check answers that have no labels; add --no-check");
@@ -186,35 +197,71 @@ public final class BenchCommand implements Callable<Integer> {
               new Timeline.Display(out(), sites, delay),
               () -> watched(settings, team.seat()),
               startNanos)) {
-        int warmUp =
-            play(timeline, choice, new Stage(cluster, workload, generator, faults), faults);
+        warmUp(timeline);
+        int timedSeconds = timedSeconds(choice);
+        if (findsRate) {
+          findRate(timeline, generator, settings.readsPerSite(), sites.size(), timedSeconds);
+        } else {
+          play(timeline, choice, new Stage(cluster, workload, generator, faults), faults);
+        }
         List<Second> seconds = timeline.finish();
+        int timedUntil = seconds.size() - (findsRate ? timedSeconds : 0);
         return output.emit(
             new Result(
                 data,
                 describe(settings),
                 cluster.userSites(),
                 choice,
-                warmUp,
+                timedUntil - timedSeconds,
                 scoreboard.verdict(),
                 scoreboard.errorExamples(),
-                seconds),
+                seconds.subList(0, timedUntil)),
+            findsRate ? new Window(seconds.subList(timedUntil, seconds.size())) : null,
             out());
       }
     }
   }
 
-  /** Returns how long the warm-up took. */
-  private int play(Timeline timeline, ScenarioChoice choice, Stage stage, Faults faults)
-      throws Exception {
+  private void warmUp(Timeline timeline) throws Exception {
     timeline.awaitStart();
     while (timeline.length() < warmUpSeconds
         && !(teamOptions.alone()
+            && !findsRate
             && timeline.length() >= traffic.rampSeconds
             && timeline.isWarm())) {
       timeline.pass("warm-up", () -> {});
     }
-    int warmUp = timeline.length();
+  }
+
+  /** Ends with so many seconds at the rate found, and as many at half of it. */
+  private static void findRate(
+      Timeline timeline, Generator generator, double from, int sites, int seconds)
+      throws Exception {
+    var run =
+        new RateSearch.Run() {
+          @Override
+          public void pass(double readsPerSecond) throws Exception {
+            generator.changeReadRate(readsPerSecond);
+            timeline.pass("search", () -> {});
+          }
+
+          @Override
+          public Window last(int seconds) {
+            return timeline.last(seconds);
+          }
+        };
+    double rate =
+        new RateSearch(run, sites)
+            .find(from, seconds)
+            .orElseThrow(() -> new IllegalStateException("no rate kept p99 under 5 ms"));
+    generator.changeReadRate(rate / 2);
+    for (int second = 0; second < seconds; second++) {
+      timeline.pass("half", () -> {});
+    }
+  }
+
+  private void play(Timeline timeline, ScenarioChoice choice, Stage stage, Faults faults)
+      throws Exception {
     Scenario scenario = Scenario.of(choice);
     int timedSeconds = timedSeconds(choice);
     scenario.act(0, stage);
@@ -229,7 +276,6 @@ public final class BenchCommand implements Callable<Integer> {
           });
       faults.throwIfAnyFailed();
     }
-    return warmUp;
   }
 
   private int timedSeconds(ScenarioChoice choice) {

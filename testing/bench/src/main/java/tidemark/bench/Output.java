@@ -10,7 +10,9 @@ import tidemark.bench.report.Operations;
 import tidemark.bench.report.Report;
 import tidemark.bench.report.Result;
 import tidemark.bench.report.Series;
+import tidemark.bench.report.Summary;
 import tidemark.bench.report.TimeSeries;
+import tidemark.bench.report.Window;
 import tidemark.bench.scenario.Scenario;
 
 /** The options that say where a run's figures go. */
@@ -28,12 +30,24 @@ final class Output {
       description = "Writes each second's figures for each site.")
   @Nullable Path csv;
 
+  @Option(
+      names = "--summary",
+      paramLabel = "FILE",
+      description = "Writes the main figures as JSON, for scripts.")
+  @Nullable Path summary;
+
   /** Returns the exit status: 1 if an answer was wrong or nothing succeeded. */
-  int emit(Result result, PrintWriter out) throws IOException {
+  int emit(Result result, @Nullable Window atHalfRate, PrintWriter out) throws IOException {
+    if (summary != null) {
+      Summary.of(result, atHalfRate).write(summary);
+    }
     if (json != null) {
       result.write(json);
     }
     out.print(Report.of(result, Scenario.of(result.scenario()).targets(result)));
+    if (atHalfRate != null) {
+      out.print(Report.highestRate(result, atHalfRate));
+    }
     out.flush();
     if (csv != null) {
       Files.writeString(csv, TimeSeries.csv(result));

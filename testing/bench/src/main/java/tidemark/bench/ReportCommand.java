@@ -30,6 +30,6 @@ final class ReportCommand implements Callable<Integer> {
     for (Path file : files.subList(1, files.size())) {
       result = result.plus(Result.read(file));
     }
-    return output.emit(result, spec.commandLine().getOut());
+    return output.emit(result, null, spec.commandLine().getOut());
   }
 }

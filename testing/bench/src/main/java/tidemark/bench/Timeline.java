@@ -87,10 +87,14 @@ final class Timeline implements AutoCloseable {
 
   /** Whether reads have stopped going home, and the caches have stopped fetching. */
   boolean isWarm() {
-    Window recent = scoreboard.window(length() - WARM_FOR_SECONDS, length());
+    Window recent = last(WARM_FOR_SECONDS);
     return recent.length() == WARM_FOR_SECONDS
         && recent.reads().percentLocal() >= WARM_PERCENT_LOCAL
         && !(recent.databaseReadsPerThousand() > WARM_DATABASE_READS_PER_THOUSAND);
+  }
+
+  Window last(int seconds) {
+    return scoreboard.window(length() - seconds, length());
   }
 
   int length() {

@@ -13,11 +13,11 @@ final class Arrivals {
    */
   record Times(double perSecond, long count, long startNanos, int rampSeconds) {}
 
-  private final double meanGapNanos;
   private final long startNanos;
   private final double rampNanos;
   private final RandomGenerator random;
   private final LongConsumer begin;
+  private double meanGapNanos;
   private long nextNanos;
   private long remaining;
 
@@ -33,6 +33,11 @@ final class Arrivals {
     if (remaining > 0) {
       drawNext();
     }
+  }
+
+  /** Applies after the next operation. A stream that began with no rate stays empty. */
+  void changeRate(double perSecond) {
+    meanGapNanos = 1e9 / perSecond;
   }
 
   boolean isDue(long nowNanos) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoubleFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -62,6 +63,7 @@ final class Driver {
   private final List<Arrivals> plans = new ArrayList<>();
   private final Queue<Planned> planned = new ArrayDeque<>();
   private UnaryOperator<Read> classify = UnaryOperator.identity();
+  private DoubleConsumer changeReadRate = _ -> {};
   private long handedOverNanos = System.nanoTime();
   private long maintainedNanos = System.nanoTime();
   private boolean closed;
@@ -113,7 +115,13 @@ final class Driver {
               };
           DoubleFunction<Arrivals.Times> times =
               rate -> new Arrivals.Times(rate, Long.MAX_VALUE, startNanos, rampSeconds);
-          streams.add(new Arrivals(times.apply(rates.reads()), random, read));
+          var reads = new Arrivals(times.apply(rates.reads()), random, read);
+          streams.add(reads);
+          changeReadRate =
+              rate -> {
+                reads.changeRate(rate);
+                visits.changeRate(rate);
+              };
           double writes = rates.userWrites() + rates.homeWrites();
           plans.add(
               new Arrivals(
@@ -131,6 +139,10 @@ final class Driver {
                   }));
           tick();
         });
+  }
+
+  void changeReadRate(double perSecondAtSite) {
+    loop.execute(() -> changeReadRate.accept(perSecondAtSite * share.size()));
   }
 
   /** Adds this thread's share of a stream of reads that carry no token, and are numbered from 0. */

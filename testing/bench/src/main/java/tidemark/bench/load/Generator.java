@@ -127,6 +127,16 @@ public final class Generator implements AutoCloseable {
     }
   }
 
+  /** For the workload's reads at each site that has users. */
+  public void changeReadRate(double perSecond) {
+    drivers.forEach(
+        (driver, rates) -> {
+          if (rates.reads() > 0) {
+            driver.changeReadRate(perSecond);
+          }
+        });
+  }
+
   /**
    * Adds this generator's share of {@code count} reads without tokens. {@code reads} is called from
    * several threads.

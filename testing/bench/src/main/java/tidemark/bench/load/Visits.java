@@ -16,26 +16,25 @@ final class Visits {
     }
   }
 
-  private final Visit[] active;
   private final int users;
   private final RandomGenerator random;
+  private Visit[] active = {};
 
   Visits(double readsPerSecond, int users, RandomGenerator random) {
     this.users = users;
     this.random = random;
-    this.active = new Visit[(int) Math.max(1, readsPerSecond)];
-    Arrays.setAll(active, _ -> newVisit());
+    changeRate(readsPerSecond);
+  }
+
+  void changeRate(double readsPerSecond) {
+    active = Arrays.copyOf(active, (int) Math.max(1, readsPerSecond));
   }
 
   Visit next() {
     int index = random.nextInt(active.length);
-    if (random.nextInt(MEAN_READS) == 0) {
-      active[index] = newVisit();
+    if (active[index] == null || random.nextInt(MEAN_READS) == 0) {
+      active[index] = new Visit(1 + random.nextInt(users));
     }
     return active[index];
-  }
-
-  private Visit newVisit() {
-    return new Visit(1 + random.nextInt(users));
   }
 }

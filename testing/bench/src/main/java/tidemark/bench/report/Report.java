@@ -35,6 +35,18 @@ public final class Report {
     return report.text.toString();
   }
 
+  /** The outcome of a search, whose timed part ran at the rate that it found. */
+  public static String highestRate(Result result, Window atHalfRate) {
+    Operations half = atHalfRate.reads();
+    return String.format(
+        Locale.ROOT,
+        "highest rate with a p99 under 5 ms: %d reads/s a site; at half of it, p99.9 is %.2f ms and"
+            + " %.3f%% take over 5 ms%n",
+        result.timed().reads().count() / result.timed().length() / result.userSites().size(),
+        half.millis(99.9),
+        half.percentSlow());
+  }
+
   /** One second of a run in progress. */
   public static String progress(Window second, List<String> sites, Verdict verdict) {
     var text = new StringBuilder();
