@@ -51,9 +51,7 @@ final class ChangeArena {
   ChangeArena(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.chunkBytes = Math.toIntExact(Math.max(256, budgetBytes / CHUNKS));
-    for (int slot = 0; slot < CHUNKS; slot++) {
-      chunks.set(slot, NO_CHUNK);
-    }
+    chunks.set(0, NO_CHUNK);
   }
 
   /** Stores a change at the head of both its chains. */
@@ -87,7 +85,7 @@ final class ChangeArena {
   int touch(long position) {
     byte[] chunk = chunks.get(slot(position >>> 32));
     int key = (int) position + HEADER_BYTES;
-    return key < chunk.length ? chunk[(int) position] + chunk[key] : 0;
+    return chunk != null && key < chunk.length ? chunk[(int) position] + chunk[key] : 0;
   }
 
   static int mark(byte[] chunk, long position) {

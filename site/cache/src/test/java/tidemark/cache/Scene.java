@@ -60,6 +60,7 @@ final class Scene {
   final FeedServer feedServer;
   private final RecordedMetrics dbMetrics = new RecordedMetrics();
   private final Map<Integer, SimNode> processes = new HashMap<>();
+  private final Map<Integer, SiteFeed> feeds = new HashMap<>();
   private final Map<Integer, CacheNode> caches = new HashMap<>();
   private final Map<Integer, Backend.LoopReader> loops = new HashMap<>();
   private final Map<Integer, RecordedMetrics> metrics = new HashMap<>();
@@ -119,6 +120,7 @@ final class Scene {
             new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
     SiteFeed feed = new SiteFeed(process, process, replicas, world.newRandom(), Metrics.NONE);
     processes.put(node, process);
+    feeds.put(node, feed);
     metrics.put(node, new RecordedMetrics());
     caches.put(
         node,
@@ -174,9 +176,17 @@ final class Scene {
     return outcome;
   }
 
+  Pending<WriteOutcome> sendAtHome(String sql) {
+    return send(direct, sql);
+  }
+
+  long watermark(int node) {
+    return feeds.get(node).watermark();
+  }
+
   /** Commits at home, and gives the token. */
   long write(String sql) {
-    WriteOutcome outcome = await(send(direct, sql));
+    WriteOutcome outcome = await(sendAtHome(sql));
     assertNull(outcome.error());
     return outcome.label();
   }
