@@ -23,10 +23,12 @@
     <module>cluster/protocol</module>
     <module>cluster/transport</module>
     <module>cluster/feed</module>
+    <module>cluster/passthrough</module>
     <module>home/origin</module>
     <module>home/server</module>
     <module>home/store</module>
     <module>home/postgres</module>
+    <module>home/pool</module>
     <module>site/rows</module>
     <module>site/cache</module>
     <module>server/frontend</module>
@@ -51,6 +53,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.ongres.scram</groupId>
+        <artifactId>scram-common</artifactId>
+        <version>3.4</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

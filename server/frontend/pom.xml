@@ -17,6 +17,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-passthrough</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>
@@ -40,7 +45,6 @@
     <dependency>
       <groupId>com.ongres.scram</groupId>
       <artifactId>scram-common</artifactId>
-      <version>3.4</version>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-pool</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-home</artifactId>
       <version>${project.version}</version>
     </dependency>

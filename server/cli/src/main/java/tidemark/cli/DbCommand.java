@@ -63,6 +63,13 @@ final class DbCommand extends NodeCommand {
           "Run in front of this PostgreSQL database, and keep only a mirror of it. Give a password in PGPASSWORD or ~/.pgpass.")
   private @Nullable String postgres;
 
+  @Option(
+      names = "--pool-size",
+      paramLabel = "N",
+      description =
+          "The most connections to PostgreSQL for clients' statements. Default: half of its max_connections.")
+  private int poolSize;
+
   @Mixin private TableOptions tables = new TableOptions();
 
   @Override
@@ -103,7 +110,8 @@ final class DbCommand extends NodeCommand {
             postgres == null
                 ? null
                 : new MirrorSettings(
-                    PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT));
+                    PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT),
+            poolSize);
     Node node = Node.replica(settings, replica);
     Control.serve(dataDir, controlPort, _ -> BackupCommand.answer(replica.backUp()));
     return node;

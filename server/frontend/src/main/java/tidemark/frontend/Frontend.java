@@ -18,6 +18,8 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -28,9 +30,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.routing.Reasons;
+import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
@@ -63,6 +68,8 @@ public final class Frontend {
   private final EventLoopGroup sqlLoops;
   private final Map<EventExecutor, SqlPort> sqlPorts = new HashMap<>();
   private final Map<EventExecutor, Clients> allClients = new HashMap<>();
+  private final Map<EventExecutor, Backend> backends = new HashMap<>();
+  private final Map<EventExecutor, Routing> routings = new HashMap<>();
   private final Class<? extends ServerChannel> serverChannel;
   private final Backend backend;
   private final @Nullable Security security;
@@ -98,16 +105,23 @@ public final class Frontend {
     SqlPort first = new SqlPort(sessions, clients, security);
     allClients.put(loop.next(), clients);
     sqlPorts.put(loop.next(), first);
+    backends.put(loop.next(), backend);
     if (own != null) {
       for (EventExecutor each : own.group) {
         Clients share = clients.beside();
+        Backend reached = own.backend.apply((EventLoop) each);
         allClients.put(each, share);
-        sqlPorts.put(
-            each,
-            first.beside(
-                new Sessions(own.backend.apply((EventLoop) each), System::nanoTime), share));
+        backends.put(each, reached);
+        sqlPorts.put(each, first.beside(new Sessions(reached, System::nanoTime), share));
       }
     }
+  }
+
+  /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
+  public void routeThrough(Gateway gateway, Reasons reasons) {
+    backends.forEach(
+        (each, reached) -> routings.put(each, new Routing(each, reached, gateway, reasons)));
+    sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 
   private static int maxConnections() {
@@ -138,11 +152,9 @@ public final class Frontend {
    */
   public int listenHttp(InetSocketAddress address, List<String> names, List<HttpRoute> routes)
       throws IOException {
-    return listen(
-        address,
-        loop,
-        new HttpPort(sessions, clients, security, names, backend, routes),
-        httpListeners);
+    HttpPort port = new HttpPort(sessions, clients, security, names, backend, routes);
+    Optional.ofNullable(routings.get(loop.next())).ifPresent(port::routeWith);
+    return listen(address, loop, port, httpListeners);
   }
 
   private int listen(

@@ -13,6 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.frontend.Frontend;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.routing.Reasons;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
 import tidemark.node.status.StatusExchange;
@@ -76,6 +78,17 @@ public final class Node {
                 loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
             metrics,
             security);
+    Gateway gateway =
+        scheduler.call(
+            () ->
+                new Gateway(
+                    scheduler,
+                    network,
+                    settings.replicas(),
+                    role::leader,
+                    role::mode,
+                    wiring.random()));
+    frontend.routeThrough(gateway, new Reasons(metrics));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
   }
 

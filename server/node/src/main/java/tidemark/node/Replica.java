@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.feed.FeedServer;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.pool.PoolServer;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.mirror.MirrorStatus;
@@ -36,10 +38,16 @@ public final class Replica {
   private final HomeLimits limits;
   private volatile @Nullable Serving serving;
   private final @Nullable MirrorSettings postgres;
+  private final int poolSize;
   private @Nullable Mirror mirror;
 
-  /** Given PostgreSQL's settings, its store is a mirror of that. */
-  public Replica(Path dataDir, HomeLimits limits, @Nullable MirrorSettings postgres) {
+  /**
+   * Given PostgreSQL's settings, its store is a mirror of that.
+   *
+   * @param poolSize the most connections to PostgreSQL for clients; 0 for half of those it allows
+   */
+  public Replica(Path dataDir, HomeLimits limits, @Nullable MirrorSettings postgres, int poolSize) {
+    this.poolSize = poolSize;
     this.postgres = postgres;
     this.dataDir = dataDir;
     this.limits = limits;
@@ -89,6 +97,7 @@ public final class Replica {
     private final DiskDatabase store;
     private final FeedServer feed;
     private final Backend backend;
+    private final @Nullable PoolServer pool;
 
     Serving(Wiring wiring, DiskDatabase store) {
       this.store = store;
@@ -105,6 +114,22 @@ public final class Replica {
                   limits,
                   feed::hurry)
               .backend(settings.replicas(), wiring.random());
+      pool =
+          postgres == null
+              ? null
+              : new PoolServer(
+                  scheduler,
+                  wiring.network(),
+                  postgres.url(),
+                  new MirrorTimeline(scheduler, store.database(), feed::hurry),
+                  poolSize,
+                  settings.secrets() != null,
+                  wiring.metrics());
+    }
+
+    @Override
+    public Gateway.Mode mode() {
+      return postgres == null ? Gateway.Mode.BUILT_IN : Gateway.Mode.POSTGRES;
     }
 
     /** A read that allows no staleness is labelled with a timestamp that the leader has proved. */
@@ -179,6 +204,9 @@ public final class Replica {
 
     @Override
     public void close() {
+      if (pool != null) {
+        pool.close();
+      }
       store.close();
     }
   }

@@ -1,7 +1,9 @@
 package tidemark.node;
 
+import tidemark.frontend.gateway.Gateway;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
+import tidemark.sql.catalog.Catalog;
 
 /** What differs between a cache and a database replica. */
 interface Role extends Observed {
@@ -9,6 +11,15 @@ interface Role extends Observed {
 
   /** How many event loops serve SQL connections, beside the scheduler's thread. */
   int sqlLoops();
+
+  /** On the scheduler thread. */
+  default Gateway.Mode mode() {
+    Catalog catalog = backend().catalogAt(0);
+    if (catalog == null) {
+      return Gateway.Mode.UNKNOWN;
+    }
+    return catalog.origin() == null ? Gateway.Mode.BUILT_IN : Gateway.Mode.POSTGRES;
+  }
 
   @Override
   default boolean isReady() {

@@ -24,13 +24,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
+import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
 import tidemark.frontend.session.Identity;
@@ -42,6 +46,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
   private static final Identity ANYONE = new Identity("tidemark", true, 0);
 
+  /** A {@code POST /v1/query} that is under way. */
+  interface Query {
+    /** The response, or null while its session waits. */
+    @Nullable Response proceed();
+
+    void abandon();
+  }
+
   private final HttpPort port;
   private final Channel channel;
   private final RequestReader reader;
@@ -49,7 +61,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private Clients.@Nullable Account account;
   private long waitingBytes;
   private @Nullable Received current;
-  private @Nullable QueryRun query;
+  private @Nullable Query query;
   private boolean advancing;
   private boolean closing;
   private boolean answeredLately = true;
@@ -171,7 +183,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       requireSameOrigin(request.head().headers());
     }
     if (url.path().equals(HttpPort.QUERY_PATH) && method.equals("POST")) {
-      authenticate(request.head(), identity -> startQuery(identity, request.body()));
+      if (port.routing != null && port.routing.mode() == Gateway.Mode.POSTGRES) {
+        startRoutedQuery(port.routing, request);
+      } else {
+        authenticate(request.head(), identity -> startQuery(identity, request.body()));
+      }
       return;
     }
     boolean pathExists = url.path().equals(HttpPort.QUERY_PATH);
@@ -257,6 +273,37 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private void startQuery(Identity identity, byte[] body) {
     query = new QueryRun(port.sessions.open(identity, () -> later(this::continueQuery)), body);
     continueQuery();
+  }
+
+  private void startRoutedQuery(Routing routing, Received request) {
+    HttpHeaders headers = request.head().headers();
+    if (port.security == null) {
+      port.names.require(headers.get(HttpHeaderNames.HOST));
+    }
+    BasicLogin login = BasicLogin.parse(headers.get(HttpHeaderNames.AUTHORIZATION));
+    Json.QueryRequest asked = Json.readRequest(request.body());
+    RoutedQuery.check(asked);
+    String database = routing.database();
+    if (database == null) {
+      throw new SqlException("57P03", "the node has not joined the log");
+    }
+    Map<String, String> parameters = new HashMap<>(asked.settings());
+    parameters.put("client_encoding", "UTF8");
+    Consumer<Router> start =
+        session -> {
+          query = new RoutedQuery(session, asked);
+          if (closing) {
+            session.close();
+          }
+          later(this::continueQuery);
+        };
+    routing.open(
+        login.user(),
+        database,
+        login.password(),
+        parameters,
+        () -> later(this::continueQuery),
+        Reply.of(start, refusal -> later(() -> respond(Json.error(refusal, 0)))));
   }
 
   private void continueQuery() {

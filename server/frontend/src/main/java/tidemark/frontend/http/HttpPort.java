@@ -11,6 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
@@ -23,6 +24,7 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   final Clients clients;
   final @Nullable Security security;
   final HostNames names;
+  @Nullable Routing routing;
   final List<HttpRoute> routes = new ArrayList<>();
 
   public HttpPort(
@@ -39,6 +41,11 @@ public final class HttpPort extends ChannelInitializer<Channel> {
     routes.add(probe("/healthz", () -> Response.text(200, "ok")));
     routes.add(probe("/readyz", () -> readiness(backend)));
     routes.addAll(moreRoutes);
+  }
+
+  /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
+  public void routeWith(Routing given) {
+    routing = given;
   }
 
   private static HttpRoute probe(String path, Supplier<Response> answer) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -17,9 +18,9 @@ import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.session.Answer;
-import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
+import tidemark.frontend.wire.Arguments;
 import tidemark.sql.ResultColumn;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -34,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The JSON of {@code POST /v1/query}. */
 final class Json {
   private static final int MAX_REQUEST_TOKENS = 200_000;
-  private static final int MAX_RESPONSE_BYTES = 64 << 20;
+  static final int MAX_RESPONSE_BYTES = 64 << 20;
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -120,7 +121,7 @@ final class Json {
   }
 
   /** JSON's escapes can spell a NUL or half a character, which no text may hold. */
-  private static String text(JsonNode json) {
+  static String text(JsonNode json) {
     String text = json.asString();
     if (text.codePoints().anyMatch(c -> c == 0 || Character.getType(c) == Character.SURROGATE)) {
       throw new SqlException("22021", "text may hold neither NUL nor an unpaired surrogate");
@@ -137,9 +138,8 @@ final class Json {
       for (ByteReader rows = new ByteReader(answer.rows().bytes()); rows.remaining() > 0; ) {
         writeRow(Answer.nextRow(rows), answer.columns(), zone, json);
         if (body.size() > MAX_RESPONSE_BYTES) {
-          throw new SqlException(
-              answer.atHome() ? SqlState.OUTCOME_UNKNOWN : SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the result is larger than " + (MAX_RESPONSE_BYTES >> 20) + " MiB of JSON");
+          throw tooLarge(
+              answer.atHome() ? SqlState.OUTCOME_UNKNOWN : SqlState.PROGRAM_LIMIT_EXCEEDED);
         }
       }
       json.writeEndArray();
@@ -147,6 +147,21 @@ final class Json {
       json.writeStringProperty("snapshot", Long.toString(parameters.snapshot()));
       json.writeStringProperty("token", Long.toString(parameters.token()));
       json.writeStringProperty("source", Parameters.nameOf(parameters.source()));
+      json.writeEndObject();
+    }
+    return new Response(200, "application/json", body.toByteArray());
+  }
+
+  static SqlException tooLarge(String state) {
+    return new SqlException(
+        state, "the result is larger than " + (MAX_RESPONSE_BYTES >> 20) + " MiB of JSON");
+  }
+
+  /** A success, with the properties that are written to it. */
+  static Response object(Consumer<JsonGenerator> properties) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(512);
+    try (JsonGenerator json = MAPPER.createGenerator(body)) {
+      properties.accept(json.writeStartObject());
       json.writeEndObject();
     }
     return new Response(200, "application/json", body.toByteArray());

@@ -17,7 +17,7 @@ import tidemark.frontend.session.Session;
 import tidemark.sql.syntax.Statement;
 
 /** One {@code POST /v1/query}: a session that lasts for one text, like one Query message. */
-final class QueryRun implements Script {
+final class QueryRun implements Script, HttpConnection.Query {
   private final Session session;
   private final Json.QueryRequest request;
   private final List<Command> commands;
@@ -54,14 +54,18 @@ final class QueryRun implements Script {
       }
     }
     if (open) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a transaction cannot outlast its HTTP request: end the text with COMMIT");
+      throw leftOpen();
     }
   }
 
-  /** The response, or null while the session waits. */
-  @Nullable Response proceed() {
+  static SqlException leftOpen() {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "a transaction cannot outlast its HTTP request: end the text with COMMIT");
+  }
+
+  @Override
+  public @Nullable Response proceed() {
     try {
       for (; position < executions.length; position++) {
         Execution execution = bound(position, session.scope());
@@ -90,7 +94,8 @@ final class QueryRun implements Script {
     return answer.count() == Answer.NO_COUNT ? 0 : 1;
   }
 
-  void abandon() {
+  @Override
+  public void abandon() {
     session.close();
   }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The keys with which a node's SQL connections can be cancelled, from any of its event loops. */
 final class CancelKeys {
-  private record Cancellable(Connection connection, Channel channel, int secretKey) {}
+  private record Cancellable(Runnable cancel, Channel channel, int secretKey) {}
 
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Cancellable> byProcessId = new ConcurrentHashMap<>();
@@ -21,10 +21,9 @@ final class CancelKeys {
   }
 
   /** Lets the connection be cancelled until its channel closes, with the key that this gives. */
-  int register(Connection connection, Channel channel) {
-    int processId = connection.parameters().identity().processId();
+  int register(int processId, Channel channel, Runnable cancel) {
     int secretKey = random.nextInt();
-    byProcessId.put(processId, new Cancellable(connection, channel, secretKey));
+    byProcessId.put(processId, new Cancellable(cancel, channel, secretKey));
     channel.closeFuture().addListener(closed -> byProcessId.remove(processId));
     return secretKey;
   }
@@ -44,7 +43,7 @@ final class CancelKeys {
         .eventLoop()
         .execute(
             () -> {
-              target.connection.cancel("user request");
+              target.cancel.run();
               then.run();
             });
   }

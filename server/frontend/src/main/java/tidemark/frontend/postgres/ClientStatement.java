@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.syntax.Statement;
 
@@ -43,9 +45,17 @@ final class ClientStatement {
   }
 
   /** Throws if the client wrote a binary value as another type than its parameter now has. */
-  void requireBinaryType(int parameter, SqlType type) {
-    if (binaryTypes != null && binaryTypes.get(parameter) != type) {
-      throw Prepared.resultTypeChanged();
+  void requireBinaryTypes(Fields values, Formats formats) {
+    List<SqlType> types = prepared.parameterTypes();
+    if (binaryTypes == null || binaryTypes.equals(types)) {
+      return;
+    }
+    for (int i = 0; i < types.size(); i++) {
+      int length = values.int32();
+      values.skip(Math.max(0, length));
+      if (length != -1 && formats.isBinary(i) && binaryTypes.get(i) != types.get(i)) {
+        throw Prepared.resultTypeChanged();
+      }
     }
   }
 

@@ -13,18 +13,22 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.routing.Router;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Note;
 
 /**
  * Takes a connection up to its first ReadyForQuery, and then makes way for a {@link Connection}.
@@ -33,15 +37,20 @@ import tidemark.frontend.wire.Output;
  * [SSLRequest -> S, TLS | N]  StartupMessage  [-> AuthenticationSASL, two rounds of SCRAM]
  * [SSLRequest -> S, TLS | N]  CancelRequest
  * </pre>
+ *
+ * <p>In front of PostgreSQL it asks for the password itself instead, which only PostgreSQL can
+ * check, and makes way for a {@link RoutedConnection}.
  */
 final class Handshake extends ByteToMessageDecoder implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
 
   private static final int MAX_MESSAGE_BYTES = 10_000;
+  private static final int MAX_EARLY_BYTES = 64 << 10;
   private static final long TIME_LIMIT_MILLIS = 10_000;
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
+  private static final int CLEAR_PASSWORD = 3;
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
@@ -55,6 +64,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   private boolean encrypted;
   private boolean over;
+  private boolean awaitsHome;
   private @Nullable StartupOptions startup;
   private @Nullable ScramExchange scram;
 
@@ -72,20 +82,26 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     try {
-      byte[] body = over ? null : nextBody(in);
+      byte[] body = over || awaitsHome ? null : nextBody(in);
       if (body != null && startup == null) {
         onOpening(new Fields(body), in.isReadable());
       } else if (body != null) {
         onPassword(new Fields(body));
       }
     } catch (SqlException refusal) {
-      over = true;
-      out.clear();
-      Sockets.closeAfter(channel, SqlPort.fatal(channel, refusal));
+      refuse(refusal);
     }
     if (over) {
       in.skipBytes(in.readableBytes());
+    } else if (awaitsHome && in.readableBytes() > MAX_EARLY_BYTES) {
+      Sockets.close(channel);
     }
+  }
+
+  private void refuse(SqlException refusal) {
+    over = true;
+    out.clear();
+    Sockets.closeAfter(channel, SqlPort.fatal(channel, refusal));
   }
 
   /** Only the first message has no type byte. */
@@ -95,7 +111,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       return null;
     }
     if (startup != null && in.getByte(in.readerIndex()) != 'p') {
-      throw Fields.violation("expected a SASL response");
+      throw Fields.violation("expected a password or a SASL response");
     }
     int length = in.getInt(in.readerIndex() + header - Integer.BYTES);
     if (length < Integer.BYTES || length > MAX_MESSAGE_BYTES) {
@@ -152,7 +168,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     }
     startup = options;
     Security security = port.security;
-    if (security == null) {
+    if ((security == null || encrypted) && isForPostgres(options)) {
+      logInToPostgres("");
+    } else if (security == null) {
       logIn(true);
     } else if (encrypted) {
       scram = security.users().newExchange(options.user);
@@ -163,8 +181,64 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     }
   }
 
+  /** A node that has not heard from home goes by the database's name. */
+  private boolean isForPostgres(StartupOptions options) {
+    Gateway.Mode mode = port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
+    return mode == Gateway.Mode.POSTGRES
+        || (mode == Gateway.Mode.UNKNOWN && !options.asksForBuiltInDatabase());
+  }
+
+  private void logInToPostgres(String password) {
+    StartupOptions options = Objects.requireNonNull(startup);
+    requireNotDraining();
+    awaitsHome = true;
+    RoutedConnection connection =
+        new RoutedConnection(port, channel, Objects.requireNonNull(account));
+    Objects.requireNonNull(port.routing)
+        .open(
+            options.user,
+            options.database.isEmpty() ? options.user : options.database,
+            password,
+            options.settings,
+            connection::wake,
+            Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
+  }
+
+  private void onAdmitted(RoutedConnection connection, Router session) {
+    if (!channel.isActive()) {
+      session.close();
+      return;
+    }
+    deadline.cancel(false);
+    Objects.requireNonNull(account).handOver(connection);
+    int processId = port.cancelKeys.newProcessId();
+    connection.greet(
+        session, processId, port.cancelKeys.register(processId, channel, connection::cancel));
+    channel.pipeline().addLast(connection).remove(this);
+    connection.wake();
+  }
+
+  private void onNotAdmitted(SqlException refusal) {
+    awaitsHome = false;
+    if (Note.PasswordWanted.is(refusal)) {
+      out.begin('R').int32(CLEAR_PASSWORD).end();
+      send(out);
+    } else {
+      LOG.info("No login on {}: {}", this, refusal.state());
+      refuse(refusal);
+    }
+  }
+
   private void onPassword(Fields fields) {
-    ScramExchange exchange = Objects.requireNonNull(scram);
+    ScramExchange exchange = scram;
+    if (exchange == null) {
+      String password = fields.string();
+      if (password.isEmpty()) {
+        throw Users.wrongPassword(Objects.requireNonNull(startup).user);
+      }
+      logInToPostgres(password);
+      return;
+    }
     if (!exchange.hasChallenged()) {
       if (!fields.string().equals(ScramExchange.MECHANISM)
           || fields.int32() != fields.remaining()) {
@@ -195,15 +269,13 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   private void logIn(boolean mayWrite) {
     StartupOptions options = Objects.requireNonNull(startup);
-    if (!options.database.equals(Identity.DATABASE)) {
+    if (!options.asksForBuiltInDatabase()) {
       throw new SqlException(
           "3D000",
           "database \"%s\" does not exist: the only one is \"%s\""
               .formatted(options.database, Identity.DATABASE));
     }
-    if (port.clients.isDraining()) {
-      throw new SqlException("57P03", Clients.shuttingDown().getMessage());
-    }
+    requireNotDraining();
     Clients.Account admitted = Objects.requireNonNull(account);
 
     Identity identity = new Identity(options.user, mayWrite, port.cancelKeys.newProcessId());
@@ -211,8 +283,16 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     connection.parameters().startWith(options.settings);
     deadline.cancel(false);
     admitted.handOver(connection);
-    connection.greet(port.cancelKeys.register(connection, channel));
+    connection.greet(
+        port.cancelKeys.register(
+            identity.processId(), channel, () -> connection.cancel("user request")));
     channel.pipeline().addLast(connection).remove(this);
+  }
+
+  private void requireNotDraining() {
+    if (port.clients.isDraining()) {
+      throw new SqlException("57P03", Clients.shuttingDown().getMessage());
+    }
   }
 
   private void send(Output messages) {

@@ -5,18 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.BinaryFormat;
-import tidemark.core.ByteWriter;
-import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
-import tidemark.core.TextFormat;
-import tidemark.frontend.session.Arguments;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Values;
+import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 
@@ -221,21 +217,8 @@ abstract sealed class Message {
       }
       parameterFormats.require(valueCount, "parameters");
       Fields values = new Fields(body, valuesStart, valuesEnd);
-      int sentBytes = values.remaining();
-      ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
-      for (int i = 0; i < valueCount; i++) {
-        int length = values.int32();
-        if (length == -1) {
-          Rows.append(row, null);
-        } else if (parameterFormats.isBinary(i)) {
-          statement.requireBinaryType(i, types.get(i));
-          Rows.append(row, BinaryFormat.parse(types.get(i), body, values.skip(length), length));
-        } else {
-          Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));
-        }
-        Arguments.requireModestGrowth(sentBytes, row.size());
-      }
-      return row.toBytes();
+      statement.requireBinaryTypes(new Fields(body, valuesStart, valuesEnd), parameterFormats);
+      return Arguments.read(values, parameterFormats, types, zone);
     }
   }
 

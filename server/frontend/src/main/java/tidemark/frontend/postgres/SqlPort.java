@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
 import tidemark.frontend.wire.Output;
@@ -21,6 +22,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final RowFormat.Recent rowFormats = new RowFormat.Recent();
 
   final CancelKeys cancelKeys;
+  @Nullable Routing routing;
 
   /** Without security, anyone may connect in the clear under any name, and write. */
   public SqlPort(Sessions sessions, Clients clients, @Nullable Security security) {
@@ -38,6 +40,11 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** The same port for another thread. A connection of either can cancel one of the other. */
   public SqlPort beside(Sessions otherSessions, Clients otherClients) {
     return new SqlPort(otherSessions, otherClients, security, cancelKeys);
+  }
+
+  /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
+  public void routeWith(Routing given) {
+    routing = given;
   }
 
   @Override

@@ -13,6 +13,8 @@ import tidemark.frontend.wire.Fields;
 /** Reads a start-up message's parameters. */
 final class StartupOptions {
   final String user;
+
+  /** Empty if it names none. */
   final String database;
 
   /** The settings that it asks for, those in {@code options} first. */
@@ -31,8 +33,7 @@ final class StartupOptions {
     if (user.isEmpty()) {
       throw new SqlException("28000", "no user name in the start-up message");
     }
-    String named = given.remove("database");
-    database = named == null || named.isEmpty() ? Identity.DATABASE : named;
+    database = Objects.requireNonNullElse(given.remove("database"), "");
     readSwitches(words(Objects.requireNonNullElse(given.remove("options"), "")));
     given.forEach(
         (name, value) -> {
@@ -42,6 +43,10 @@ final class StartupOptions {
             settings.put(name, value);
           }
         });
+  }
+
+  boolean asksForBuiltInDatabase() {
+    return database.isEmpty() || database.equals(Identity.DATABASE);
   }
 
   private void readSwitches(List<String> words) {

@@ -252,7 +252,7 @@ public final class Parameters implements SessionFunctions {
     return show(name);
   }
 
-  private static long parseToken(String text) {
+  public static long parseToken(String text) {
     try {
       if (!text.isEmpty() && text.chars().allMatch(c -> c >= '0' && c <= '9')) {
         return Long.parseLong(text);

@@ -2,6 +2,7 @@ package tidemark.frontend.session;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.sql.catalog.Catalog;
 
 /** The last few catalogs that a node's sessions have met. They share it, and so their plans. */
@@ -15,6 +16,10 @@ public final class Schemas {
   private Schema last = empty;
 
   Schema of(Catalog catalog) {
+    if (catalog.origin() != null) {
+      // The session began before the node knew, so PostgreSQL has not checked its login.
+      throw new SqlException("08006", "this node is in front of PostgreSQL: connect again");
+    }
     if (last.catalog().version() != catalog.version()) {
       Schema known = withVersion(catalog.version());
       if (known == null) {

@@ -99,7 +99,7 @@ public enum Setting {
   }
 
   /** The value as {@code SHOW} gives it. Throws if Tidemark cannot honour it. */
-  String accept(String value) {
+  public String accept(String value) {
     if (canonical == null) {
       throw new SqlException("55P02", "parameter \"" + sqlName + "\" cannot be changed");
     }
@@ -114,7 +114,7 @@ public enum Setting {
   }
 
   /** A duration in PostgreSQL's notation, rounded down. A bare number is in milliseconds. */
-  static long millis(String value) {
+  public static long millis(String value) {
     Matcher parts = DURATION.matcher(value);
     if (!parts.matches()) {
       throw invalid("expected a duration such as 0, 500ms or 2s");

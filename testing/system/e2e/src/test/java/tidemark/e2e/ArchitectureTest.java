@@ -24,7 +24,7 @@ class ArchitectureTest {
 
   /** The seeded simulator runs these, and can replay only what it hands to them. */
   private static final String[] SIMULATED =
-      packages("log results net origin protocol feed home rows cache");
+      packages("log results net origin protocol feed home rows cache passthrough");
 
   private static final Pattern AMBIENT =
       Pattern.compile(
@@ -58,6 +58,8 @@ class ArchitectureTest {
     "results, core sql log",
     "origin, core sql log results",
     "net, core",
+    "passthrough, core net",
+    "pool, core net transport passthrough postgres",
     "protocol, core sql log results origin net",
     "transport, core net",
     "feed, core sql log origin net protocol",
@@ -66,8 +68,8 @@ class ArchitectureTest {
     "postgres, core sql log origin store",
     "rows, core sql log origin",
     "cache, core sql log results origin net protocol rows",
-    "frontend, core sql results origin",
-    "node, core sql log results origin net protocol transport feed home store postgres rows cache frontend"
+    "frontend, core sql results origin net passthrough",
+    "node, core sql log results origin net protocol transport feed home store postgres rows cache frontend pool"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

@@ -1,0 +1,140 @@
+package tidemark.passthrough.tunnel;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import tidemark.core.ByteReader;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+import tidemark.net.Peer;
+
+/**
+ * Takes the streams that other nodes open. A stream's first segment may come again at any time, and
+ * must not start it again. So each caller has an epoch, which is lost together with the memory of
+ * which of its streams have ended, and segments of an unknown epoch are dropped.
+ */
+public final class HomeEnd implements Network.Receiver {
+  /** Later than the site gives up, and soon enough to free a lost site's locks within 10 s. */
+  private static final long GIVE_UP_NANOS = SiteEnd.GIVE_UP_NANOS + 2 * Scheduler.SECONDS;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final RandomGenerator random;
+  private final BiFunction<Peer, Stream, Stream.Listener> accept;
+  private final Map<Long, Link> byCaller = new LinkedHashMap<>();
+  private final Map<Long, Link> byEpoch = new HashMap<>();
+
+  public HomeEnd(
+      Scheduler scheduler,
+      Network network,
+      RandomGenerator random,
+      BiFunction<Peer, Stream, Stream.Listener> accept) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.random = random;
+    this.accept = accept;
+    network.listen(Service.POSTGRES, this);
+    scheduler.repeat(Stream.TICK_NANOS, () -> List.copyOf(byCaller.values()).forEach(Link::tick));
+  }
+
+  @Override
+  public void onMessage(Peer from, byte[] message) {
+    switch (Frame.decode(message)) {
+      case Frame.Ping ping ->
+          byCaller.computeIfAbsent(ping.caller(), caller -> new Link(from, caller)).onPing(ping);
+      case Frame.Segment segment -> with(segment.epoch(), link -> link.onSegment(segment));
+      case Frame.Close close -> with(close.epoch(), link -> link.end(close.stream()));
+      case Frame.Pong _ -> throw ByteReader.malformed();
+    }
+  }
+
+  private void with(long epoch, Consumer<Link> action) {
+    Link link = byEpoch.get(epoch);
+    if (link != null) {
+      action.accept(link);
+    }
+  }
+
+  private final class Link implements Stream.Carrier {
+    private final Peer peer;
+    private final long caller;
+    private final long epoch = random.nextLong();
+    private final Map<Long, Stream> streams = new LinkedHashMap<>();
+
+    // Which streams have ended: those that the newest ping leaves out, and those closed since.
+    private long nextStream;
+    private Set<Long> listed = Set.of();
+    private final Set<Long> closed = new HashSet<>();
+
+    private long pingNanos;
+    private long heardNanos;
+
+    Link(Peer peer, long caller) {
+      this.peer = peer;
+      this.caller = caller;
+      byEpoch.put(epoch, this);
+    }
+
+    void onPing(Frame.Ping ping) {
+      if (ping.sentNanos() <= pingNanos) {
+        return;
+      }
+      pingNanos = ping.sentNanos();
+      heardNanos = scheduler.nowNanos();
+      nextStream = ping.nextStream();
+      listed = Set.copyOf(ping.open());
+      streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
+      closed.removeIf(this::isLeftOut);
+      send(new Frame.Pong(caller, ping.sentNanos(), epoch), Lane.REQUEST);
+    }
+
+    private boolean isLeftOut(long stream) {
+      return stream < nextStream && !listed.contains(stream);
+    }
+
+    void onSegment(Frame.Segment segment) {
+      long id = segment.stream();
+      if (!isLeftOut(id) && !closed.contains(id)) {
+        streams
+            .computeIfAbsent(id, _ -> new Stream(epoch, id, this, it -> accept.apply(peer, it)))
+            .receive(segment);
+      }
+    }
+
+    void end(long id) {
+      closed.add(id);
+      Stream stream = streams.remove(id);
+      if (stream != null) {
+        stream.end();
+      }
+    }
+
+    void tick() {
+      if (scheduler.nowNanos() - heardNanos < GIVE_UP_NANOS) {
+        streams.values().forEach(Stream::tick);
+      } else {
+        byCaller.remove(caller);
+        byEpoch.remove(epoch);
+        streams.values().forEach(Stream::end);
+      }
+    }
+
+    @Override
+    public void send(Frame frame, Lane lane) {
+      network.send(peer, Service.POSTGRES_REPLY, lane, frame.encode());
+    }
+
+    @Override
+    public void onClose(Stream stream) {
+      throw new IllegalStateException("only the site closes a stream");
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package tidemark.passthrough.tunnel;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
+import tidemark.net.Peer;
+
+/** Opens streams to whichever replica answers, the leader if it does. */
+public final class SiteEnd implements Network.Receiver {
+  /** A replica that is silent for this long loses its streams. */
+  public static final long GIVE_UP_NANOS = 4 * Scheduler.SECONDS;
+
+  /** One that is silent for this long is given no new ones. */
+  private static final long DOUBT_NANOS = 1_200 * Scheduler.MILLIS;
+
+  private static final long PING_NANOS = 400 * Scheduler.MILLIS;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Supplier<Peer> leader;
+  private final long caller;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Runnable onReachable;
+  private long nextStream;
+  private boolean isWanted;
+
+  /**
+   * Calls on nobody yet.
+   *
+   * @param onReachable called whenever a replica answers a ping
+   */
+  public SiteEnd(
+      Scheduler scheduler,
+      Network network,
+      List<Peer> replicas,
+      Supplier<Peer> leader,
+      RandomGenerator random,
+      Runnable onReachable) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.leader = leader;
+    this.onReachable = onReachable;
+    caller = random.nextLong();
+    replicas.forEach(replica -> links.put(replica.name(), new Link(replica)));
+    network.listen(Service.POSTGRES_REPLY, this);
+    scheduler.repeat(PING_NANOS, this::ping);
+    scheduler.repeat(Stream.TICK_NANOS, () -> links.values().forEach(Link::tick));
+  }
+
+  /** Replicas are called on only while this is set. */
+  public void setWanted(boolean wanted) {
+    boolean starts = wanted && !isWanted;
+    isWanted = wanted;
+    if (starts) {
+      ping();
+    }
+  }
+
+  private void ping() {
+    if (isWanted) {
+      links.values().forEach(Link::ping);
+    }
+  }
+
+  public boolean isReachable() {
+    return best() != null;
+  }
+
+  /** Null if no replica has been heard from lately. */
+  public @Nullable Stream open(Stream.Listener listener) {
+    Link link = best();
+    if (link == null) {
+      return null;
+    }
+    Stream stream = new Stream(link.epoch, nextStream++, link, _ -> listener);
+    link.streams.put(stream.id, stream);
+    return stream;
+  }
+
+  private @Nullable Link best() {
+    Link preferred = links.get(leader.get().name());
+    return preferred != null && preferred.isSound()
+        ? preferred
+        : links.values().stream().filter(Link::isSound).findFirst().orElse(null);
+  }
+
+  @Override
+  public void onMessage(Peer from, byte[] message) {
+    Link link = links.get(from.name());
+    if (link != null) {
+      link.receive(Frame.decode(message));
+    }
+  }
+
+  @Override
+  public void onUnreachable(Peer peer) {
+    Link link = links.get(peer.name());
+    if (link != null) {
+      link.isSuspect = true;
+    }
+  }
+
+  private final class Link implements Stream.Carrier {
+    private final Peer replica;
+    private final Map<Long, Stream> streams = new LinkedHashMap<>();
+    private long epoch;
+    private long answeredPingNanos;
+    private long heardNanos;
+    private boolean isSuspect = true;
+
+    Link(Peer replica) {
+      this.replica = replica;
+    }
+
+    boolean isSound() {
+      return !isSuspect && scheduler.nowNanos() - heardNanos < DOUBT_NANOS;
+    }
+
+    void ping() {
+      List<Long> open = List.copyOf(streams.keySet());
+      send(new Frame.Ping(caller, scheduler.nowNanos(), nextStream, open), Lane.REQUEST);
+    }
+
+    void tick() {
+      if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
+        endAll();
+      } else {
+        streams.values().forEach(Stream::tick);
+      }
+    }
+
+    void receive(Frame frame) {
+      if (frame instanceof Frame.Pong pong
+          && pong.caller() == caller
+          && pong.sentNanos() > answeredPingNanos) {
+        answeredPingNanos = pong.sentNanos();
+        heardNanos = scheduler.nowNanos();
+        isSuspect = false;
+        if (epoch != pong.epoch()) {
+          epoch = pong.epoch();
+          endAll();
+        }
+        onReachable.run();
+      } else if (frame instanceof Frame.Segment segment && segment.epoch() == epoch) {
+        Stream stream = streams.get(segment.stream());
+        if (stream != null) {
+          stream.receive(segment);
+        }
+      }
+    }
+
+    private void endAll() {
+      List<Stream> ended = List.copyOf(streams.values());
+      streams.clear();
+      ended.forEach(Stream::end);
+    }
+
+    @Override
+    public void send(Frame frame, Lane lane) {
+      network.send(replica, Service.POSTGRES, lane, frame.encode());
+    }
+
+    @Override
+    public void onClose(Stream stream) {
+      streams.remove(stream.id);
+      send(new Frame.Close(epoch, stream.id), Lane.REQUEST);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package tidemark.passthrough.tunnel;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import tidemark.core.Scheduler;
+import tidemark.net.Network.Lane;
+
+/**
+ * One end of a stream. The network repeats lost packets itself, so a segment is only sent again in
+ * the rare case that a connection broke or a queue overflowed.
+ */
+public final class Stream {
+  /** How far a sender may run ahead of what the other end has consumed. */
+  public static final int WINDOW_BYTES = 4 << 20;
+
+  static final long TICK_NANOS = 100 * Scheduler.MILLIS;
+
+  private static final int SEGMENT_BYTES = 60 << 10;
+  private static final int REPORT_BYTES = 256 << 10;
+  private static final int TICKS_BEFORE_RESENDING = 7;
+  private static final int FIRST_RESENT = 4;
+  private static final int MOST_RESENT = 64;
+  private static final byte[] NOTHING = {};
+
+  /** What happens at the other end. */
+  public interface Listener {
+    void onBytes(byte[] bytes);
+
+    /** The other end has consumed so many bytes in all. Told only after a good many. */
+    void onConsumed(long totalBytes);
+
+    /** Comes after all the bytes that had left when it was sent, consumed or not. */
+    default void onInterrupt() {}
+
+    /** The stream is over, though this end did not close it. */
+    void onEnd();
+  }
+
+  /** Carries a stream's frames. */
+  interface Carrier {
+    void send(Frame frame, Lane lane);
+
+    void onClose(Stream stream);
+  }
+
+  private record Sent(long number, byte[] bytes) {}
+
+  final long id;
+  private final long epoch;
+  private final Carrier carrier;
+  private final Listener listener;
+  private final ArrayDeque<byte[]> unsent = new ArrayDeque<>(2);
+  private final ArrayDeque<Sent> unacknowledged = new ArrayDeque<>(2);
+  private final Map<Long, byte[]> early = new HashMap<>();
+  private long lastSent;
+  private long sentBytes;
+  private long unacknowledgedBytes;
+  private long consumedThere;
+  private long consumedThereAsTold;
+  private long lastReceived;
+  private long consumed;
+  private long consumedAsReported;
+  private boolean reportIsDue;
+  private int idleTicks;
+  private int resent = FIRST_RESENT;
+  private boolean over;
+
+  Stream(long epoch, long id, Carrier carrier, Function<Stream, Listener> listener) {
+    this.epoch = epoch;
+    this.id = id;
+    this.carrier = carrier;
+    this.listener = listener.apply(this);
+  }
+
+  /** Queues without limit: the writer bounds that, by {@link Listener#onConsumed}. */
+  public void write(byte[] bytes) {
+    for (int start = 0; start < bytes.length && !over; start += SEGMENT_BYTES) {
+      int end = Math.min(bytes.length, start + SEGMENT_BYTES);
+      unsent.add(end - start == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end));
+    }
+    sendWhatFits();
+  }
+
+  public void interrupt() {
+    if (!over) {
+      sendNew(NOTHING);
+    }
+  }
+
+  /** Says how many of the received bytes, in all, are no longer waiting at this end. */
+  public void consumed(long totalBytes) {
+    consumed = Math.max(consumed, totalBytes);
+    if (!over && consumed - consumedAsReported >= REPORT_BYTES) {
+      send(Frame.Segment.NONE, NOTHING);
+    }
+  }
+
+  /** Drops whatever is on its way. Only the end that opened a stream closes it. */
+  public void close() {
+    if (!over) {
+      over = true;
+      carrier.onClose(this);
+    }
+  }
+
+  void end() {
+    if (!over) {
+      over = true;
+      listener.onEnd();
+    }
+  }
+
+  void receive(Frame.Segment segment) {
+    while (!unacknowledged.isEmpty() && unacknowledged.peek().number <= segment.received()) {
+      unacknowledgedBytes -= unacknowledged.remove().bytes.length;
+      idleTicks = 0;
+    }
+    consumedThere = Math.max(consumedThere, segment.consumed());
+    reportIsDue |= segment.number() != Frame.Segment.NONE;
+    if (segment.number() > lastReceived) {
+      early.put(segment.number(), segment.bytes());
+    }
+    for (byte[] next; !over && (next = early.remove(lastReceived + 1)) != null; ) {
+      lastReceived++;
+      if (next.length == 0) {
+        listener.onInterrupt();
+      } else {
+        listener.onBytes(next);
+      }
+    }
+    sendWhatFits();
+    if (!over && consumedThere - consumedThereAsTold >= REPORT_BYTES) {
+      consumedThereAsTold = consumedThere;
+      listener.onConsumed(consumedThere);
+    }
+  }
+
+  void tick() {
+    if (over) {
+      return;
+    }
+    if (unacknowledged.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES / 2) {
+      idleTicks = 0;
+      resent = FIRST_RESENT;
+    } else if (++idleTicks >= TICKS_BEFORE_RESENDING) {
+      idleTicks = 0;
+      resend();
+    }
+    if (reportIsDue) {
+      send(Frame.Segment.NONE, NOTHING);
+    }
+  }
+
+  private void resend() {
+    if (unacknowledged.isEmpty()) {
+      // The report that opens the window may have been lost. A repeat asks for another.
+      send(lastSent, NOTHING);
+    } else {
+      unacknowledged.stream().limit(resent).forEach(sent -> send(sent.number, sent.bytes));
+      resent = Math.min(resent * 2, MOST_RESENT);
+    }
+  }
+
+  private void sendWhatFits() {
+    while (!over && !unsent.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES) {
+      sendNew(unsent.remove());
+    }
+  }
+
+  private void sendNew(byte[] bytes) {
+    sentBytes += bytes.length;
+    unacknowledgedBytes += bytes.length;
+    unacknowledged.add(new Sent(++lastSent, bytes));
+    send(lastSent, bytes);
+  }
+
+  private void send(long number, byte[] bytes) {
+    reportIsDue = false;
+    consumedAsReported = consumed;
+    // A long transfer gives way to the log, and needs no redundancy.
+    boolean isBulk = bytes.length > 0 && unacknowledgedBytes > REPORT_BYTES;
+    carrier.send(
+        new Frame.Segment(epoch, id, lastReceived, consumed, number, bytes),
+        isBulk ? Lane.BULK : Lane.REQUEST);
+  }
+}

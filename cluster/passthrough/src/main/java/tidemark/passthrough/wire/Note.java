@@ -1,0 +1,218 @@
+package tidemark.passthrough.wire;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
+
+/**
+ * A message of Tidemark's own among PostgreSQL's. A stream starts with {@link Check}, which has one
+ * answer, or with {@link Open}, after which it carries a session's messages.
+ */
+public sealed interface Note {
+  /** No message of PostgreSQL's has this type. */
+  char TYPE = '#';
+
+  /** Asks whether PostgreSQL takes a login. */
+  record Check(Login login) implements Note {}
+
+  /**
+   * It does.
+   *
+   * @param ageNanos how long ago it did
+   */
+  record Admitted(Profile profile, long ageNanos) implements Note {}
+
+  /** It wants a password, and the login has none. */
+  record PasswordWanted() implements Note {
+    /** No error of PostgreSQL's has this SQLSTATE. */
+    private static final String STATE = "28T01";
+
+    public static SqlException error() {
+      return new SqlException(STATE, "no password was given");
+    }
+
+    public static boolean is(SqlException error) {
+      return error.state().equals(STATE);
+    }
+  }
+
+  /** How readily a session gives way when connections are scarce; the last does first. */
+  enum Need {
+    WRITE,
+    READ,
+    /** A read that its site would answer if the log were keeping up. */
+    FALLBACK
+  }
+
+  /**
+   * All that home needs to give a session any connection of its login.
+   *
+   * @param session lets it have the connection that it had last, as it left it
+   * @param settings what it has changed since it started
+   */
+  record Open(Login login, long session, Map<String, String> settings, Need need, long token)
+      implements Note {}
+
+  /**
+   * Has the connection hold a prepared statement.
+   *
+   * @param id tells apart a session's statements of one name
+   * @param isAsked whether this is the client's own Parse. Otherwise it is left out if the
+   *     connection has the statement, and only an error is passed back.
+   * @param resultType the {@link Message#resultType} that the client has been told, or 0
+   */
+  record Prepare(long id, byte[] parse, boolean isAsked, long resultType) implements Note {}
+
+  /** Closes a statement, with no answer. */
+  record Forget(String name) implements Note {}
+
+  /**
+   * Runs, with no answer, what the site has answered already.
+   *
+   * @param status what the transaction's status must then be, or {@link #ANY}
+   */
+  record Replay(String sql, char status) implements Note {
+    public static final char ANY = '?';
+  }
+
+  /**
+   * What the next Query or Execute may do.
+   *
+   * @param copies whether it is a {@code COPY}
+   * @param changesSession whether it may leave something in the session
+   * @param routines what it calls, any of which may do so too
+   * @param customSettings names that it may set, which PostgreSQL has no way to list
+   * @param readsSequences whether it asks what a sequence last gave the session
+   */
+  record Foresee(
+      boolean copies,
+      boolean changesSession,
+      List<String> routines,
+      List<String> customSettings,
+      boolean readsSequences)
+      implements Note {}
+
+  /**
+   * Comes before each ReadyForQuery outside a transaction.
+   *
+   * @param token 0 if nothing has run
+   * @param isPinned whether the session has something that only its connection can hold
+   * @param hasTemporaries whether that includes objects which can hide others
+   * @param settings null if they are as they were
+   */
+  record Settled(
+      long token, boolean isPinned, boolean hasTemporaries, @Nullable Map<String, String> settings)
+      implements Note {}
+
+  /** The first Sync that awaits its answer will have none. */
+  record SyncIgnored() implements Note {}
+
+  /** The last word: nothing that is still unanswered has reached PostgreSQL, or will. */
+  record Refused(byte[] error) implements Note {
+    public static Refused of(SqlException error) {
+      return new Refused(Message.error("ERROR", error).bytes());
+    }
+
+    /** Whether it says that the login is no longer good, rather than that it cannot be tried. */
+    public boolean endsLogin() {
+      return reason().state().matches("28...|3D000|42501");
+    }
+
+    public SqlException reason() {
+      return new Message('E', error, true, true).asError();
+    }
+  }
+
+  /** The last word: the connection to PostgreSQL has ended. */
+  record Lost() implements Note {}
+
+  default Message message() {
+    return Message.of(TYPE, this::writeTo);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
+  private void writeTo(ByteWriter out) {
+    switch (this) {
+      case Check check -> check.login.writeTo(out.int8('c'));
+      case Admitted admitted -> {
+        admitted.profile.writeTo(out.int8('a'));
+        out.varLong(admitted.ageNanos);
+      }
+      case PasswordWanted _ -> out.int8('w');
+      case Open open -> {
+        open.login.writeTo(out.int8('o'));
+        writeMap(open.settings, out.int64(open.session));
+        out.int8(open.need.ordinal()).varLong(open.token);
+      }
+      case Prepare prepare ->
+          out.int8('p')
+              .varLong(prepare.id)
+              .bytes(prepare.parse)
+              .bool(prepare.isAsked)
+              .int64(prepare.resultType);
+      case Forget forget -> out.int8('f').string(forget.name);
+      case Replay replay -> out.int8('r').string(replay.sql).int8(replay.status);
+      case Foresee foresee ->
+          out.int8('e')
+              .bool(foresee.copies)
+              .bool(foresee.changesSession)
+              .list(foresee.routines, (name, to) -> to.string(name))
+              .list(foresee.customSettings, (name, to) -> to.string(name))
+              .bool(foresee.readsSequences);
+      case Settled settled -> {
+        out.int8('s').varLong(settled.token).bool(settled.isPinned).bool(settled.hasTemporaries);
+        out.bool(settled.settings != null);
+        if (settled.settings != null) {
+          writeMap(settled.settings, out);
+        }
+      }
+      case SyncIgnored _ -> out.int8('i');
+      case Refused refused -> out.int8('x').bytes(refused.error);
+      case Lost _ -> out.int8('l');
+    }
+  }
+
+  static Note read(Message message) {
+    ByteReader in = new ByteReader(message.bytes());
+    in.skip(Message.HEADER_BYTES);
+    return switch (in.int8()) {
+      case 'c' -> new Check(Login.readFrom(in));
+      case 'a' -> new Admitted(Profile.readFrom(in), in.varLong());
+      case 'w' -> new PasswordWanted();
+      case 'o' ->
+          new Open(
+              Login.readFrom(in), in.int64(), readMap(in), in.oneOf(Need.values()), in.varLong());
+      case 'p' -> new Prepare(in.varLong(), in.bytes(), in.bool(), in.int64());
+      case 'f' -> new Forget(in.string());
+      case 'r' -> new Replay(in.string(), (char) in.int8());
+      case 'e' ->
+          new Foresee(
+              in.bool(),
+              in.bool(),
+              in.list(ByteReader::string),
+              in.list(ByteReader::string),
+              in.bool());
+      case 's' -> new Settled(in.varLong(), in.bool(), in.bool(), in.bool() ? readMap(in) : null);
+      case 'i' -> new SyncIgnored();
+      case 'x' -> new Refused(in.bytes());
+      case 'l' -> new Lost();
+      default -> throw ByteReader.malformed();
+    };
+  }
+
+  static void writeMap(Map<String, String> map, ByteWriter out) {
+    out.list(map.entrySet(), (entry, to) -> to.string(entry.getKey()).string(entry.getValue()));
+  }
+
+  static Map<String, String> readMap(ByteReader in) {
+    Map<String, String> map = new HashMap<>();
+    for (int left = in.varInt(); left > 0; left--) {
+      map.put(in.string(), in.string());
+    }
+    return Map.copyOf(map);
+  }
+}

@@ -1,0 +1,112 @@
+package tidemark.passthrough.wire;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+
+/** Cuts bytes into {@link Message}s. */
+public final class Splitter {
+  private static final int PIECE_BYTES = 32 << 10;
+
+  private final String streamedTypes;
+  private final int maxBytes;
+  private final ArrayDeque<byte[]> chunks = new ArrayDeque<>(2);
+  private int offset;
+  private long addedBytes;
+  private long queuedBytes;
+  private boolean isStarved;
+
+  /** The message that is being given in pieces. */
+  private char type;
+
+  private long restBytes;
+
+  /**
+   * Starts between messages.
+   *
+   * @param streamedTypes the types that come in pieces when they are long
+   * @param maxBytes the longest message of any other type
+   */
+  public Splitter(String streamedTypes, int maxBytes) {
+    this.streamedTypes = streamedTypes;
+    this.maxBytes = maxBytes;
+  }
+
+  public void add(byte[] bytes) {
+    if (bytes.length > 0) {
+      chunks.add(bytes);
+      addedBytes += bytes.length;
+      queuedBytes += bytes.length;
+      isStarved = false;
+    }
+  }
+
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** The bytes that have been given out, or that are no use until more have come. */
+  public long consumedBytes() {
+    return isStarved ? addedBytes : addedBytes - queuedBytes;
+  }
+
+  /** Null until more bytes have come. Throws if the framing is wrong. */
+  public @Nullable Message next() {
+    Message message = restBytes > 0 ? nextPiece(false) : nextMessage();
+    isStarved = message == null;
+    return message;
+  }
+
+  private @Nullable Message nextMessage() {
+    if (queuedBytes < Message.HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer header = ByteBuffer.wrap(peek(Message.HEADER_BYTES));
+    type = (char) (header.get() & 0xFF);
+    long length = 1L + header.getInt();
+    if (length < Message.HEADER_BYTES) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
+    }
+    if (length > PIECE_BYTES && streamedTypes.indexOf(type) >= 0) {
+      restBytes = length;
+      return nextPiece(true);
+    }
+    if (length > maxBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of %d bytes is over the limit of %d MiB".formatted(length, maxBytes >> 20));
+    }
+    return queuedBytes < length ? null : new Message(type, take((int) length), true, true);
+  }
+
+  private @Nullable Message nextPiece(boolean isFirst) {
+    int length = (int) Math.min(Math.min(restBytes, queuedBytes), PIECE_BYTES);
+    restBytes -= length;
+    return length == 0 ? null : new Message(type, take(length), isFirst, restBytes == 0);
+  }
+
+  private byte[] peek(int length) {
+    byte[] bytes = new byte[length];
+    Iterator<byte[]> rest = chunks.iterator();
+    for (int filled = 0, start = offset; filled < length; start = 0) {
+      byte[] chunk = rest.next();
+      int count = Math.min(length - filled, chunk.length - start);
+      System.arraycopy(chunk, start, bytes, filled, count);
+      filled += count;
+    }
+    return bytes;
+  }
+
+  private byte[] take(int length) {
+    byte[] bytes = peek(length);
+    queuedBytes -= length;
+    offset += length;
+    while (!chunks.isEmpty() && offset >= chunks.peek().length) {
+      offset -= chunks.remove().length;
+    }
+    return bytes;
+  }
+}

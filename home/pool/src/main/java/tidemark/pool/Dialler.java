@@ -1,0 +1,290 @@
+package tidemark.pool;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ByteWriter;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Message;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.loop.Sockets;
+
+/** Opens connections, to the first of the URL's hosts that is a primary. */
+final class Dialler {
+  private static final Logger LOG = LoggerFactory.getLogger(Dialler.class);
+  private static final int CONNECT_MILLIS = 1_500;
+  private static final long LOGIN_NANOS = 10 * Scheduler.SECONDS;
+  private static final int SILENCE_MILLIS = 4_000;
+  private static final int SSL_REQUEST = 80877103;
+  private static final int PROTOCOL = 3 << 16;
+
+  private final EventLoopScheduler scheduler;
+  private final PostgresUrl url;
+  private final Tls tls;
+  private final boolean requiresPassword;
+
+  /** For what would hold up the pool's thread: name look-ups, files and password hashes. */
+  private final Executor slowWork = task -> Thread.ofVirtual().start(task);
+
+  /** Where the last attempt succeeded, and so where the next starts. */
+  private int firstHost;
+
+  /**
+   * @param requiresPassword whether to refuse a login that PostgreSQL would take on trust. It only
+   *     sees this node's address, so that would let in anyone who can reach a site.
+   */
+  Dialler(EventLoopScheduler scheduler, PostgresUrl url, boolean requiresPassword) {
+    this.scheduler = scheduler;
+    this.url = url;
+    this.requiresPassword = requiresPassword;
+    tls = new Tls(url);
+  }
+
+  void dial(Login login, Reply<ServerConnection> reply) {
+    new Attempt(login, firstHost, url.hosts().size() - 1, reply).start();
+  }
+
+  /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
+  void cancel(ServerConnection target, Runnable then) {
+    connect(target.channel.remoteAddress())
+        .addListener(
+            (ChannelFuture connected) -> {
+              Channel channel = connected.channel();
+              channel.closeFuture().addListener(_ -> scheduler.guarded(then));
+              ServerConnection.closeSoon(scheduler, channel);
+              var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(target.cancelRequest()));
+            });
+  }
+
+  private ChannelFuture connect(SocketAddress address) {
+    Bootstrap socket =
+        new Bootstrap()
+            .group(scheduler.eventLoop())
+            .channel(Sockets.TCP)
+            .handler(new ChannelInboundHandlerAdapter())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true);
+    if (Sockets.EPOLL) {
+      // No TCP_USER_TIMEOUT: it would also end a COPY that PostgreSQL is slow to read.
+      socket
+          .option(EpollChannelOption.TCP_KEEPIDLE, 1)
+          .option(EpollChannelOption.TCP_KEEPINTVL, 1)
+          .option(EpollChannelOption.TCP_KEEPCNT, SILENCE_MILLIS / 1_000 - 1);
+    }
+    return socket.connect(address);
+  }
+
+  private static Message untyped(Consumer<ByteWriter> body) {
+    byte[] typed = Message.of('?', body).bytes();
+    return new Message('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
+  }
+
+  /** One login at one host. */
+  private final class Attempt implements ServerConnection.Listener {
+    private final Login login;
+    private final int hostIndex;
+    private final PostgresUrl.Host host;
+    private final int hostsLeft;
+    private final Reply<ServerConnection> reply;
+    private @Nullable ServerConnection connection;
+    private @Nullable Authentication authentication;
+    private boolean isOver;
+
+    Attempt(Login login, int hostIndex, int hostsLeft, Reply<ServerConnection> reply) {
+      this.login = login;
+      this.hostIndex = hostIndex;
+      this.hostsLeft = hostsLeft;
+      this.reply = reply;
+      host = url.hosts().get(hostIndex);
+    }
+
+    void start() {
+      scheduler.schedule(LOGIN_NANOS, () -> tryNextHost(unreachable("it did not answer")));
+      slowly(
+          () -> new InetSocketAddress(InetAddress.getByName(host.name()), host.port()),
+          address ->
+              connect(address)
+                  .addListener((ChannelFuture done) -> scheduler.guarded(() -> onConnect(done))));
+    }
+
+    private <T> void slowly(Callable<T> work, Consumer<T> then) {
+      slowWork.execute(
+          () -> {
+            try {
+              T result = work.call();
+              scheduler.execute(() -> then.accept(result));
+            } catch (SqlException refusal) {
+              scheduler.execute(() -> fail(refusal));
+            } catch (Exception problem) {
+              scheduler.execute(() -> tryNextHost(unreachable(problem.toString())));
+            }
+          });
+    }
+
+    private void onConnect(ChannelFuture connected) {
+      Channel channel = connected.channel();
+      if (!connected.isSuccess() || isOver) {
+        var _ = channel.close();
+        tryNextHost(unreachable(String.valueOf(connected.cause())));
+        return;
+      }
+      ServerConnection opened = new ServerConnection(scheduler, channel, login, this);
+      connection = opened;
+      if (tls.isWanted()) {
+        opened.awaitByte(answer -> onTlsAnswer(opened, answer));
+        opened.sendNow(untyped(out -> out.bigEndian(SSL_REQUEST, Integer.BYTES)));
+      } else {
+        startUp(opened, null);
+      }
+    }
+
+    private void onTlsAnswer(ServerConnection opened, int answer) {
+      if (answer == 'S') {
+        slowly(tls::load, context -> shakeHands(opened, context));
+      } else if (answer == 'N' && !tls.isRequired()) {
+        startUp(opened, null);
+      } else {
+        tryNextHost(unreachable("it does not take TLS"));
+      }
+    }
+
+    private void shakeHands(ServerConnection opened, SslContext context) {
+      SslHandler handler = context.newHandler(opened.channel.alloc(), host.name(), host.port());
+      opened.channel.pipeline().addFirst(handler);
+      handler
+          .handshakeFuture()
+          .addListener(
+              done -> {
+                if (done.isSuccess()) {
+                  var shown = handler.engine().getSession().getPeerCertificates()[0];
+                  scheduler.guarded(() -> startUp(opened, (X509Certificate) shown));
+                } else {
+                  scheduler.guarded(() -> tryNextHost(unreachable(done.cause().toString())));
+                }
+              });
+    }
+
+    private void startUp(ServerConnection opened, @Nullable X509Certificate certificate) {
+      String binding = url.parameters().getOrDefault("channel_binding", "prefer");
+      authentication = new Authentication(login, certificate, binding);
+      Map<String, String> parameters = new LinkedHashMap<>(login.parameters());
+      parameters.put("user", login.user());
+      parameters.put("database", login.database());
+      opened.sendNow(
+          untyped(
+              out -> {
+                out.bigEndian(PROTOCOL, Integer.BYTES);
+                parameters.forEach(
+                    (name, value) ->
+                        Message.put(
+                            Message.put(out, Message.fromText(name)), Message.fromText(value)));
+                out.int8(0);
+              }));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      ServerConnection opened = Objects.requireNonNull(connection);
+      switch (message.type()) {
+        case 'R' -> authenticate(opened, message);
+        case 'S', 'K' -> opened.learn(message);
+        case 'E' -> {
+          if (message.field('C').equals("57P03")) {
+            tryNextHost(message.asError());
+          } else {
+            fail(message.asError());
+          }
+        }
+        case 'Z' -> onReady(opened);
+        default -> {}
+      }
+    }
+
+    private void authenticate(ServerConnection opened, Message request) {
+      Authentication exchange = Objects.requireNonNull(authentication);
+      opened.pause();
+      slowly(
+          () -> Optional.ofNullable(exchange.answer(request)),
+          answer -> {
+            answer.ifPresent(opened::sendNow);
+            opened.resume();
+          });
+    }
+
+    private void onReady(ServerConnection opened) {
+      if ("on".equals(opened.reported.get("in_hot_standby"))) {
+        tryNextHost(unreachable("it is a standby"));
+      } else if (requiresPassword
+          && !Objects.requireNonNull(authentication).wasAskedForPassword()) {
+        fail(
+            new SqlException(
+                "28000",
+                "PostgreSQL asks no password of \"%s\" from Tidemark's address: see its pg_hba.conf"
+                    .formatted(login.user())));
+      } else if (!isOver) {
+        isOver = true;
+        firstHost = hostIndex;
+        reply.succeed(opened);
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      tryNextHost(unreachable("it closed the connection"));
+    }
+
+    private SqlException unreachable(String cause) {
+      return new SqlException("57P03", "cannot use PostgreSQL at " + host + ": " + cause);
+    }
+
+    private void tryNextHost(SqlException cause) {
+      if (hostsLeft == 0) {
+        fail(cause);
+      } else if (giveUp()) {
+        new Attempt(login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, reply).start();
+      }
+    }
+
+    private void fail(SqlException cause) {
+      if (giveUp()) {
+        LOG.debug("No connection for {}: {}", login, cause.getMessage());
+        reply.fail(cause);
+      }
+    }
+
+    private boolean giveUp() {
+      boolean wasUnderWay = !isOver;
+      isOver = true;
+      if (wasUnderWay && connection != null) {
+        connection.close(() -> {});
+      }
+      return wasUnderWay;
+    }
+  }
+}

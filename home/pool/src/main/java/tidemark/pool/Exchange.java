@@ -1,0 +1,445 @@
+package tidemark.pool;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
+ * a Query. Only its answer shows whether a transaction has ended, and so whether a query of ours
+ * may follow without the session noticing. That wait is a round trip inside the home site.
+ */
+final class Exchange implements ServerConnection.Listener {
+  private static final long CANCEL_RETRY_NANOS = 20 * Scheduler.MILLIS;
+  private static final Message RESULT_TYPE_CHANGED =
+      Message.error(
+          "ERROR",
+          new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type"),
+          "RevalidateCachedQuery");
+
+  /** The session's side. */
+  interface Owner {
+    void tell(Message message);
+
+    /** Offers whatever is waiting, and sends what has been told. */
+    void proceed();
+
+    /** The session is outside a transaction, with nothing under way. */
+    void onSettled(boolean usedSequences);
+
+    void lose();
+  }
+
+  /**
+   * @param onAnswer null if the client sent it; otherwise it takes the answer in the client's place
+   */
+  private record Sent(@Nullable Consumer<Message> onAnswer, @Nullable Runnable onParsed) {
+    static final Sent CLIENTS = new Sent(null, null);
+    static final Sent OURS = new Sent(_ -> {}, null);
+  }
+
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final SessionState state;
+  private final String site;
+  private final Owner owner;
+  private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
+
+  /** Whether nothing more is sent until all has been answered. */
+  private boolean drains;
+
+  /** Queries and cancel requests of our own that are under way. */
+  private int errands;
+
+  private boolean settlesAfterErrands;
+  private boolean nextCopies;
+  private boolean takesCopyData;
+  private boolean dropsPieces;
+
+  /** Whether the last error answered a message that the client does not know of. */
+  private boolean failedUnasked;
+
+  private @Nullable Message errorInstead;
+
+  /** The last CommandComplete of a group, which its token is to precede. */
+  private @Nullable Message heldCompletion;
+
+  private boolean groupHasEnded;
+  private long groups;
+  private long closedTsAtStart;
+  private boolean ran;
+  private boolean wrote;
+  private boolean usedSequences;
+
+  Exchange(Pool pool, ServerConnection connection, SessionState state, String site, Owner owner) {
+    this.pool = pool;
+    this.connection = connection;
+    this.state = state;
+    this.site = site;
+    this.owner = owner;
+    connection.handOver(this);
+  }
+
+  static boolean isCopyData(Message message) {
+    return message.type() == 'd' || message.type() == 'c' || message.type() == 'f';
+  }
+
+  boolean isBusy() {
+    return !awaited.isEmpty() || errands > 0;
+  }
+
+  /** Gives false if the message has to wait. */
+  boolean offer(Message message) {
+    if (!connection.channel.isWritable()) {
+      return false;
+    }
+    if (!message.isFirst()) {
+      if (!dropsPieces) {
+        connection.send(message);
+      }
+      return true;
+    }
+    dropsPieces = false;
+    if (takesCopyData) {
+      copy(message);
+      return true;
+    }
+    if (drains || errands > 0) {
+      return false;
+    }
+    switch (message.type()) {
+      case Note.TYPE -> {
+        return heed(Note.read(message));
+      }
+      case 'Q', 'F' -> {
+        return query(message);
+      }
+      case 'H' -> connection.send(message);
+      case 'd', 'c', 'f' -> {}
+      default -> extended(message);
+    }
+    return true;
+  }
+
+  private void copy(Message message) {
+    if (message.type() == 'S') {
+      owner.tell(new Note.SyncIgnored().message());
+    } else if (message.type() == 'd') {
+      connection.send(message);
+    } else if (isCopyData(message)) {
+      takesCopyData = false;
+      connection.send(message);
+      if (!groupHasEnded) {
+        connection.send(Message.FLUSH);
+      }
+    } else if (message.type() != 'H') {
+      throw ByteReader.malformed();
+    }
+  }
+
+  private boolean query(Message message) {
+    if (!awaited.isEmpty()) {
+      // After an error PostgreSQL would ignore it.
+      drain();
+      return false;
+    }
+    if (!awaited.skips()) {
+      connection.statements.remove("");
+      noteRun();
+      endGroup(message);
+    } else {
+      dropsPieces = true;
+      if (failedUnasked) {
+        endGroup(Message.SYNC);
+      }
+    }
+    return true;
+  }
+
+  private void extended(Message message) {
+    if (message.type() == 'S') {
+      endGroup(message);
+      return;
+    }
+    if (message.type() == 'C' && message.body().get() == 'S' && !awaited.skips()) {
+      connection.statements.remove(nameIn(message, 1));
+    }
+    send(message, Sent.CLIENTS);
+    if (message.type() == 'E') {
+      noteRun();
+      if (nextCopies) {
+        nextCopies = false;
+        // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
+        drain();
+      }
+    }
+  }
+
+  /** PostgreSQL tells names apart by their first 63 bytes. */
+  private static String nameIn(Message message, int offset) {
+    ByteBuffer body = message.body();
+    String name = Message.string(body.position(body.position() + offset));
+    return name.substring(0, Math.min(name.length(), 63));
+  }
+
+  private void noteRun() {
+    if (!ran) {
+      ran = true;
+      closedTsAtStart = pool.timeline.closedTs();
+    }
+  }
+
+  private void endGroup(Message message) {
+    send(message, Sent.CLIENTS);
+    groupHasEnded = true;
+    nextCopies = false;
+    drains = true;
+  }
+
+  private void drain() {
+    if (!awaited.isEmpty()) {
+      connection.send(Message.FLUSH);
+      drains = true;
+    }
+  }
+
+  private void send(Message message, Sent sent) {
+    awaited.add(message.type(), sent);
+    connection.send(message);
+  }
+
+  private boolean heed(Note note) {
+    switch (note) {
+      case Note.Prepare prepare -> prepare(prepare);
+      case Note.Forget forget -> forget(forget.name());
+      case Note.Foresee hint -> {
+        nextCopies = hint.copies();
+        state.foresee(hint);
+        if (hint.readsSequences()) {
+          pool.noteThatSequencesAreRead(connection.login);
+        }
+      }
+      case Note.Replay replay -> replay(replay);
+      default -> throw ByteReader.malformed();
+    }
+    return true;
+  }
+
+  private void forget(String name) {
+    if (!awaited.skips()) {
+      connection.statements.remove(name);
+      send(Message.about('C', 'S', name), Sent.OURS);
+    }
+  }
+
+  private void prepare(Note.Prepare prepare) {
+    Message parse = new Message('P', prepare.parse(), true, true);
+    String name = nameIn(parse, 0);
+    Runnable remember = () -> connection.statements.put(name, prepare.id());
+    if (prepare.isAsked()) {
+      send(parse, new Sent(null, remember));
+    } else if (!Objects.equals(connection.statements.get(name), prepare.id())) {
+      forget(name);
+      send(parse, new Sent(_ -> {}, remember));
+      if (prepare.resultType() != 0) {
+        send(
+            Message.about('D', 'S', name),
+            new Sent(answer -> requireResultType(name, prepare.resultType(), answer), null));
+        drain();
+      }
+    }
+  }
+
+  /** The connection that first prepared it would refuse to run it, and the client would misread. */
+  private void requireResultType(String name, long told, Message answer) {
+    if (answer.type() != 't' && answer.resultType() != told) {
+      forget(name);
+      errorInstead = RESULT_TYPE_CHANGED;
+      send(Message.about('D', 'S', name), Sent.OURS);
+      drain();
+    }
+  }
+
+  private void replay(Note.Replay replay) {
+    errands++;
+    connection.query(
+        replay.sql(),
+        outcome -> {
+          errands--;
+          if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
+            owner.lose();
+          }
+        });
+  }
+
+  /** Cancels the group that is running, or the one that is about to. */
+  void cancel() {
+    long group = groups;
+    if (!awaited.isEmpty()) {
+      // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
+      errands++;
+      pool.dialler.cancel(
+          connection,
+          () -> {
+            errands--;
+            if (errands == 0 && settlesAfterErrands) {
+              settlesAfterErrands = false;
+              settle();
+            }
+            owner.proceed();
+          });
+    } else if (errands > 0 && !groupHasEnded) {
+      pool.scheduler.schedule(
+          CANCEL_RETRY_NANOS,
+          () -> {
+            if (groups == group && connection.channel.isActive()) {
+              cancel();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (!message.isFirst()) {
+      owner.tell(message);
+      return;
+    }
+    char type = message.type();
+    Awaited.Request<Sent> request = awaited.onReply(type);
+    Sent sent = request == null ? Sent.CLIENTS : request.remark();
+    if (type == '1' && sent.onParsed != null) {
+      sent.onParsed.run();
+    }
+    if (type == 'Z') {
+      onReady(message);
+      return;
+    }
+    if (sent.onAnswer != null && "123tTn".indexOf(type) >= 0) {
+      sent.onAnswer.accept(message);
+    } else {
+      pass(message, sent);
+    }
+    drains &= !awaited.isEmpty();
+  }
+
+  private void pass(Message message, Sent sent) {
+    if (message.type() == 'S') {
+      state.noteChange();
+      owner.tell(message);
+      return;
+    }
+    releaseCompletion();
+    switch (message.type()) {
+      case 'C' -> {
+        noteTag(Message.string(message.body()));
+        if (groupHasEnded) {
+          heldCompletion = message;
+          return;
+        }
+      }
+      case 'G' -> takesCopyData = true;
+      case 'E' -> {
+        takesCopyData = false;
+        failedUnasked = sent.onAnswer != null;
+        Message instead = errorInstead;
+        errorInstead = null;
+        if (instead != null && !message.isFatal()) {
+          owner.tell(instead);
+          return;
+        }
+      }
+      default -> {}
+    }
+    owner.tell(message);
+  }
+
+  private void noteTag(String tag) {
+    wrote |= !tag.startsWith("SELECT") && !tag.equals("SHOW") && !tag.equals("SET");
+    usedSequences |= tag.startsWith("INSERT");
+    if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
+      connection.statements.clear();
+    }
+  }
+
+  private void releaseCompletion() {
+    if (heldCompletion != null) {
+      owner.tell(heldCompletion);
+      heldCompletion = null;
+    }
+  }
+
+  private void onReady(Message ready) {
+    if (ready.status() != 'I') {
+      finishGroup(ready);
+    } else if (errands > 0) {
+      settlesAfterErrands = true;
+    } else {
+      settle();
+    }
+  }
+
+  private void settle() {
+    if (!ran) {
+      onSettled(state.unchanged());
+      return;
+    }
+    errands++;
+    state.review(
+        connection,
+        position -> Math.max(pool.tokenOf(position), closedTsAtStart + 1),
+        Reply.of(
+            settled -> {
+              errands--;
+              pool.hurry(site, wrote);
+              onSettled(settled);
+            },
+            error -> {
+              pool.complain("Cannot read a session's state: " + error.getMessage());
+              owner.lose();
+            }));
+  }
+
+  private void onSettled(Note.Settled settled) {
+    owner.tell(settled.message());
+    finishGroup(Message.of('Z', out -> out.int8('I')));
+    boolean used = usedSequences;
+    ran = false;
+    wrote = false;
+    usedSequences = false;
+    owner.onSettled(used);
+  }
+
+  private void finishGroup(Message ready) {
+    releaseCompletion();
+    owner.tell(ready);
+    groups++;
+    groupHasEnded = false;
+    drains = false;
+  }
+
+  @Override
+  public void onLull() {
+    owner.proceed();
+  }
+
+  @Override
+  public void onWritable() {
+    owner.proceed();
+  }
+
+  @Override
+  public void onClosed() {
+    owner.lose();
+  }
+}

@@ -1,0 +1,274 @@
+package tidemark.pool;
+
+import java.nio.BufferUnderflowException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * Home's end of a session's stream. It borrows a connection whenever there is something to run, and
+ * gives it back as soon as the session has neither a transaction nor anything else that pins it.
+ */
+final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
+  private static final int MAX_WHOLE_BYTES = 80 << 20;
+
+  private final Pool pool;
+  private final LoginChecks checks;
+  private final String site;
+  private final Stream stream;
+  private final Splitter input = new Splitter("BQF", MAX_WHOLE_BYTES);
+  private final ByteWriter output = new ByteWriter();
+  private Note.@Nullable Open open;
+  private @Nullable SessionState state;
+
+  /** Taken from the input, and waiting for its turn. */
+  private @Nullable Message next;
+
+  private @Nullable ServerConnection connection;
+
+  /** Null while the connection is being made ready. */
+  private @Nullable Exchange exchange;
+
+  private long writtenBytes;
+  private long consumedBytes;
+  private boolean isWaiting;
+  private boolean hasRun;
+  private boolean isOver;
+
+  Lease(Pool pool, LoginChecks checks, String site, Stream stream) {
+    this.pool = pool;
+    this.checks = checks;
+    this.site = site;
+    this.stream = stream;
+  }
+
+  @Override
+  public void onBytes(byte[] bytes) {
+    if (!isOver) {
+      input.add(bytes);
+      proceed();
+    }
+  }
+
+  @Override
+  public void proceed() {
+    try {
+      while (!isOver && step()) {}
+    } catch (SqlException | BufferUnderflowException malformed) {
+      lose();
+    }
+    if (connection != null) {
+      connection.flush();
+    }
+    stream.consumed(input.consumedBytes());
+    flush();
+  }
+
+  private boolean step() {
+    Message message = next != null ? next : input.next();
+    next = message;
+    if (message == null) {
+      return false;
+    }
+    if (open == null) {
+      next = null;
+      begin(Note.read(message));
+    } else if (exchange != null) {
+      if (!exchange.offer(message)) {
+        return false;
+      }
+      next = null;
+    } else if (connection != null || isWaiting) {
+      return false;
+    } else if (Exchange.isCopyData(message) || message.type() == 'H') {
+      next = null;
+    } else {
+      isWaiting = true;
+      pool.borrow(this);
+      return false;
+    }
+    return true;
+  }
+
+  private void begin(Note first) {
+    switch (first) {
+      case Note.Open opened -> {
+        open = opened;
+        state = new SessionState(pool, opened.settings());
+      }
+      case Note.Check check -> {
+        isOver = true;
+        checks.check(check.login(), this::endWith);
+      }
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  @Override
+  public Note.Open opening() {
+    return Objects.requireNonNull(open);
+  }
+
+  @Override
+  public String site() {
+    return site;
+  }
+
+  @Override
+  public Note.Need need() {
+    return hasRun ? Note.Need.WRITE : opening().need();
+  }
+
+  @Override
+  public long waitingBytes() {
+    return input.queuedBytes();
+  }
+
+  @Override
+  public void onLent(ServerConnection lent) {
+    isWaiting = false;
+    connection = lent;
+    lent.handOver(new Preparing());
+    Map<String, String> settings = Objects.requireNonNull(state).settings();
+    long session = opening().session();
+    String restore = SessionSql.restore(lent, session, settings);
+    if (!Objects.equals(lent.session, session)) {
+      lent.statements.clear();
+    }
+    lent.session = session;
+    lent.settings = settings;
+    boolean doubtsToken = need() != Note.Need.WRITE && pool.doubts(opening().token());
+    if (restore.isEmpty() && !doubtsToken) {
+      start(lent);
+    } else {
+      lent.query(
+          restore + (doubtsToken ? SessionSql.POSITION : ""),
+          outcome -> onRestored(lent, outcome, doubtsToken));
+    }
+  }
+
+  private void onRestored(
+      ServerConnection lent, ServerConnection.Outcome outcome, boolean doubtsToken) {
+    SqlException error = outcome.error();
+    if (error != null) {
+      refuse(
+          new SqlException(
+              error.state(), "cannot restore the session's settings: " + error.getMessage()));
+    } else if (doubtsToken
+        && opening().token() > pool.tokenOf(SessionState.position(outcome.rows().getLast()))) {
+      connection = null;
+      pool.giveBack(lent, false);
+      refuse(
+          new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "the token %d is ahead of PostgreSQL's log".formatted(opening().token())));
+    } else {
+      start(lent);
+    }
+  }
+
+  private void start(ServerConnection lent) {
+    exchange = new Exchange(pool, lent, Objects.requireNonNull(state), site, this);
+    hasRun = true;
+    proceed();
+  }
+
+  @Override
+  public void onSettled(boolean usedSequences) {
+    ServerConnection held = Objects.requireNonNull(connection);
+    if (!Objects.requireNonNull(state).isPinned() && pool.isMirrored(held.login)) {
+      // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.
+      next = next != null ? next : input.next();
+      if (next == null) {
+        connection = null;
+        exchange = null;
+        flush();
+        pool.giveBack(held, usedSequences);
+      }
+    }
+  }
+
+  @Override
+  public void tell(Message message) {
+    output.raw(message.bytes());
+    writtenBytes += message.bytes().length;
+    if (writtenBytes - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
+      connection.pause();
+    }
+  }
+
+  private void flush() {
+    if (output.size() > 0) {
+      stream.write(output.toBytes());
+      output.clear();
+    }
+  }
+
+  @Override
+  public void onConsumed(long totalBytes) {
+    consumedBytes = totalBytes;
+    if (writtenBytes - consumedBytes <= Stream.WINDOW_BYTES && connection != null) {
+      connection.resume();
+    }
+  }
+
+  @Override
+  public void onInterrupt() {
+    if (exchange != null) {
+      exchange.cancel();
+    } else if (isWaiting || connection != null) {
+      refuse(new SqlException("57014", "canceling statement due to user request"));
+    }
+  }
+
+  @Override
+  public void refuse(SqlException reason) {
+    endWith(Note.Refused.of(reason));
+  }
+
+  @Override
+  public void lose() {
+    endWith(new Note.Lost());
+  }
+
+  private void endWith(Note lastWord) {
+    onEnd();
+    tell(lastWord.message());
+    flush();
+  }
+
+  @Override
+  public void onEnd() {
+    isOver = true;
+    if (isWaiting) {
+      isWaiting = false;
+      pool.withdraw(this);
+    }
+    if (connection != null) {
+      pool.discard(connection, exchange == null || exchange.isBusy());
+    }
+    connection = null;
+    exchange = null;
+  }
+
+  /** Nothing of the session's has been sent yet, so another connection will do as well. */
+  private final class Preparing implements ServerConnection.Listener {
+    @Override
+    public void onMessage(Message message) {}
+
+    @Override
+    public void onClosed() {
+      pool.discard(Objects.requireNonNull(connection), false);
+      connection = null;
+      proceed();
+    }
+  }
+}

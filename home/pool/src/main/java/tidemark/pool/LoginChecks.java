@@ -1,0 +1,156 @@
+package tidemark.pool;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Profile;
+
+/**
+ * Tries logins on PostgreSQL itself, which is the only way to check a password without the right to
+ * read it. All sites share one attempt, and its outcome for a moment.
+ */
+final class LoginChecks {
+  private static final long SHARED_NANOS = 2 * Scheduler.SECONDS;
+  private static final long FORGET_NANOS = 120 * Scheduler.SECONDS;
+  private static final int MAX_RUNNING = 4;
+  private static final int MAX_WAITING = 1_000;
+
+  /**
+   * @param server differs after a failover
+   */
+  private record Passed(Profile profile, String server, long startedNanos) {}
+
+  private final Pool pool;
+  private final Map<Login, Passed> passed = new HashMap<>();
+  private final Map<Login, List<Consumer<Note>>> askers = new HashMap<>();
+  private final ArrayDeque<Login> waiting = new ArrayDeque<>();
+  private int running;
+
+  LoginChecks(Pool pool) {
+    this.pool = pool;
+    pool.scheduler.repeat(
+        FORGET_NANOS, () -> passed.values().removeIf(each -> ageOf(each) > FORGET_NANOS));
+  }
+
+  void check(Login login, Consumer<Note> answer) {
+    Passed known = passed.get(login);
+    if (known != null && known.profile.isMirrored() && ageOf(known) < SHARED_NANOS) {
+      answer.accept(new Note.Admitted(known.profile, ageOf(known)));
+    } else if (askers.containsKey(login)) {
+      askers.get(login).add(answer);
+    } else if (waiting.size() >= MAX_WAITING) {
+      answer.accept(
+          Note.Refused.of(new SqlException(SqlState.OVERLOADED, "too many logins are waiting")));
+    } else {
+      askers.put(login, new ArrayList<>(List.of(answer)));
+      // A flood of wrong passwords must not hold up those that are in use.
+      if (known != null) {
+        waiting.addFirst(login);
+      } else {
+        waiting.addLast(login);
+      }
+      startNext();
+    }
+  }
+
+  private long ageOf(Passed check) {
+    return pool.scheduler.nowNanos() - check.startedNanos;
+  }
+
+  private void startNext() {
+    if (running < MAX_RUNNING && !waiting.isEmpty()) {
+      running++;
+      new Check(waiting.remove()).start();
+    }
+  }
+
+  private final class Check implements Reply<ServerConnection>, ServerConnection.Listener {
+    private final Login login;
+    private final long startedNanos = pool.scheduler.nowNanos();
+    private boolean isOver;
+
+    Check(Login login) {
+      this.login = login;
+    }
+
+    void start() {
+      pool.dialler.dial(login, this);
+    }
+
+    @Override
+    public void succeed(ServerConnection connection) {
+      connection.handOver(this);
+      pool.scheduler.schedule(
+          10 * Scheduler.SECONDS,
+          () -> {
+            if (!isOver) {
+              connection.close(() -> {});
+              onClosed();
+            }
+          });
+      String server = String.valueOf(connection.channel.remoteAddress());
+      connection.query(
+          SessionSql.PROFILE,
+          outcome -> {
+            connection.leave(() -> {});
+            if (outcome.error() != null) {
+              fail(outcome.error());
+              return;
+            }
+            Profile profile =
+                new Profile(
+                    pool.isMirrored(login),
+                    Map.copyOf(connection.reported),
+                    Map.copyOf(SessionSql.settingsIn(outcome.rows())));
+            admit(new Passed(profile, server, startedNanos));
+          });
+    }
+
+    private void admit(Passed now) {
+      Passed before = passed.put(login, now);
+      if (before != null
+          && !(before.profile.equals(now.profile) && before.server.equals(now.server))) {
+        pool.retire(login);
+      }
+      pool.learn(login, now.profile);
+      finish(new Note.Admitted(now.profile, ageOf(now)));
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      if (Note.Refused.of(error).endsLogin()) {
+        passed.remove(login);
+        pool.retire(login);
+      }
+      finish(Note.PasswordWanted.is(error) ? new Note.PasswordWanted() : Note.Refused.of(error));
+    }
+
+    @Override
+    public void onMessage(Message message) {}
+
+    @Override
+    public void onClosed() {
+      fail(new SqlException("57P03", "PostgreSQL closed the connection"));
+    }
+
+    private void finish(Note answer) {
+      if (!isOver) {
+        isOver = true;
+        running--;
+        Objects.requireNonNull(askers.remove(login)).forEach(asker -> asker.accept(answer));
+        startNext();
+      }
+    }
+  }
+}

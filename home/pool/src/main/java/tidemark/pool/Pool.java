@@ -1,0 +1,437 @@
+package tidemark.pool;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Profile;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/**
+ * Lends a bounded number of connections. Reads may take only a share of them, so that no flood of
+ * reads reaches PostgreSQL or keeps a write waiting. Whoever waits too long is shed.
+ */
+final class Pool {
+  private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
+  private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
+  private static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
+  private static final long MAX_IDLE_NANOS = 60 * Scheduler.SECONDS;
+  private static final int MAX_WAITING = 50_000;
+  private static final long MAX_WAITING_BYTES = 128 << 20;
+  private static final int MAX_DIALLING = 8;
+
+  /** Until PostgreSQL has said what {@code max_connections} is. */
+  private static final int FIRST_SIZE = 4;
+
+  /** How long a session is likely to come back for what it left on its connection. */
+  private static final long RETURN_NANOS = Scheduler.SECONDS;
+
+  /** A seal costs PostgreSQL a commit, so reads share one. */
+  private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
+
+  private static final long SEARCH_NANOS = 5 * Scheduler.SECONDS;
+
+  /** A session that wants a connection. Its need stays the same while it waits. */
+  interface Borrower {
+    Note.Open opening();
+
+    String site();
+
+    Note.Need need();
+
+    long waitingBytes();
+
+    void onLent(ServerConnection connection);
+
+    void refuse(SqlException reason);
+  }
+
+  final EventLoopScheduler scheduler;
+  final Dialler dialler;
+  final Timeline timeline;
+
+  /** The settings with a dot that the user's routines set. */
+  List<String> customSettings = List.of();
+
+  private final String database;
+  private final int fixedSize;
+  private final Queue queue = new Queue();
+  private final Map<Borrower, Note.Need> dialling = new HashMap<>();
+  private final Map<ServerConnection, Note.Need> lent = new HashMap<>();
+
+  /** The longest idle first. */
+  private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
+
+  private final Map<Note.Need, Integer> taken = new EnumMap<>(Note.Need.class);
+  private final Map<String, String> initialRoles = new HashMap<>();
+  private final Set<String> readersOfSequences = new HashSet<>();
+  private final Set<String> sitesToHurry = new HashSet<>();
+  private final LongAdder loans;
+  private final LongAdder shed;
+
+  /** Connections in any state, from dialling to closing. */
+  private int count;
+
+  private int size;
+  private long highestToken;
+  private long nextDialNanos;
+  private long nextSearchNanos;
+  private long nextComplaintNanos;
+  private boolean isPacingSeals;
+
+  /**
+   * @param fixedSize 0 for half of PostgreSQL's {@code max_connections}
+   */
+  Pool(
+      EventLoopScheduler scheduler,
+      Dialler dialler,
+      Timeline timeline,
+      String database,
+      int fixedSize,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.dialler = dialler;
+    this.timeline = timeline;
+    this.database = database;
+    this.fixedSize = fixedSize;
+    size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
+    String name = "tidemark_pool_connections";
+    metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
+    metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
+    metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
+    metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
+    loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
+    shed = metrics.counter("tidemark_pool_shed_total", "Sessions that waited for one in vain");
+    scheduler.repeat(TICK_NANOS, this::tick);
+  }
+
+  /** A session of another database keeps its connection, which closes with it. */
+  boolean isMirrored(Login login) {
+    return login.database().equals(database);
+  }
+
+  void learn(Login login, Profile profile) {
+    String limit = profile.settings().get("max_connections");
+    if (fixedSize == 0 && limit != null) {
+      size = Math.max(1, Integer.parseInt(limit) / 2);
+    }
+    initialRoles.put(login.user(), profile.settings().getOrDefault("role", "none"));
+  }
+
+  String initialRole(Login login) {
+    return initialRoles.getOrDefault(login.user(), "none");
+  }
+
+  void noteThatSequencesAreRead(Login login) {
+    readersOfSequences.add(login.user());
+  }
+
+  boolean claimSearchForCustomSettings() {
+    boolean isDue = scheduler.nowNanos() >= nextSearchNanos;
+    nextSearchNanos = isDue ? scheduler.nowNanos() + SEARCH_NANOS : nextSearchNanos;
+    return isDue;
+  }
+
+  long tokenOf(long position) {
+    highestToken = Math.max(timeline.tokenOf(position), timeline.closedTs() + 1);
+    return highestToken;
+  }
+
+  /** Whether PostgreSQL has to be asked if it has got as far as a token. */
+  boolean doubts(long token) {
+    return token > Math.max(highestToken, timeline.closedTs() + 1);
+  }
+
+  /** Spares the session's next read the wait for a seal. */
+  void hurry(String site, boolean atOnce) {
+    if (atOnce) {
+      timeline.hurry(site);
+    } else if (sitesToHurry.add(site) && !isPacingSeals) {
+      hurryForReads();
+    }
+  }
+
+  private void hurryForReads() {
+    isPacingSeals = !sitesToHurry.isEmpty();
+    if (isPacingSeals) {
+      sitesToHurry.forEach(timeline::hurry);
+      sitesToHurry.clear();
+      scheduler.schedule(READ_SEAL_NANOS, this::hurryForReads);
+    }
+  }
+
+  void borrow(Borrower borrower) {
+    if (queue.size() >= MAX_WAITING) {
+      shed(borrower);
+    } else {
+      queue.add(borrower, scheduler.nowNanos());
+      scheduler.execute(this::serve);
+    }
+  }
+
+  void withdraw(Borrower borrower) {
+    queue.remove(borrower);
+    Note.Need need = dialling.remove(borrower);
+    if (need != null) {
+      taken.merge(need, -1, Integer::sum);
+    }
+  }
+
+  /**
+   * @param usedSequences whether the session may come back to ask for {@code lastval()}
+   */
+  void giveBack(ServerConnection connection, boolean usedSequences) {
+    endLoan(connection);
+    long nowNanos = scheduler.nowNanos();
+    connection.releasedNanos = nowNanos;
+    connection.reservedNanos =
+        usedSequences && readersOfSequences.contains(connection.login.user())
+            ? nowNanos + RETURN_NANOS
+            : 0;
+    if (connection.isRetired || !isMirrored(connection.login)) {
+      connection.leave(this::onGone);
+      return;
+    }
+    idle.add(connection);
+    connection.handOver(new Idle(connection));
+    connection.resume();
+    scheduler.execute(this::serve);
+  }
+
+  /** Ends a connection that has something of a session's, and with it that session's locks. */
+  void discard(ServerConnection connection, boolean mayBeRunning) {
+    endLoan(connection);
+    if (!mayBeRunning) {
+      connection.leave(this::onGone);
+      return;
+    }
+    // PostgreSQL does not look at its socket while it runs a statement or waits for a lock.
+    dialler.cancel(connection, () -> {});
+    connection.close(this::onGone);
+  }
+
+  /** Has a login's connections closed as soon as they are free. */
+  void retire(Login login) {
+    lent.keySet().stream().filter(it -> it.login.equals(login)).forEach(it -> it.isRetired = true);
+    idle.stream().filter(it -> it.login.equals(login)).toList().forEach(this::closeIdle);
+  }
+
+  void complain(String problem) {
+    if (scheduler.nowNanos() >= nextComplaintNanos) {
+      nextComplaintNanos = scheduler.nowNanos() + 10 * Scheduler.SECONDS;
+      LOG.warn("{}", problem);
+    }
+  }
+
+  private void endLoan(ServerConnection connection) {
+    Note.Need need = lent.remove(connection);
+    if (need != null) {
+      taken.merge(need, -1, Integer::sum);
+    }
+  }
+
+  private void closeIdle(ServerConnection connection) {
+    idle.remove(connection);
+    connection.leave(this::onGone);
+  }
+
+  private void onGone() {
+    count--;
+    serve();
+  }
+
+  private void serve() {
+    for (Borrower next; (next = queue.next(this::mayBeMet, overdueNanos())) != null; ) {
+      ServerConnection free = freeFor(next.opening());
+      if (free != null) {
+        idle.remove(free);
+        queue.remove(next);
+        lend(free, next);
+      } else if (count < size && dialling.size() < MAX_DIALLING && mayDial()) {
+        queue.remove(next);
+        dial(next);
+      } else {
+        makeRoom();
+        return;
+      }
+    }
+  }
+
+  private long overdueNanos() {
+    return scheduler.nowNanos() - MAX_WAIT_NANOS / 3;
+  }
+
+  private boolean mayDial() {
+    return scheduler.nowNanos() >= nextDialNanos;
+  }
+
+  private boolean mayBeMet(Note.Need need) {
+    int fallbacks = taken.getOrDefault(Note.Need.FALLBACK, 0);
+    int reads = fallbacks + taken.getOrDefault(Note.Need.READ, 0);
+    return switch (need) {
+      case WRITE -> true;
+      case READ -> reads < Math.max(1, size * 3 / 4);
+      case FALLBACK -> reads < Math.max(1, size * 3 / 4) && fallbacks < Math.max(1, size / 8);
+    };
+  }
+
+  /** The session's last connection, or else the one that is least likely to be missed. */
+  private @Nullable ServerConnection freeFor(Note.Open opening) {
+    ServerConnection oldest = null;
+    for (ServerConnection each : idle) {
+      if (each.login.equals(opening.login())) {
+        if (Objects.equals(each.session, opening.session())) {
+          return each;
+        }
+        if (oldest == null && each.reservedNanos <= scheduler.nowNanos()) {
+          oldest = each;
+        }
+      }
+    }
+    return oldest;
+  }
+
+  /** Closes a connection of another login, unless room is already on its way. */
+  private void makeRoom() {
+    if (count == idle.size() + lent.size() && (count >= size || !mayDial())) {
+      idle.stream()
+          .filter(each -> each.reservedNanos <= scheduler.nowNanos())
+          .findFirst()
+          .ifPresent(this::closeIdle);
+    }
+  }
+
+  private void lend(ServerConnection connection, Borrower borrower) {
+    lent.put(connection, borrower.need());
+    taken.merge(borrower.need(), 1, Integer::sum);
+    loans.increment();
+    boolean mayBeMissed =
+        connection.session != null
+            && connection.session != borrower.opening().session()
+            && scheduler.nowNanos() - connection.releasedNanos < RETURN_NANOS;
+    if (mayBeMissed && count == idle.size() + lent.size() && count < size && mayDial()) {
+      count++;
+      dialler.dial(connection.login, Reply.of(spare -> giveBack(spare, false), this::onNoSpare));
+    }
+    borrower.onLent(connection);
+  }
+
+  private void onNoSpare(SqlException unused) {
+    nextDialNanos = scheduler.nowNanos() + RETURN_NANOS / 4;
+    onGone();
+  }
+
+  private void dial(Borrower borrower) {
+    count++;
+    dialling.put(borrower, borrower.need());
+    taken.merge(borrower.need(), 1, Integer::sum);
+    scheduler.schedule(
+        MAX_WAIT_NANOS,
+        () -> {
+          if (dialling.containsKey(borrower)) {
+            borrower.refuse(notSent("PostgreSQL is slow to take a connection"));
+          }
+        });
+    dialler.dial(
+        borrower.opening().login(),
+        Reply.of(
+            connection -> {
+              if (stopsDialling(borrower)) {
+                lend(connection, borrower);
+                serve();
+              } else {
+                giveBack(connection, false);
+              }
+            },
+            error -> onDialFailed(borrower, error)));
+  }
+
+  private boolean stopsDialling(Borrower borrower) {
+    boolean isWaiting = dialling.containsKey(borrower);
+    withdraw(borrower);
+    return isWaiting;
+  }
+
+  private void onDialFailed(Borrower borrower, SqlException error) {
+    boolean isFull = error.state().equals("53300");
+    if (stopsDialling(borrower)) {
+      if (isFull && !(lent.isEmpty() && idle.isEmpty())) {
+        // Others have taken PostgreSQL's connections, so the pool makes do with what it has.
+        queue.add(borrower, scheduler.nowNanos() - MAX_WAIT_NANOS / 2);
+      } else {
+        borrower.refuse(error.state().startsWith("57") ? notSent(error.getMessage()) : error);
+      }
+    }
+    if (isFull) {
+      complain("PostgreSQL has no connection to spare: " + error.getMessage());
+      nextDialNanos = scheduler.nowNanos() + 2 * RETURN_NANOS;
+    }
+    onGone();
+  }
+
+  private void tick() {
+    long nowNanos = scheduler.nowNanos();
+    queue.since(nowNanos - MAX_WAIT_NANOS).forEach(this::shed);
+    long bytes = 0;
+    for (Borrower waiting : queue.since(nowNanos)) {
+      bytes += waiting.waitingBytes();
+      if (bytes > MAX_WAITING_BYTES) {
+        bytes -= waiting.waitingBytes();
+        shed(waiting);
+      }
+    }
+    while (!idle.isEmpty() && nowNanos - idle.getFirst().releasedNanos > MAX_IDLE_NANOS) {
+      closeIdle(idle.getFirst());
+    }
+    serve();
+  }
+
+  private void shed(Borrower borrower) {
+    shed.increment();
+    String problem = "all connections to PostgreSQL are in use (the pool has " + size + ")";
+    complain("Shedding statements: " + problem);
+    borrower.refuse(notSent(problem));
+  }
+
+  private static SqlException notSent(String cause) {
+    return new SqlException(SqlState.OVERLOADED, "the statement was not run: " + cause);
+  }
+
+  private final class Idle implements ServerConnection.Listener {
+    private final ServerConnection connection;
+
+    Idle(ServerConnection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message.type() == 'E') {
+        onClosed();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      idle.remove(connection);
+      connection.close(Pool.this::onGone);
+    }
+  }
+}

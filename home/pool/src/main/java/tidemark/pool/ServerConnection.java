@@ -1,0 +1,286 @@
+package tidemark.pool;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Splitter;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/** One connection to PostgreSQL, and what the last session to use it has left there. */
+final class ServerConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int MAX_WHOLE_BYTES = 256 << 20;
+
+  /** Whoever is using the connection. */
+  interface Listener {
+    void onMessage(Message message);
+
+    /** No more messages are at hand. */
+    default void onLull() {}
+
+    default void onWritable() {}
+
+    void onClosed();
+  }
+
+  /**
+   * What a query of Tidemark's own gave.
+   *
+   * @param status of the transaction afterwards
+   */
+  record Outcome(List<List<@Nullable String>> rows, @Nullable SqlException error, char status) {}
+
+  final Channel channel;
+  final Login login;
+  final Map<String, String> reported = new HashMap<>();
+
+  /** The id of each of the session's prepared statements that is here, by name. */
+  final Map<String, Long> statements = new HashMap<>();
+
+  /** Null until a session has used it. */
+  @Nullable Long session;
+
+  Map<String, String> settings = Map.of();
+  boolean hasTemporarySchema;
+  boolean isRetired;
+  long releasedNanos;
+
+  /** Until when only its last session may have it. */
+  long reservedNanos;
+
+  private final EventLoopScheduler scheduler;
+  private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES);
+  private Listener listener;
+  private byte[] key = {};
+  private @Nullable IntConsumer awaitsByte;
+  private @Nullable ByteBuf unsent;
+  private @Nullable OwnQuery ownQuery;
+  private boolean isPaused;
+  private boolean isDelivering;
+  private boolean hasEnded;
+  private boolean isClosed;
+
+  ServerConnection(EventLoopScheduler scheduler, Channel channel, Login login, Listener listener) {
+    this.scheduler = scheduler;
+    this.channel = channel;
+    this.login = login;
+    this.listener = listener;
+    channel.pipeline().addLast(this);
+  }
+
+  void handOver(Listener next) {
+    listener = next;
+  }
+
+  /** Notes a ParameterStatus or the BackendKeyData of the start-up. */
+  void learn(Message message) {
+    ByteBuffer body = message.body();
+    if (message.type() == 'S') {
+      reported.put(Message.string(body), Message.string(body));
+    } else {
+      key = Arrays.copyOfRange(message.bytes(), body.position(), body.limit());
+    }
+  }
+
+  byte[] cancelRequest() {
+    int length = 2 * Integer.BYTES + key.length;
+    return ByteBuffer.allocate(length).putInt(length).putInt(CANCEL_REQUEST).put(key).array();
+  }
+
+  /** The answer to an SSLRequest has no framing. Gives -1 if more came with it. */
+  void awaitByte(IntConsumer then) {
+    awaitsByte = then;
+  }
+
+  /** The message leaves at the next {@link #flush}. */
+  void send(Message message) {
+    if (unsent == null) {
+      unsent = channel.alloc().ioBuffer();
+    }
+    if (unsent.writeBytes(message.bytes()).readableBytes() >= 32 << 10) {
+      flush();
+    }
+  }
+
+  void sendNow(Message message) {
+    send(message);
+    flush();
+  }
+
+  void flush() {
+    ByteBuf bytes = unsent;
+    if (bytes != null) {
+      unsent = null;
+      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+    }
+  }
+
+  /**
+   * Runs a query while no other is under way. Of what comes back, the listener sees only
+   * notifications. If the connection ends first, only the listener is told.
+   */
+  void query(String sql, Consumer<Outcome> then) {
+    statements.remove("");
+    ownQuery = new OwnQuery(then);
+    sendNow(Message.query(sql));
+  }
+
+  void pause() {
+    isPaused = true;
+    channel.config().setAutoRead(false);
+  }
+
+  void resume() {
+    if (isPaused) {
+      isPaused = false;
+      channel.config().setAutoRead(true);
+      deliver();
+    }
+  }
+
+  /**
+   * Rolls back what is open. Waits a moment for PostgreSQL to close its end, by when the connection
+   * no longer counts against its limit.
+   */
+  void close(Runnable then) {
+    isClosed = true;
+    channel.config().setAutoRead(true);
+    flush();
+    channel.closeFuture().addListener(_ -> scheduler.execute(then));
+    if (key.length == 0 || !channel.isWritable()) {
+      var _ = channel.close();
+    } else {
+      var _ = ((DuplexChannel) channel).shutdownOutput();
+      closeSoon(scheduler, channel);
+    }
+  }
+
+  /** In case PostgreSQL does not close it first. */
+  static void closeSoon(Scheduler scheduler, Channel channel) {
+    scheduler.schedule(
+        2 * Scheduler.SECONDS,
+        () -> {
+          var _ = channel.close();
+        });
+  }
+
+  /** The same, between messages, and without a complaint in PostgreSQL's log. */
+  void leave(Runnable then) {
+    send(Message.of('X', _ -> {}));
+    close(then);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) {
+    byte[] bytes = ByteBufUtil.getBytes((ByteBuf) read);
+    ((ByteBuf) read).release();
+    IntConsumer waiter = awaitsByte;
+    awaitsByte = null;
+    if (waiter != null) {
+      scheduler.guarded(() -> waiter.accept(bytes.length == 1 ? bytes[0] : -1));
+    } else if (!isClosed) {
+      splitter.add(bytes);
+      scheduler.guarded(this::deliver);
+    }
+  }
+
+  private void deliver() {
+    if (isDelivering) {
+      return;
+    }
+    isDelivering = true;
+    for (Message message; !isPaused && !isClosed && (message = next()) != null; ) {
+      if (ownQuery == null || message.type() == 'A') {
+        listener.onMessage(message);
+      } else {
+        ownQuery.take(message);
+      }
+    }
+    isDelivering = false;
+    if (!isClosed) {
+      listener.onLull();
+    }
+    if (hasEnded && !isPaused && !isClosed) {
+      isClosed = true;
+      listener.onClosed();
+    }
+  }
+
+  private @Nullable Message next() {
+    try {
+      return splitter.next();
+    } catch (SqlException malformed) {
+      LOG.warn("Closing a connection to PostgreSQL: {}", malformed.getMessage());
+      var _ = channel.close();
+      return null;
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      scheduler.execute(() -> listener.onWritable());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    hasEnded = true;
+    scheduler.execute(this::deliver);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Lost a connection of {}", login, cause);
+    var _ = channel.close();
+  }
+
+  private final class OwnQuery {
+    private final Consumer<Outcome> then;
+    private final List<List<@Nullable String>> rows = new ArrayList<>();
+    private final ByteWriter row = new ByteWriter();
+    private @Nullable SqlException error;
+
+    OwnQuery(Consumer<Outcome> then) {
+      this.then = then;
+    }
+
+    void take(Message message) {
+      switch (message.type()) {
+        case 'D' -> {
+          row.raw(message.bytes());
+          if (message.isLast()) {
+            rows.add(new Message('D', row.toBytes(), true, true).values());
+            row.clear();
+          }
+        }
+        case 'E' -> error = message.asError();
+        case 'Z' -> {
+          ownQuery = null;
+          then.accept(new Outcome(rows, error, message.status()));
+        }
+        default -> {}
+      }
+    }
+  }
+}

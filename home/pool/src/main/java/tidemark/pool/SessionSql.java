@@ -1,0 +1,172 @@
+package tidemark.pool;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL with which the pool reads and restores a session's state. Text crosses as hexadecimal
+ * UTF-8, and names are qualified, so that none of the session's settings changes what it means.
+ */
+final class SessionSql {
+  /** Leaves nothing of another session. Unlike {@code DISCARD ALL}, it keeps cached plans. */
+  private static final String CLEAR =
+      "DEALLOCATE ALL; DISCARD SEQUENCES; CLOSE ALL; UNLISTEN *;"
+          + " SELECT pg_catalog.pg_advisory_unlock_all();";
+
+  private static final String RESET = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL;";
+
+  /** These may take away the right to set the others. */
+  private static final List<String> SET_LAST = List.of("session_authorization", "role");
+
+  /** The settings that sites need, or that drivers ask for as they connect. */
+  private static final String COMMON_SETTINGS =
+      """
+      array_nulls backslash_quote bytea_output client_encoding client_min_messages datestyle
+      default_transaction_deferrable default_transaction_isolation default_transaction_read_only
+      extra_float_digits idle_in_transaction_session_timeout idle_session_timeout integer_datetimes
+      intervalstyle lock_timeout max_connections max_identifier_length max_index_keys row_security
+      search_path server_encoding server_version server_version_num standard_conforming_strings
+      statement_timeout timezone timezone_abbreviations transform_null_equals application_name\
+      """;
+
+  private static final String NOT_OF_TRANSACTION =
+      "name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')";
+
+  private static final String USERS_ROUTINES =
+      "pg_catalog.pg_proc WHERE oid >= 16384 AND provolatile = 'v'";
+
+  /** Finds the names with a dot that a routine's source sets. */
+  private static final String CUSTOM_NAMES =
+      "pg_catalog.regexp_matches(prosrc, "
+          + text("(?:set_config\\s*\\(\\s*'+|\\mset\\s+(?:session\\s+)?\"?)(\\w+\\.[\\w.]+)")
+          + ", 'gi')";
+
+  static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
+
+  /** Rows of a name and a value. */
+  static final String PROFILE =
+      "SET statement_timeout = 0; SELECT %s, %s FROM pg_catalog.pg_settings"
+              .formatted(hex("pg_catalog.lower(name)"), hex("pg_catalog.current_setting(name)"))
+          + " WHERE (source NOT IN ('default', 'override') OR pg_catalog.lower(name) IN ('%s'))"
+              .formatted(String.join("', '", COMMON_SETTINGS.split("\\s+")))
+          + " AND name <> 'statement_timeout' AND "
+          + NOT_OF_TRANSACTION
+          + named(
+              "statement_timeout",
+              "(SELECT reset_val FROM pg_catalog.pg_settings"
+                  + " WHERE name = 'statement_timeout')")
+          + named("role", "pg_catalog.current_setting('role')")
+          + named("session_authorization", "SESSION_USER::pg_catalog.text");
+
+  /** One row: the position, whether there is a temporary schema, and whether it listens. */
+  static final String GLANCE =
+      POSITION
+          + ", pg_catalog.pg_my_temp_schema() <> 0,"
+          + " EXISTS (SELECT pg_catalog.pg_listening_channels())";
+
+  /** Rows of one name each. */
+  static final String ALL_CUSTOM_SETTINGS =
+      "SELECT DISTINCT %s FROM (SELECT (%s)[1] AS found FROM %s) AS names LIMIT 200"
+          .formatted(hex("found"), CUSTOM_NAMES, USERS_ROUTINES);
+
+  private SessionSql() {}
+
+  /** Brings a connection to a session's settings. Empty if it has them. */
+  static String restore(ServerConnection connection, long session, Map<String, String> settings) {
+    StringBuilder sql = new StringBuilder();
+    boolean isAnothers = connection.session != null && connection.session != session;
+    if (isAnothers || !connection.settings.equals(settings)) {
+      sql.append(RESET).append(isAnothers ? CLEAR : "");
+      settings.keySet().stream()
+          .sorted(Comparator.comparingInt(SET_LAST::indexOf))
+          .forEach(
+              name ->
+                  sql.append(
+                      "SELECT pg_catalog.set_config(%s, %s, false);"
+                          .formatted(
+                              text(name), text(Objects.requireNonNull(settings.get(name))))));
+    }
+    return sql.toString();
+  }
+
+  /**
+   * A row for each volatile routine of the user's among these names, and in it a custom setting
+   * that it may set, or null.
+   */
+  static String routines(Collection<String> names) {
+    return "SELECT %s FROM (SELECT prosrc FROM %s AND proname = ANY (%s::pg_catalog.name[])) AS called"
+            .formatted(hex("found[1]"), USERS_ROUTINES, array(names))
+        + " LEFT JOIN LATERAL %s AS found ON true".formatted(CUSTOM_NAMES);
+  }
+
+  /**
+   * First a row: whether the session has temporary objects, and whether it has anything else that
+   * cannot move. Then a name and a value for each of its settings.
+   */
+  static String inspect(Collection<String> customSettings) {
+    return """
+        SELECT EXISTS (SELECT FROM pg_catalog.pg_depend
+            WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
+            AND refobjid = pg_catalog.pg_my_temp_schema()),
+          EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
+          OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
+          OR EXISTS (SELECT FROM pg_catalog.pg_locks
+            WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid());
+        SELECT %s, %s FROM (
+          SELECT name FROM pg_catalog.pg_settings WHERE source = 'session' AND %s
+          UNION SELECT pg_catalog.unnest(%s)) AS names
+        """
+        .formatted(
+            hex("pg_catalog.lower(name)"),
+            hex("pg_catalog.current_setting(name, true)"),
+            NOT_OF_TRANSACTION,
+            array(
+                java.util.stream.Stream.concat(SET_LAST.stream(), customSettings.stream())
+                    .toList()));
+  }
+
+  /** The rows of a name and a value that are not null. */
+  static Map<String, String> settingsIn(List<List<@Nullable String>> rows) {
+    Map<String, String> settings = new HashMap<>();
+    for (List<@Nullable String> row : rows) {
+      String value = row.get(1);
+      if (value != null) {
+        settings.put(unhex(Objects.requireNonNull(row.getFirst())), unhex(value));
+      }
+    }
+    return settings;
+  }
+
+  static String unhex(String digits) {
+    return new String(HexFormat.of().parseHex(digits), StandardCharsets.UTF_8);
+  }
+
+  private static String named(String name, String value) {
+    return " UNION ALL SELECT %s, %s".formatted(hex("'" + name + "'"), hex(value));
+  }
+
+  private static String hex(String expression) {
+    return "pg_catalog.encode(pg_catalog.convert_to(%s, 'UTF8'), 'hex')".formatted(expression);
+  }
+
+  private static String array(Collection<String> texts) {
+    return texts.stream()
+        .map(SessionSql::text)
+        .collect(Collectors.joining(", ", "ARRAY[", "]::pg_catalog.text[]"));
+  }
+
+  private static String text(String text) {
+    return text.matches("[\\w .,/:$\"+-]*")
+        ? "'" + text + "'"
+        : "pg_catalog.convert_from(pg_catalog.decode('%s', 'hex'), 'UTF8')"
+            .formatted(HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8)));
+  }
+}

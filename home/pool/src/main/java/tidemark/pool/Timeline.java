@@ -1,0 +1,13 @@
+package tidemark.pool;
+
+/** What the pool needs of the mirror. Called on the pool's thread. */
+public interface Timeline {
+  /** The newest timestamp that the sites have been sent. */
+  long closedTs();
+
+  /** The token that covers every commit before a position of PostgreSQL's log. */
+  long tokenOf(long position);
+
+  /** Has the mirror catch up with PostgreSQL now, and tell this site at once. */
+  void hurry(String site);
+}

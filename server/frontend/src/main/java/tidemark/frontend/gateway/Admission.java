@@ -1,0 +1,36 @@
+package tidemark.frontend.gateway;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Profile;
+
+/** One session's share in a login that PostgreSQL has accepted. Safe for any thread. */
+public final class Admission {
+  final Runnable onEnd;
+  private final Admissions.Known known;
+
+  Admission(Admissions.Known known, Runnable onEnd) {
+    this.known = known;
+    this.onEnd = onEnd;
+  }
+
+  public Login login() {
+    return known.login;
+  }
+
+  /** The newest. It is the same object for as long as nothing in it changes. */
+  public Profile profile() {
+    return Objects.requireNonNull(known.profile);
+  }
+
+  /** Why PostgreSQL no longer takes the login, or null while it does. */
+  public @Nullable SqlException whyEnded() {
+    return known.refusal;
+  }
+
+  public void leave() {
+    known.leave(this);
+  }
+}

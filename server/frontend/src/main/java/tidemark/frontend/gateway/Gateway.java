@@ -1,0 +1,109 @@
+package tidemark.frontend.gateway;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.passthrough.tunnel.SiteEnd;
+import tidemark.passthrough.wire.Login;
+
+/** Its public methods may be called on any thread. */
+public final class Gateway {
+  private static final long TICK_NANOS = 100 * Scheduler.MILLIS;
+
+  /** What a node knows about its database. */
+  public enum Mode {
+    /** It has not heard from home yet. */
+    UNKNOWN,
+    BUILT_IN,
+    POSTGRES
+  }
+
+  final Scheduler scheduler;
+  final SiteEnd tunnel;
+
+  /** The pipes that wait for a replica to answer. */
+  final Set<Pipe> unopened = new LinkedHashSet<>();
+
+  private final Supplier<Mode> knownMode;
+  private final Admissions admissions;
+  private volatile Mode mode;
+  private volatile boolean isReachable;
+
+  /**
+   * Call it on the node's thread.
+   *
+   * @param knownMode what the node has learnt in other ways
+   */
+  public Gateway(
+      Scheduler scheduler,
+      Network network,
+      List<Peer> replicas,
+      Supplier<Peer> leader,
+      Supplier<Mode> knownMode,
+      RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.knownMode = knownMode;
+    mode = knownMode.get();
+    tunnel = new SiteEnd(scheduler, network, replicas, leader, random, this::onReachable);
+    admissions = new Admissions(this);
+    scheduler.repeat(TICK_NANOS, this::tick);
+  }
+
+  public Mode mode() {
+    return mode;
+  }
+
+  /** Whether the pool has answered lately, whatever the log is doing. */
+  public boolean isReachable() {
+    return isReachable;
+  }
+
+  /**
+   * Opens a stream to the pool.
+   *
+   * @param loop where the listener is called
+   * @param patienceNanos how long to wait for a replica, if none is answering
+   */
+  public Pipe open(Executor loop, long patienceNanos, Pipe.Listener listener) {
+    Pipe pipe = new Pipe(this, loop, listener);
+    scheduler.execute(() -> pipe.start(patienceNanos));
+    return pipe;
+  }
+
+  /**
+   * Finds out whether PostgreSQL takes a login. The caller has to {@link Admission#leave} in the
+   * end.
+   *
+   * @param onEnd called on the loop when the login has ended
+   */
+  public void logIn(Login login, Executor loop, Runnable onEnd, Reply<Admission> reply) {
+    Reply<Admission> onLoop =
+        Reply.of(
+            admission -> loop.execute(() -> reply.succeed(admission)),
+            error -> loop.execute(() -> reply.fail(error)));
+    scheduler.execute(() -> admissions.logIn(login, () -> loop.execute(onEnd), onLoop));
+  }
+
+  /** Only a pool answers, so that settles the mode too. */
+  private void onReachable() {
+    mode = Mode.POSTGRES;
+    isReachable = true;
+    List.copyOf(unopened).forEach(Pipe::tryToOpen);
+  }
+
+  private void tick() {
+    if (mode == Mode.UNKNOWN) {
+      mode = knownMode.get();
+    }
+    tunnel.setWanted(mode == Mode.POSTGRES || !unopened.isEmpty());
+    isReachable = tunnel.isReachable();
+    List.copyOf(unopened).forEach(Pipe::tryToOpen);
+  }
+}

@@ -1,0 +1,150 @@
+package tidemark.frontend.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.tunnel.Stream;
+
+/** A {@link Stream} for a session on another thread. */
+public final class Pipe {
+  /** Nothing is told once the pipe has been closed. */
+  public interface Listener {
+    void onBytes(byte[] bytes);
+
+    /** Home has consumed more. */
+    default void onRoom() {}
+
+    /**
+     * The pipe has failed.
+     *
+     * @param wasOpen false if nothing that was written has left this node
+     */
+    void onEnd(boolean wasOpen);
+  }
+
+  private final Gateway gateway;
+  private final Executor loop;
+  private final Listener listener;
+
+  // On the session's thread.
+  private long writtenBytes;
+  private long consumedBytes;
+  private boolean isClosed;
+
+  // On the node's thread.
+  private final List<byte[]> early = new ArrayList<>();
+  private @Nullable Stream stream;
+  private long deadlineNanos;
+
+  Pipe(Gateway gateway, Executor loop, Listener listener) {
+    this.gateway = gateway;
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  /** What has been written and may still be held on this node. */
+  public long backlogBytes() {
+    return writtenBytes - consumedBytes;
+  }
+
+  public boolean isFull() {
+    return backlogBytes() > Stream.WINDOW_BYTES;
+  }
+
+  public void write(byte[] bytes) {
+    writtenBytes += bytes.length;
+    gateway.scheduler.execute(
+        () -> {
+          if (stream != null) {
+            stream.write(bytes);
+          } else {
+            early.add(bytes);
+          }
+        });
+  }
+
+  /** Cancels what is running. A pipe that has yet to open gives up instead. */
+  public void interrupt() {
+    gateway.scheduler.execute(
+        () -> {
+          if (stream != null) {
+            stream.interrupt();
+          } else {
+            giveUp();
+          }
+        });
+  }
+
+  /** See {@link Stream#consumed}. */
+  public void consumed(long totalBytes) {
+    gateway.scheduler.execute(() -> Objects.requireNonNull(stream).consumed(totalBytes));
+  }
+
+  public void close() {
+    isClosed = true;
+    gateway.scheduler.execute(
+        () -> {
+          gateway.unopened.remove(this);
+          if (stream != null) {
+            stream.close();
+          }
+        });
+  }
+
+  void start(long patienceNanos) {
+    deadlineNanos = gateway.scheduler.nowNanos() + patienceNanos;
+    gateway.unopened.add(this);
+    gateway.tunnel.setWanted(true);
+    tryToOpen();
+  }
+
+  void tryToOpen() {
+    Stream opened = gateway.tunnel.open(new HandingOver());
+    if (opened != null) {
+      gateway.unopened.remove(this);
+      stream = opened;
+      early.forEach(opened::write);
+      early.clear();
+    } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
+      giveUp();
+    }
+  }
+
+  private void giveUp() {
+    if (gateway.unopened.remove(this)) {
+      tell(() -> listener.onEnd(false));
+    }
+  }
+
+  private void tell(Runnable news) {
+    loop.execute(
+        () -> {
+          if (!isClosed) {
+            news.run();
+          }
+        });
+  }
+
+  private final class HandingOver implements Stream.Listener {
+    @Override
+    public void onBytes(byte[] bytes) {
+      tell(() -> listener.onBytes(bytes));
+    }
+
+    @Override
+    public void onConsumed(long totalBytes) {
+      tell(
+          () -> {
+            consumedBytes = totalBytes;
+            listener.onRoom();
+          });
+    }
+
+    @Override
+    public void onEnd() {
+      tell(() -> listener.onEnd(true));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package tidemark.frontend.routing;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Message;
+
+/**
+ * What a Parse made. It outlasts any connection to PostgreSQL, so it keeps what the client knows.
+ */
+final class ClientStatement {
+  final long id;
+  final String name;
+  final Text text;
+
+  /** The types of its parameters, once the client has been told them. */
+  @Nullable List<Integer> toldTypes;
+
+  /** The {@link Message#resultType} of what the client has been told, or 0. */
+  long resultType;
+
+  /** Whether a connection to PostgreSQL may have it. */
+  boolean wasSent;
+
+  /** The last that it had, to spare a look-up. */
+  @Nullable Verdict verdict;
+
+  ClientStatement(long id, String name, Text text) {
+    this.id = id;
+    this.name = name;
+    this.text = text;
+  }
+
+  /** Prepares it in such a way that the client's values keep their types. */
+  Message parse() {
+    List<Integer> types = toldTypes != null ? toldTypes : text.declaredTypes;
+    return Message.parse(name, text.forPostgres(), Objects.requireNonNull(types));
+  }
+
+  long heldBytes() {
+    return 256 + 2L * text.sql.length();
+  }
+}

@@ -1,0 +1,157 @@
+package tidemark.frontend.routing;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.session.Parameters;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * The backend's side of one {@link LocalRun}. What it asks for stays on the messages, so that the
+ * next run finds it there.
+ */
+final class LocalReads {
+  private static final int MAX_PENDING = 64;
+  private static final long MAX_BYTES = 128 << 20;
+
+  private final Routing routing;
+  private final State state;
+  private final Runnable wake;
+  private final @Nullable Catalog catalog;
+
+  /** What a fetch that is still under way fails with, once the session has stopped waiting. */
+  private final @Nullable RuntimeException impatience;
+
+  private int pending;
+  private long bytes;
+  private boolean usesCatalog;
+  private boolean hasProvedCatalog;
+
+  /** Set if the site could have answered, had the log or home kept up. */
+  boolean hasFallenBack;
+
+  LocalReads(Routing routing, State state, Runnable wake, @Nullable RuntimeException impatience) {
+    this.routing = routing;
+    this.state = state;
+    this.wake = wake;
+    this.impatience = impatience;
+    catalog = routing.backend.catalogAt(0);
+  }
+
+  boolean waits() {
+    return pending > 0;
+  }
+
+  /** Whether to ask for nothing more until some answers have come. */
+  boolean isSaturated() {
+    return pending >= MAX_PENDING || (waits() && bytes > MAX_BYTES / 8);
+  }
+
+  /** Throws the reason if the site may not answer. */
+  Verdict verdictOn(Statement.Plannable query, @Nullable ClientStatement statement) {
+    if (catalog == null) {
+      hasFallenBack = true;
+      throw LocalRun.because("the node has not joined the log");
+    }
+    Verdicts.View view = state.settings.view(routing.verdicts);
+    Verdict verdict = statement == null ? null : statement.verdict;
+    if (verdict == null
+        || verdict.catalogVersion != catalog.version()
+        || !verdict.view.equals(view)) {
+      verdict = routing.verdicts.on(query.shape(), view, catalog);
+    }
+    usesCatalog |= verdict.query.readsTables();
+    return verdict;
+  }
+
+  /** The rows, or null if they have not come. */
+  @Nullable ResultRows read(Verdict verdict, byte[] arguments, Request request, int index) {
+    long token = Math.max(state.token, verdict.catalogVersion);
+    Fetch<?> fetch = request.fetch(index);
+    if (fetch == null || !serves(fetch, verdict, token)) {
+      Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
+      request.keep(index, asked);
+      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
+      routing.backend.read(
+          new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion),
+          0,
+          asked);
+      fetch = asked;
+    }
+    hasProvedCatalog = true;
+    if (!(outcomeOf(fetch) instanceof ReadResult result)) {
+      return null;
+    }
+    requireVersion(result.catalogVersion());
+    if (bytes > MAX_BYTES) {
+      throw LocalRun.because("the results of its pipeline are too large to hold");
+    }
+    bytes += result.rows().bytes().length;
+    state.snapshot = result.label();
+    state.raiseToken(result.label());
+    state.source = Parameters.nameOf(result.source());
+    return result.rows();
+  }
+
+  private boolean serves(Fetch<?> fetch, Object basis, long token) {
+    return fetch.basis.equals(basis)
+        && fetch.maxStalenessNanos <= state.staleness.nanos()
+        && (fetch.token >= token
+            || !(fetch.value instanceof ReadResult result)
+            || result.label() >= token);
+  }
+
+  /** A group that described a query but ran none has yet to show that its catalog is fresh. */
+  void endGroup(Request last) {
+    if (usesCatalog && !hasProvedCatalog) {
+      Fetch<?> fetch = last.fetch(0);
+      if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
+        Fetch<Catalog> asked = new Fetch<>(last, state.token, state.staleness.nanos());
+        last.keep(0, asked);
+        routing.backend.catalog(asked.token, asked.maxStalenessNanos, 0, asked);
+        fetch = asked;
+      }
+      if (outcomeOf(fetch) instanceof Catalog fresh) {
+        requireVersion(fresh.version());
+      }
+    }
+    usesCatalog = false;
+    hasProvedCatalog = false;
+  }
+
+  /** The verdict rests on the rights and names in its catalog. */
+  private void requireVersion(long version) {
+    if (version != Objects.requireNonNull(catalog).version()) {
+      throw LocalRun.because("the schema has just changed");
+    }
+  }
+
+  private @Nullable Object outcomeOf(Fetch<?> fetch) {
+    if (!fetch.isDoneOr(wake)) {
+      if (impatience != null) {
+        hasFallenBack = true;
+        throw impatience;
+      }
+      pending++;
+    }
+    SqlException error = fetch.error;
+    if (error == null) {
+      return fetch.value;
+    }
+    // A site sheds to spare home, which passing through would not.
+    if (error.state().equals(SqlState.OVERLOADED)) {
+      throw new SessionStatements.Refusal(error);
+    }
+    hasFallenBack = error.state().equals(SqlState.READ_REFUSED);
+    // The message of an error in running it may quote a row.
+    throw hasFallenBack
+        ? error
+        : LocalRun.because("it failed in the site, with SQLSTATE " + error.state());
+  }
+}

@@ -1,0 +1,488 @@
+package tidemark.frontend.routing;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.frontend.session.Answer;
+import tidemark.frontend.wire.Arguments;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.Call;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
+import tidemark.sql.plan.Parsed;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * Tries to answer a group of messages in the site. Nothing that it does shows until {@link
+ * #commit}, so at the first doubt the group can still be passed through untouched. A run that has
+ * to wait is dropped, and made again when the session is woken.
+ */
+final class LocalRun {
+  private static final List<Step> SIGNALS = List.of(signal('1'), signal('2'), signal('3'));
+
+  /**
+   * A statement that the site can answer.
+   *
+   * @param verdict null unless it is a query
+   */
+  private record Planned(Parsed parsed, @Nullable Verdict verdict, List<ResultColumn> columns) {}
+
+  private record Portal(
+      ClientStatement statement, Planned planned, byte[] arguments, Formats formats) {}
+
+  final State state;
+  final LocalReads reads;
+  final List<Step> steps = new ArrayList<>();
+
+  /** The text that was being looked at last, and so is to blame for a failure. */
+  @Nullable Text current;
+
+  private final Routing routing;
+  private final Namespace namespace;
+  private final Passage passage;
+  private final Reporter reporter;
+  private final SessionStatements session;
+  private final Settings settingsAtStart;
+
+  /** The statements that the group makes, and as null those that it closes. */
+  private final Map<String, @Nullable ClientStatement> changed = new HashMap<>();
+
+  private final Map<String, Portal> unexecuted = new HashMap<>();
+  private final List<Runnable> onCommit = new ArrayList<>();
+  private int readsInTransaction;
+  private boolean hasSuspended;
+
+  LocalRun(Router router, State before, @Nullable RuntimeException impatience) {
+    routing = router.routing;
+    namespace = router.namespace;
+    passage = router.passage;
+    reporter = router.reporter;
+    state = before.copy();
+    settingsAtStart = before.settings;
+    session = new SessionStatements(routing, state, router.initial, passage);
+    reads = new LocalReads(routing, state, router.wake, impatience);
+  }
+
+  /** The reason, in words, why something is passed through. */
+  static SqlException because(String reason) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
+  }
+
+  /** Throws the reason if the group has to be passed through. */
+  void run(List<Request> group) {
+    for (Request request : group) {
+      if (reads.isSaturated()) {
+        return;
+      }
+      try {
+        if (!state.skipsToSync || request.type == 'S') {
+          take(request);
+        }
+      } catch (SessionStatements.Refusal refusal) {
+        fail(refusal.error, request);
+      }
+    }
+    if (!unexecuted.isEmpty() || (hasSuspended && (state.status != 'I' || !endsInSync(group)))) {
+      throw because("its portal outlasts its pipeline");
+    }
+  }
+
+  private static boolean endsInSync(List<Request> group) {
+    return group.getLast().type == 'S';
+  }
+
+  void commit() {
+    changed.forEach(
+        (name, statement) -> {
+          namespace.closeHere(name);
+          if (statement != null) {
+            namespace.put(statement);
+          }
+        });
+    onCommit.forEach(Runnable::run);
+  }
+
+  private void fail(SqlException error, Request request) {
+    steps.add(Step.of(out -> out.error(error)));
+    unexecuted.clear();
+    state.settings = settingsAtStart;
+    if (state.status == 'I') {
+      state.endTransaction(false);
+    } else {
+      state.fail(passage.isInTransaction());
+    }
+    if (Awaited.endsGroup(request.type)) {
+      ready();
+    } else {
+      state.skipsToSync = true;
+    }
+  }
+
+  private void take(Request request) {
+    switch (request.type) {
+      case 'Q' -> query(request);
+      case 'P' -> parse(request);
+      case 'B' -> bind(request);
+      case 'D' -> describe(request);
+      case 'E' -> execute(request);
+      case 'C' -> close(request);
+      case 'H' -> reads.endGroup(request);
+      case 'S' -> {
+        state.skipsToSync = false;
+        reads.endGroup(request);
+        ready();
+      }
+      case 'F' -> throw because("it calls a function by its number");
+      // What is left of a COPY that failed is dropped.
+      default -> {}
+    }
+  }
+
+  private void ready() {
+    if (state.status == 'I') {
+      state.endTransaction(true);
+      readsInTransaction = 0;
+    }
+    State shown = state;
+    steps.add(Step.of(out -> reporter.ready(shown, out)));
+  }
+
+  private void query(Request request) {
+    current = request.text();
+    changed.put("", null);
+    List<Parsed> statements = statementsOf(request.text());
+    for (int i = 0; i < statements.size() && !reads.isSaturated(); i++) {
+      Planned planned = plan(statements.get(i), request.text(), null);
+      Verdict verdict = planned.verdict;
+      if (verdict != null && verdict.parameterOids.size() > planned.parsed.literals().size()) {
+        throw because("it has a parameter without a value");
+      }
+      byte[] arguments =
+          verdict == null ? new byte[0] : planned.parsed.arguments(verdict.query, zone());
+      if (planned.parsed.statement() instanceof Statement.Discard && statements.size() > 1) {
+        throw because("DISCARD is not alone");
+      }
+      run(planned, arguments, Formats.TEXT, request, i);
+    }
+    ready();
+  }
+
+  private List<Parsed> statementsOf(Text text) {
+    if (!state.settings.readsAsWeDo) {
+      throw because("the session's database, encoding or string syntax is not the site's");
+    }
+    return text.statements();
+  }
+
+  private void parse(Request request) {
+    if (!request.statement.isEmpty() && statement(request.statement) != null) {
+      throw because("the statement's name is taken");
+    }
+    ClientStatement statement = namespace.create(request.statement, request.text());
+    plan(statement);
+    changed.put(statement.name, statement);
+    steps.add(SIGNALS.get(0));
+  }
+
+  private @Nullable ClientStatement statement(String name) {
+    return changed.containsKey(name) ? changed.get(name) : namespace.get(name);
+  }
+
+  private ClientStatement requireStatement(String name) {
+    ClientStatement statement = statement(name);
+    if (statement == null) {
+      throw because("the site does not know the prepared statement");
+    }
+    return statement;
+  }
+
+  private Planned plan(ClientStatement statement) {
+    current = statement.text;
+    Planned planned = plan(statementsOf(statement.text).getFirst(), statement.text, statement);
+    Verdict verdict = planned.verdict;
+    if (verdict != null && !verdict.equals(statement.verdict)) {
+      if ((statement.resultType != 0 && statement.resultType != verdict.resultType)
+          || (statement.toldTypes != null && !statement.toldTypes.equals(verdict.parameterOids))) {
+        throw because("its types have changed since it was prepared");
+      }
+      statement.verdict = verdict;
+    }
+    return planned;
+  }
+
+  private Planned plan(Parsed parsed, Text text, @Nullable ClientStatement prepared) {
+    Statement statement = parsed.statement();
+    boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+    if (state.status == 'E' && !ends) {
+      throw because("its transaction has failed");
+    }
+    return switch (statement) {
+      case Statement.Plannable query -> {
+        Verdict verdict = verdictOn(query, text, prepared);
+        yield new Planned(parsed, verdict, verdict.query.columns());
+      }
+      case Statement.Show(String name) when name != null ->
+          new Planned(
+              parsed,
+              null,
+              List.of(new ResultColumn(SessionStatements.heading(name), SqlType.TEXT)));
+      case Statement.Show _, Statement.Explain _, Statement.CopyIn _, Statement.CopyOut _ ->
+          throw because("it is no plain read");
+      default -> {
+        if (text.traits().defers) {
+          throw because("only PostgreSQL follows such a transaction");
+        }
+        yield new Planned(parsed, null, List.of());
+      }
+    };
+  }
+
+  private Verdict verdictOn(
+      Statement.Plannable query, Text text, @Nullable ClientStatement prepared) {
+    boolean isTableless = query.kind() == Statement.Kind.TABLELESS_SELECT;
+    if (isTableless && (text.traits().namesOurs || text.traits().callsSetConfig)) {
+      return routing.verdicts.onOwn(query.shape(), state.settings.view(routing.verdicts));
+    }
+    if (!isTableless && query.kind() != Statement.Kind.SELECT) {
+      throw because("it writes or takes locks");
+    }
+    session.requireNoTransactionAtHome();
+    if (passage.hasTemporaries()) {
+      throw because("its session has temporary tables");
+    }
+    return reads.verdictOn(query, prepared);
+  }
+
+  private void bind(Request request) {
+    ClientStatement statement = requireStatement(request.statement);
+    Planned planned = plan(statement);
+    if (!request.portal.isEmpty() && passage.isOpen()) {
+      throw because("PostgreSQL may have a portal of that name");
+    }
+    byte[] message = request.message.bytes();
+    Fields fields = new Fields(message, request.valuesStart, message.length);
+    List<SqlType> types =
+        planned.verdict == null ? List.of() : planned.verdict.query.parameterTypes();
+    byte[] arguments = arguments(fields, types);
+    Formats formats = Formats.read(fields);
+    fields.end();
+    formats.require(planned.columns.size(), "result columns");
+    if (unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats))
+        != null) {
+      throw because("a portal is bound and not run");
+    }
+    steps.add(SIGNALS.get(1));
+  }
+
+  private byte[] arguments(Fields fields, List<SqlType> types) {
+    Formats formats = Formats.read(fields);
+    formats.require(types.size(), "parameters");
+    if (fields.count() != types.size()) {
+      throw because("it has the wrong number of values");
+    }
+    try {
+      return Arguments.read(fields, formats, types, zone());
+    } catch (SqlException quotesTheValue) {
+      throw because("only PostgreSQL can read one of its values");
+    }
+  }
+
+  private ZoneId zone() {
+    return Objects.requireNonNullElse(state.settings.view(routing.verdicts).zone, ZoneOffset.UTC);
+  }
+
+  private void describe(Request request) {
+    Portal portal = request.isOfPortal ? portal(request.portal) : null;
+    ClientStatement statement =
+        portal != null ? portal.statement : requireStatement(request.statement);
+    Planned planned = portal != null ? portal.planned : plan(statement);
+    Verdict verdict = planned.verdict;
+    if (portal == null) {
+      List<Integer> types = verdict == null ? List.of() : verdict.parameterOids;
+      onCommit.add(() -> statement.toldTypes = types);
+      steps.add(
+          Step.of(
+              out -> {
+                out.begin('t').int16(types.size());
+                types.forEach(out::int32);
+                out.end();
+              }));
+    }
+    if (verdict != null && statement.resultType == 0) {
+      onCommit.add(() -> statement.resultType = verdict.resultType);
+    }
+    steps.add(Step.of(format(planned, portal != null ? portal.formats : Formats.TEXT)::describe));
+  }
+
+  private RowFormat format(Planned planned, Formats formats) {
+    return routing.formats.of(planned.columns, formats, zone());
+  }
+
+  private Portal portal(String name) {
+    Portal portal = unexecuted.get(name);
+    if (portal == null) {
+      throw because("its portal was bound earlier");
+    }
+    return portal;
+  }
+
+  private void execute(Request request) {
+    Portal portal = portal(request.portal);
+    unexecuted.remove(request.portal);
+    current = portal.statement.text;
+    Verdict verdict = portal.planned.verdict;
+    if (verdict != null && !verdict.view.equals(state.settings.view(routing.verdicts))) {
+      throw because("a setting changed after it was bound");
+    }
+    run(portal.planned, portal.arguments, portal.formats, request, 0);
+  }
+
+  private void close(Request request) {
+    if (!request.isOfPortal) {
+      changed.put(request.statement, null);
+    } else if (unexecuted.remove(request.portal) == null && passage.isOpen()) {
+      throw because("PostgreSQL may have the portal");
+    }
+    steps.add(SIGNALS.get(2));
+  }
+
+  private void run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+    state.raiseToken(planned.parsed.token());
+    Statement statement = planned.parsed.statement();
+    if (planned.verdict != null) {
+      ResultRows rows = select(planned.verdict, arguments, request, index);
+      if (rows != null) {
+        answer(rows, format(planned, formats), request, "SELECT", rows.count());
+      }
+    } else if (statement instanceof Statement.Show show) {
+      Object[] row = {session.show(show.name())};
+      ResultRows rows = new ResultRows(1, new ByteWriter().bytes(Rows.encode(row)).toBytes());
+      answer(rows, format(planned, formats), request, "SHOW", Answer.NO_COUNT);
+    } else if (statement instanceof Statement.Empty) {
+      steps.add(signal('I'));
+    } else {
+      String tag = command(statement);
+      steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
+    }
+  }
+
+  private @Nullable ResultRows select(
+      Verdict verdict, byte[] arguments, Request request, int index) {
+    if (!verdict.query.readsTables()) {
+      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
+      if (verdict.query.isVolatile()) {
+        throw because("it depends on the time, or on chance");
+      }
+      return verdict.query.executeInSession(call, session);
+    }
+    // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
+    String isolation = session.isolation();
+    boolean isAlone = state.status == 'I' && readsInTransaction++ == 0;
+    if (!isolation.startsWith("read ") && !(isAlone && isolation.equals("repeatable read"))) {
+      throw because("its transaction is " + isolation);
+    }
+    return reads.read(verdict, arguments, request, index);
+  }
+
+  private void answer(ResultRows rows, RowFormat format, Request request, String tag, long count) {
+    long maxRows = request.type == 'E' ? request.maxRows : Long.MAX_VALUE;
+    if (rows.count() > maxRows) {
+      throw because("its rows are fetched in parts");
+    }
+    long snapshot = state.snapshot;
+    long token = state.token;
+    String source = state.source;
+    steps.add(Step.of(out -> reporter.reportLabels(snapshot, token, source, out)));
+    if (request.type == 'Q') {
+      steps.add(Step.of(format::describe));
+    }
+    steps.add(Step.rows(rows, format));
+    hasSuspended |= rows.count() == maxRows;
+    steps.add(
+        rows.count() == maxRows ? signal('s') : Step.of(out -> out.commandComplete(tag, count)));
+  }
+
+  /** Runs a statement that gives no rows, and gives its tag. */
+  private String command(Statement statement) {
+    switch (statement) {
+      case Statement.Begin begin -> {
+        if (readsInTransaction > 0 || !state.settings.equals(settingsAtStart)) {
+          throw because("its transaction began before its BEGIN");
+        }
+        session.begin(begin.modes());
+        return begin.tag();
+      }
+      case Statement.Commit _, Statement.Rollback _ -> {
+        return end(statement instanceof Statement.Commit);
+      }
+      case Statement.SetParameter set -> session.set(set.name(), set.value(), set.local());
+      case Statement.SetTransaction set when set.forSession() -> session.setDefaults(set.modes());
+      case Statement.Reset(String name) -> {
+        if (name == null) {
+          session.resetAll();
+        } else {
+          session.set(name, null, false);
+        }
+        return "RESET";
+      }
+      case Statement.Discard(String what) when what.equals("ALL") -> {
+        session.resetAll();
+        deallocateAll();
+        onCommit.add(passage::forgetConnection);
+        return "DISCARD ALL";
+      }
+      case Statement.Deallocate(String name) -> {
+        if (name == null) {
+          deallocateAll();
+          return "DEALLOCATE ALL";
+        }
+        changed.put(requireStatement(Message.fromText(name)).name, null);
+        return "DEALLOCATE";
+      }
+      default -> throw because("only PostgreSQL runs it");
+    }
+    return "SET";
+  }
+
+  private String end(boolean commits) {
+    session.requireNoTransactionAtHome();
+    if (state.status == 'I') {
+      if (!state.settings.equals(settingsAtStart)) {
+        throw because("it ends a transaction that has changed a setting");
+      }
+      if (!"error".equals(state.settings.get("client_min_messages"))) {
+        SqlException warning = new SqlException("25P01", "there is no transaction in progress");
+        steps.add(Step.of(out -> out.warning(warning)));
+      }
+    }
+    boolean committed = commits && state.status != 'E';
+    state.endTransaction(committed);
+    return committed ? "COMMIT" : "ROLLBACK";
+  }
+
+  private void deallocateAll() {
+    if (passage.isOpen()) {
+      throw because("PostgreSQL may have prepared statements of its own");
+    }
+    namespace.all().forEach(statement -> changed.putIfAbsent(statement.name, statement));
+    changed.replaceAll((name, statement) -> name.isEmpty() ? statement : null);
+  }
+
+  private static Step signal(char type) {
+    return Step.of(out -> out.signal(type));
+  }
+}

@@ -1,0 +1,446 @@
+package tidemark.frontend.routing;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.gateway.Pipe;
+import tidemark.frontend.session.Setting;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * A session's way through to PostgreSQL. It has a pipe only while something is unanswered, or
+ * PostgreSQL holds something of the session's, so an idle session costs home nothing and outlives
+ * any home node.
+ */
+final class Passage implements Pipe.Listener {
+  private static final int MAX_WHOLE_BYTES = 256 << 20;
+  private static final int REPORT_BYTES = 128 << 10;
+
+  private static final Pattern WRITES_NOTHING =
+      Pattern.compile(
+          "(BEGIN|START|COMMIT$|ROLLBACK|SAVEPOINT|RELEASE|(RE)?SET|SHOW|DISCARD|DEALLOCATE).*");
+
+  private final Router router;
+  private final Awaited<Outbound.Sent> awaited = new Awaited<>(Passage::undo);
+  private final Outbound outbound;
+  private Splitter replies = newSplitter();
+  private @Nullable Pipe pipe;
+
+  /** Names the session to the pool, which keeps its last connection for it while it can. */
+  private long session;
+
+  private long reportedBytes;
+
+  /** Set once the pipe has failed: whether anything had left by then. */
+  private @Nullable Boolean failedOpen;
+
+  private boolean isInGroup;
+  private boolean isInTransaction;
+  private boolean isPinned;
+  private boolean hasTemporaries;
+  private boolean isInMessage;
+  private boolean wasCancelled;
+
+  // Of what has come since PostgreSQL was last outside a transaction. A query that calls a
+  // routine may have written, but is labelled as a read.
+  private boolean hasWritten;
+  private boolean hasChanged;
+  private boolean hasFailed;
+  private boolean groupHasFailed;
+
+  Passage(Router router) {
+    this.router = router;
+    outbound = new Outbound(router.routing, router.namespace, awaited);
+    session = router.routing.random.nextLong();
+  }
+
+  private static Splitter newSplitter() {
+    return new Splitter("DdV", MAX_WHOLE_BYTES);
+  }
+
+  private static void undo(Awaited.Request<Outbound.Sent> request) {
+    Runnable undo = request.remark().undo();
+    if (undo != null) {
+      undo.run();
+    }
+  }
+
+  boolean isOpen() {
+    return pipe != null;
+  }
+
+  /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */
+  boolean isBusy() {
+    return isInGroup || !awaited.isEmpty();
+  }
+
+  boolean isInGroup() {
+    return isInGroup;
+  }
+
+  boolean isInTransaction() {
+    return isInTransaction;
+  }
+
+  boolean expectsTransaction() {
+    return outbound.expectsTransaction;
+  }
+
+  boolean hasTemporaries() {
+    return hasTemporaries;
+  }
+
+  boolean isInMessage() {
+    return isInMessage;
+  }
+
+  boolean isFull() {
+    return pipe != null && pipe.isFull();
+  }
+
+  long heldBytes() {
+    return replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
+  }
+
+  @Nullable Text textOf(Request request) {
+    return outbound.textOf(request);
+  }
+
+  /** Has the pool treat the session as a new one. */
+  void forgetConnection() {
+    session = router.routing.random.nextLong();
+    router.namespace.takeClosed();
+  }
+
+  /**
+   * Sends a group, or the next part of one.
+   *
+   * @param why it is not answered in the site
+   */
+  void send(List<Request> requests, String why, boolean isFallback, long patienceNanos) {
+    State state = router.state;
+    if (pipe == null) {
+      pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
+      Note.Need need =
+          !onlyReads(requests) ? Note.Need.WRITE : isFallback ? Note.Need.FALLBACK : Note.Need.READ;
+      outbound.note(
+          new Note.Open(
+              router.admission.login(), session, state.settings.changed, need, state.token));
+    }
+    for (Request request : requests) {
+      if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
+        outbound.beginGroup(requests, state);
+        isInGroup = true;
+      }
+      outbound.send(request, why);
+      isInGroup &= !Awaited.endsGroup(request.type);
+    }
+    pipe.write(outbound.take());
+  }
+
+  private boolean onlyReads(List<Request> requests) {
+    return router.state.status == 'I'
+        && requests.stream()
+            .map(outbound::textOf)
+            .allMatch(text -> text == null || text.traits().onlyReads);
+  }
+
+  void cancel() {
+    if (pipe != null && !awaited.isEmpty()) {
+      wasCancelled = true;
+      pipe.interrupt();
+    }
+  }
+
+  /** Rolls back whatever is open, and frees whatever is held. */
+  void close() {
+    if (pipe != null) {
+      pipe.close();
+      pipe = null;
+      replies = newSplitter();
+      reportedBytes = 0;
+      failedOpen = null;
+    }
+  }
+
+  @Override
+  public void onBytes(byte[] bytes) {
+    replies.add(bytes);
+    router.wake.run();
+  }
+
+  @Override
+  public void onRoom() {
+    router.wake.run();
+  }
+
+  @Override
+  public void onEnd(boolean wasOpen) {
+    failedOpen = wasOpen;
+    router.wake.run();
+  }
+
+  /** Passes on the next reply, if one has come. */
+  boolean receive(Output out) {
+    Pipe current = pipe;
+    if (current == null) {
+      return false;
+    }
+    Message reply = replies.next();
+    if (replies.consumedBytes() - reportedBytes >= REPORT_BYTES) {
+      reportedBytes = replies.consumedBytes();
+      current.consumed(reportedBytes);
+    }
+    if (reply == null && failedOpen == null) {
+      return false;
+    }
+    if (reply == null) {
+      onFailure(Boolean.TRUE.equals(failedOpen), out);
+    } else if (!reply.isFirst()) {
+      forward(reply, out);
+    } else if (reply.type() == Note.TYPE) {
+      heed(Note.read(reply), out);
+    } else {
+      take(reply, out);
+    }
+    return true;
+  }
+
+  private void forward(Message reply, Output out) {
+    isInMessage = !reply.isLast();
+    out.raw(reply.bytes());
+  }
+
+  private void take(Message reply, Output out) {
+    Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
+    Outbound.Sent sent = request == null ? null : request.remark();
+    if (sent != null && sent.described() != null) {
+      remember(sent.described(), reply);
+    }
+    if (sent != null && sent.traits() != null) {
+      label(sent.traits(), reply, out);
+    }
+    switch (reply.type()) {
+      case 'Z' -> {
+        onReady(reply.status(), out);
+        return;
+      }
+      case 'S' -> router.reporter.note(reply);
+      case 'E' -> {
+        if (reply.isFatal()) {
+          onFatal(reply, request);
+          return;
+        }
+        hasFailed = true;
+        groupHasFailed = true;
+        if (request != null && request.type() == 'Q') {
+          undo(request);
+        }
+      }
+      default -> {}
+    }
+    forward(reply, out);
+  }
+
+  private static void remember(ClientStatement statement, Message reply) {
+    if (reply.type() == 't') {
+      ByteBuffer body = reply.body();
+      Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
+      Arrays.setAll(types, _ -> body.getInt());
+      statement.toldTypes = List.of(types);
+      statement.verdict = null;
+    } else if (reply.type() == 'T' && statement.resultType == 0 && statement.text.traits().isData) {
+      statement.resultType = reply.resultType();
+      statement.verdict = null;
+    }
+  }
+
+  /** A read's labels come before its first row. */
+  private void label(Traits traits, Message reply, Output out) {
+    State state = router.state;
+    String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
+    if (traits.onlyReads && traits.isData && "TDC".indexOf(reply.type()) >= 0) {
+      state.snapshot = State.NO_SNAPSHOT;
+      state.source = State.POSTGRES;
+      router.reporter.reportLabels(state, out);
+    }
+    hasWritten |= !traits.isHarmless() && !tag.isEmpty() && !WRITES_NOTHING.matcher(tag).matches();
+    if (tag.startsWith("SELECT")) {
+      state.source = State.POSTGRES;
+    } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
+      hasFailed = tag.equals("ROLLBACK");
+    } else if (tag.equals("DISCARD ALL")) {
+      state.token = 0;
+      state.setStaleness(router.initial.staleness, false);
+    }
+    hasChanged |= hasWritten && !traits.onlyReads;
+  }
+
+  private void heed(Note note, Output out) {
+    switch (note) {
+      case Note.Settled settled -> settle(settled, out);
+      case Note.SyncIgnored _ -> {
+        awaited.forgetFirstSync();
+        isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);
+      }
+      case Note.Refused refused -> failUnanswered(refused.reason(), out);
+      case Note.Lost _ -> onFailure(true, out);
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  private void settle(Note.Settled settled, Output out) {
+    State state = router.state;
+    isPinned = settled.isPinned() || !state.settings.profile.isMirrored();
+    hasTemporaries = settled.hasTemporaries();
+    state.raiseToken(settled.token());
+    if (hasChanged && !hasFailed && settled.token() != 0) {
+      state.snapshot = settled.token();
+    }
+    if (settled.settings() != null) {
+      adopt(settled.settings(), state);
+    }
+    router.reporter.reportLabels(state, out);
+  }
+
+  private void adopt(Map<String, String> found, State state) {
+    Map<String, String> changed = new HashMap<>(router.initial.settings.changed);
+    changed.putAll(found);
+    String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
+    changed.keySet().removeIf(SessionStatements::isOwn);
+    if (!changed.equals(state.settings.changed)) {
+      state.settings = new Settings(state.settings.profile, Map.copyOf(changed));
+    }
+    if (staleness != null) {
+      state.setStaleness(stalenessOf(staleness), false);
+    }
+  }
+
+  /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
+  private State.Staleness stalenessOf(String value) {
+    try {
+      return value.isEmpty() ? router.initial.staleness : State.Staleness.of(value);
+    } catch (SqlException _) {
+      return State.Staleness.of("0");
+    }
+  }
+
+  private void onReady(char status, Output out) {
+    State state = router.state;
+    state.status = status;
+    isInTransaction = status != 'I';
+    groupHasFailed = false;
+    wasCancelled = false;
+    if (!isInTransaction) {
+      state.endTransaction(!hasFailed);
+      hasFailed = false;
+      hasWritten = false;
+      hasChanged = false;
+    }
+    router.reporter.ready(state, out);
+    if (!isBusy()) {
+      outbound.expectsTransaction = isInTransaction;
+      if (!isInTransaction && !isPinned) {
+        close();
+      }
+    }
+  }
+
+  /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
+  private void onFatal(Message error, Awaited.@Nullable Request<Outbound.Sent> request) {
+    Traits traits = request == null ? null : request.remark().traits();
+    boolean mayHaveCommitted =
+        request != null
+            && !request.remark().leavesOpen()
+            && (hasChanged || (traits != null && !traits.onlyReads) || request.type() == 'S');
+    router.end(mayHaveCommitted ? Message.error("FATAL", unknown(error.field('M'))) : error);
+  }
+
+  private void onFailure(boolean wasOpen, Output out) {
+    boolean isHarmless = !hasWritten && !awaited.anyMatch(Passage::mayDoHarm);
+    if (!wasOpen) {
+      String state = isHarmless ? SqlState.READ_REFUSED : SqlState.OVERLOADED;
+      failUnanswered(
+          wasCancelled
+              ? Router.cancelled("user request")
+              : new SqlException(state, "the statement was not run: home does not answer"),
+          out);
+      return;
+    }
+    String cause = "the connection to PostgreSQL was lost";
+    if (isInMessage) {
+      router.end(null);
+    } else if (isInTransaction || isPinned) {
+      SqlException error = isBusy() ? unknown(cause) : new SqlException("08006", cause);
+      router.end(Message.error("FATAL", error));
+    } else {
+      failUnanswered(
+          isHarmless ? new SqlException(SqlState.READ_REFUSED, cause) : unknown(cause), out);
+    }
+  }
+
+  private static boolean mayDoHarm(Awaited.Request<Outbound.Sent> request) {
+    Traits traits = request.remark().traits();
+    return traits != null && !traits.isHarmless();
+  }
+
+  private static SqlException unknown(String cause) {
+    return new SqlException(
+        SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + cause);
+  }
+
+  /** Answers as PostgreSQL would if each group failed at its next message. */
+  private void failUnanswered(SqlException error, Output out) {
+    State state = router.state;
+    close();
+    forgetConnection();
+    for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
+      if (!groupHasFailed) {
+        groupHasFailed = true;
+        out.error(error);
+      }
+      awaited.onReply(first.endsGroup() ? 'Z' : 'E');
+      if (first.endsGroup()) {
+        undo(first);
+        groupHasFailed = false;
+        leaveFailed(first.remark().leavesOpen());
+        router.reporter.ready(state, out);
+      }
+    }
+    if (isInGroup) {
+      if (!groupHasFailed) {
+        out.error(error);
+      }
+      leaveFailed(outbound.expectsTransaction);
+      state.skipsToSync = true;
+    }
+    awaited.clear();
+    isInGroup = false;
+    groupHasFailed = false;
+    wasCancelled = false;
+    hasFailed = false;
+    hasWritten = false;
+    hasChanged = false;
+    outbound.expectsTransaction = false;
+  }
+
+  /** What the client takes for a transaction must not go on without one. */
+  private void leaveFailed(boolean isOpen) {
+    if (isOpen) {
+      router.state.fail(false);
+    } else {
+      router.state.endTransaction(false);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.frontend.routing;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Profile;
+
+/** Sends a ParameterStatus for each reported parameter whose value the client has not been told. */
+final class Reporter {
+  /** These follow from the role, which only PostgreSQL changes. */
+  private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
+
+  private long snapshot = Long.MIN_VALUE;
+  private long token = Long.MIN_VALUE;
+  private String source = "";
+  private @Nullable Settings settings;
+
+  /** Shared with the login's profile until the first change. */
+  private Map<String, String> told = Map.of();
+
+  void greet(Profile profile, Output out) {
+    told = profile.reported();
+    told.forEach((name, value) -> send(name, value, out));
+  }
+
+  /** Notes a ParameterStatus of PostgreSQL's that the client is being sent. */
+  void note(Message status) {
+    ByteBuffer body = status.body();
+    remember(Message.string(body), Message.string(body));
+  }
+
+  void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
+    if (snapshot != newSnapshot) {
+      snapshot = newSnapshot;
+      out.parameterStatus(
+          Parameters.SNAPSHOT, snapshot == State.NO_SNAPSHOT ? "" : Long.toString(snapshot));
+    }
+    if (token != newToken) {
+      token = newToken;
+      out.parameterStatus(Parameters.TOKEN, Long.toString(token));
+    }
+    if (!source.equals(newSource)) {
+      source = newSource;
+      out.parameterStatus(Parameters.SOURCE, source);
+    }
+  }
+
+  void reportLabels(State state, Output out) {
+    reportLabels(state.snapshot, state.token, state.source, out);
+  }
+
+  /** Inside a transaction, PostgreSQL may have told the client of changes that the site lacks. */
+  void ready(State state, Output out) {
+    reportLabels(state, out);
+    if (state.status == 'I' && !state.settings.equals(settings)) {
+      settings = state.settings;
+      state
+          .settings
+          .profile
+          .reported()
+          .forEach(
+              (name, initial) -> {
+                String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
+                String value = changed == null ? initial : Message.fromText(changed);
+                if (!OF_ROLE.contains(name) && !value.equals(told.get(name))) {
+                  remember(name, value);
+                  send(name, value, out);
+                }
+              });
+    }
+    out.readyForQuery(state.status);
+  }
+
+  private void remember(String name, String value) {
+    Map<String, String> more = new HashMap<>(told);
+    more.put(name, value);
+    told = Map.copyOf(more);
+  }
+
+  private static void send(String name, String value, Output out) {
+    Message.put(Message.put(out.begin('S').body(), name), value);
+    out.end();
+  }
+}

@@ -1,0 +1,336 @@
+package tidemark.frontend.routing;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Profile;
+
+/**
+ * One client's session in front of PostgreSQL: protocol messages in, protocol messages out.
+ *
+ * <p>A group is what a client sends before it may wait: up to a Sync, a Flush or a Query. Once the
+ * whole of one has come it gets a {@link LocalRun}, and if that fails it goes to the {@link
+ * Passage}. Nothing is answered in the site while PostgreSQL has yet to answer, so answers keep
+ * their order and each read has the token of every write before it.
+ */
+public final class Router {
+  /** How much is written before the caller is given the chance to send it. */
+  public static final int CHUNK_BYTES = 64 << 10;
+
+  /** How long a statement may wait for home before it is sent. */
+  private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
+
+  /** How long a read waits for the site, if PostgreSQL can be reached. */
+  private static final long SITE_WAIT_NANOS = 1_500 * Scheduler.MILLIS;
+
+  private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
+  private static final int MAX_GROUPS_AHEAD = 64;
+  private static final String WITH_OTHERS = "it came with statements that are passed through";
+
+  final Routing routing;
+  final Admission admission;
+  final State initial;
+  final Runnable wake;
+  final Namespace namespace = new Namespace();
+  final Reporter reporter = new Reporter();
+  final Passage passage;
+  State state;
+
+  private final Inbox inbox;
+  private List<Step> steps = List.of();
+  private int nextStep;
+
+  /** When the group at the front began to wait for the site; 0 if it has not. */
+  private long waitingSinceNanos;
+
+  private boolean willLook;
+  private boolean isCancelled;
+  private boolean isOver;
+  private @Nullable Message lastWord;
+
+  Router(Routing routing, Admission admission, State initial, Runnable wake) {
+    this.routing = routing;
+    this.admission = admission;
+    this.initial = initial;
+    this.wake = wake;
+    state = initial.copy();
+    inbox = new Inbox(routing);
+    passage = new Passage(this);
+  }
+
+  /** The parameters that end a start-up. */
+  public void greet(Output out) {
+    reporter.greet(state.settings.profile, out);
+  }
+
+  public void ready(Output out) {
+    reporter.ready(state, out);
+  }
+
+  /** Takes bytes from the client. */
+  public void offer(byte[] bytes) {
+    inbox.add(bytes);
+  }
+
+  /** Whether it has enough to do, so that the client should be read no further. */
+  public boolean isFull() {
+    return inbox.isFull();
+  }
+
+  /** Whether the last word was ReadyForQuery, outside a transaction. */
+  public boolean isIdle() {
+    return state.status == 'I' && !isBusy();
+  }
+
+  public boolean isBusy() {
+    return passage.isBusy() || !steps.isEmpty() || waitingSinceNanos != 0;
+  }
+
+  /** False while a long message has been written only in part. */
+  public boolean isBetweenMessages() {
+    return !passage.isInMessage();
+  }
+
+  public boolean isOver() {
+    return isOver;
+  }
+
+  /** The error with which the session is over, if it has one. */
+  public @Nullable Message lastWord() {
+    return lastWord;
+  }
+
+  /** The error with which to close the session now, which must not pass off a commit as failed. */
+  public SqlException explain(SqlException reason) {
+    return passage.isBusy()
+        ? new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + reason.getMessage())
+        : reason;
+  }
+
+  public long heldBytes() {
+    return inbox.heldBytes() + namespace.heldBytes() + passage.heldBytes();
+  }
+
+  public void cancel() {
+    passage.cancel();
+    if (waitingSinceNanos != 0) {
+      isCancelled = true;
+      wake.run();
+    }
+  }
+
+  static SqlException cancelled(String cause) {
+    return new SqlException("57014", "canceling statement due to " + cause);
+  }
+
+  /** Rolls back whatever is open. */
+  public void close() {
+    end(null);
+  }
+
+  void end(@Nullable Message error) {
+    if (!isOver) {
+      isOver = true;
+      lastWord = error;
+      passage.close();
+      inbox.remove(inbox.requests().size());
+      admission.leave();
+    }
+  }
+
+  /** Takes one step, unless it has to wait for the client, the backend or home. */
+  public boolean step(Output out) {
+    if (isOver) {
+      return false;
+    }
+    if (steps.isEmpty() && !passage.receive(out) && !route()) {
+      return false;
+    }
+    write(out);
+    return true;
+  }
+
+  private void write(Output out) {
+    while (nextStep < steps.size()
+        && out.size() < CHUNK_BYTES
+        && steps.get(nextStep).writeTo(out)) {
+      nextStep++;
+    }
+    if (nextStep == steps.size()) {
+      steps = List.of();
+      nextStep = 0;
+    }
+  }
+
+  private boolean route() {
+    List<Request> requests = inbox.requests();
+    int length = groupLength(requests, 0);
+    if ((!passage.isBusy() || (passage.isInGroup() && requests.isEmpty()))
+        && hasToEnd(requests, length)) {
+      return false;
+    }
+    if (length > 0 && requests.get(length - 1).type == 'X') {
+      length--;
+    } else if (length == 0 && (inbox.isFull() || passage.isInGroup())) {
+      length = requests.size();
+    }
+    if (length == 0 || passage.isFull()) {
+      return false;
+    }
+    List<Request> group = requests.subList(0, length);
+    if (!passage.isBusy()) {
+      return tryHere(requests, group);
+    }
+    // Reads that follow a write lose no time by waiting for it, unless another write follows them.
+    if (!passage.isInGroup() && !passage.expectsTransaction() && looksLocal(requests)) {
+      return false;
+    }
+    passThrough(group, WITH_OTHERS, false);
+    return true;
+  }
+
+  /** 0 if its end has not come. */
+  private static int groupLength(List<Request> requests, int start) {
+    for (int i = start; i < requests.size(); i++) {
+      if (requests.get(i).endsGroup()) {
+        return i + 1 - start;
+      }
+    }
+    return 0;
+  }
+
+  private boolean hasToEnd(List<Request> requests, int groupLength) {
+    SqlException violation = inbox.violation();
+    SqlException refusal = admission.whyEnded();
+    if (groupLength > 0 && requests.get(groupLength - 1).type == 'X') {
+      end(null);
+    } else if (groupLength == 0 && violation != null) {
+      end(Message.error("FATAL", violation));
+    } else if (refusal != null && !passage.isOpen()) {
+      // One that has a connection keeps it, as it would without Tidemark.
+      String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
+      end(Message.error("FATAL", new SqlException("28000", reason)));
+    }
+    return isOver;
+  }
+
+  private boolean looksLocal(List<Request> requests) {
+    for (Request request : requests) {
+      Text text = passage.textOf(request);
+      if (request.isOfCopy()
+          || request.type == 'F'
+          || (text != null && (text.wasPassedThrough || !text.traits().onlyReads))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryHere(List<Request> requests, List<Request> group) {
+    if (!group.getLast().endsGroup() && !state.skipsToSync) {
+      passThrough(group, "its pipeline is too long", false);
+      return true;
+    }
+    followProfile();
+    LocalRun run = new LocalRun(this, state, impatience());
+    try {
+      run.run(group);
+    } catch (SqlException reason) {
+      if (run.current != null) {
+        run.current.wasPassedThrough = !run.reads.hasFallenBack;
+      }
+      passThrough(group, reason.getMessage(), run.reads.hasFallenBack);
+      return true;
+    }
+    if (run.reads.waits()) {
+      awaitSite(run, requests, group.size());
+      return false;
+    }
+    if (run.current != null) {
+      run.current.wasPassedThrough = false;
+    }
+    run.commit();
+    state = run.state;
+    steps = run.steps;
+    finish(group);
+    if (namespace.hasClosedMany() && !passage.isOpen()) {
+      passage.forgetConnection();
+    }
+    return true;
+  }
+
+  /** The pool's connections take on a role's new defaults, so its sessions have to as well. */
+  @SuppressWarnings("ReferenceEquality") // It is replaced only when it differs.
+  private void followProfile() {
+    Profile profile = admission.profile();
+    if (profile != state.settings.profile && !passage.isOpen() && state.status == 'I') {
+      state.settings = new Settings(profile, state.settings.changed);
+    }
+  }
+
+  /** Why to wait no longer for the site, or null. */
+  private @Nullable RuntimeException impatience() {
+    long waitedNanos = waitedNanos();
+    if (waitedNanos == 0) {
+      return null;
+    }
+    long limitMillis = state.settings.timeoutMillis();
+    if (isCancelled || (limitMillis > 0 && waitedNanos > limitMillis * Scheduler.MILLIS)) {
+      return new SessionStatements.Refusal(
+          cancelled(isCancelled ? "user request" : "statement timeout"));
+    }
+    boolean isStuck =
+        waitedNanos > SITE_WAIT_NANOS || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
+    return isStuck && routing.gateway.isReachable()
+        ? LocalRun.because("the site could not prove a fresh answer in time")
+        : null;
+  }
+
+  private long waitedNanos() {
+    return waitingSinceNanos == 0 ? 0 : Math.max(1, System.nanoTime() - waitingSinceNanos);
+  }
+
+  /** Has the groups behind a waiting one ask for their rows too. */
+  private void awaitSite(LocalRun run, List<Request> requests, int start) {
+    if (waitingSinceNanos == 0) {
+      waitingSinceNanos = System.nanoTime() | 1;
+    }
+    if (!willLook) {
+      willLook = true;
+      Runnable look =
+          () -> {
+            willLook = false;
+            wake.run();
+          };
+      var _ = routing.loop.schedule(look, LOOK_NANOS, TimeUnit.NANOSECONDS);
+    }
+    try {
+      for (int i = 0, length;
+          i < MAX_GROUPS_AHEAD && (length = groupLength(requests, start)) > 0;
+          i++) {
+        run.run(requests.subList(start, start + length));
+        start += length;
+      }
+    } catch (SqlException decidedInItsTurn) {
+      // What follows it has to wait for its token.
+    }
+  }
+
+  private void passThrough(List<Request> group, String why, boolean isFallback) {
+    passage.send(group, why, isFallback, PATIENCE_NANOS - waitedNanos());
+    finish(group);
+  }
+
+  private void finish(List<Request> group) {
+    inbox.remove(group.size());
+    waitingSinceNanos = 0;
+    isCancelled = false;
+  }
+}

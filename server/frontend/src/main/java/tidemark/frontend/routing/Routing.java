@@ -1,0 +1,139 @@
+package tidemark.frontend.routing;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.Backend;
+import tidemark.passthrough.wire.Login;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Origin;
+
+/** Opens the sessions of one event loop, and holds what they share. */
+public final class Routing {
+  private static final int TEXT_SLOTS = 4_096;
+  private static final int MAX_SHARED_CHARS = 4_096;
+
+  final EventExecutor loop;
+  final Backend backend;
+  final Gateway gateway;
+  final Reasons reasons;
+  final RowFormat.Recent formats = new RowFormat.Recent();
+  final Verdicts verdicts = new Verdicts(formats);
+  final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Recent texts, by hash. A collision only costs time. */
+  private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
+
+  public Routing(EventExecutor loop, Backend backend, Gateway gateway, Reasons reasons) {
+    this.loop = loop;
+    this.backend = backend;
+    this.gateway = gateway;
+    this.reasons = reasons;
+  }
+
+  public Gateway.Mode mode() {
+    return gateway.mode();
+  }
+
+  /** The database that Tidemark follows; null until the node knows. */
+  public @Nullable String database() {
+    Origin origin = origin();
+    return origin == null ? null : origin.database();
+  }
+
+  private @Nullable Origin origin() {
+    Catalog catalog = backend.catalogAt(0);
+    return catalog == null ? null : catalog.origin();
+  }
+
+  /**
+   * Logs in. Fails with {@link Note.PasswordWanted#error} if it lacks only that.
+   *
+   * @param password empty for none
+   * @param parameters those of the start-up message
+   * @param wake called when what the session waits for has come. It must not call the session
+   *     before it returns.
+   */
+  public void open(
+      String user,
+      String database,
+      String password,
+      Map<String, String> parameters,
+      Runnable wake,
+      Reply<Router> reply) {
+    // What differs from client to client stays out of the login, which they then share.
+    Map<String, String> shared = new HashMap<>();
+    Map<String, String> own = new HashMap<>();
+    parameters.forEach(
+        (anyCase, value) -> {
+          String name = anyCase.toLowerCase(Locale.ROOT);
+          boolean isOwn = name.equals("application_name") || name.startsWith("tidemark.");
+          (isOwn ? own : shared).put(name, value);
+        });
+    if (shared.containsKey("replication")) {
+      reply.fail(new SqlException("28000", "connect to PostgreSQL itself for replication"));
+      return;
+    }
+    gateway.logIn(
+        new Login(user, database, password, Map.copyOf(shared)),
+        loop,
+        wake,
+        Reply.of(admission -> start(admission, own, wake, reply), reply::fail));
+  }
+
+  private void start(
+      Admission admission, Map<String, String> own, Runnable wake, Reply<Router> reply) {
+    Router router;
+    try {
+      router = new Router(this, admission, SessionStatements.start(this, admission, own), wake);
+    } catch (SqlException refusal) {
+      admission.leave();
+      reply.fail(refusal);
+      return;
+    }
+    reply.succeed(router);
+  }
+
+  Text textOf(String sql, @Nullable List<Integer> declaredTypes) {
+    if (sql.length() > MAX_SHARED_CHARS) {
+      return new Text(sql, declaredTypes);
+    }
+    int slot = sql.hashCode() & (TEXT_SLOTS - 1);
+    Text text = texts[slot];
+    if (text == null
+        || !text.sql.equals(sql)
+        || !Objects.equals(text.declaredTypes, declaredTypes)) {
+      text = new Text(sql, declaredTypes);
+      texts[slot] = text;
+    }
+    return text;
+  }
+
+  /** A decimal timestamp or a position of PostgreSQL's log. Throws 22023 if it is neither. */
+  long parseToken(String text) {
+    long position = Origin.parsePosition(text);
+    if (position < 0) {
+      return Parameters.parseToken(text);
+    }
+    Origin origin = origin();
+    if (origin == null) {
+      throw new SqlException(
+          SqlState.READ_REFUSED, "a position is no token until the node has joined the log");
+    }
+    return origin.token(position);
+  }
+}

@@ -1,0 +1,102 @@
+package tidemark.frontend.routing;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.session.Setting;
+
+/** What a session is in the site. A group is tried on a copy, which replaces it on success. */
+final class State {
+  /** The snapshot of a read that was passed through. */
+  static final long NO_SNAPSHOT = -1;
+
+  static final String POSTGRES = "postgres";
+
+  /** Fails a transaction in PostgreSQL, and says why in its log. */
+  private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
+
+  /** {@code tidemark.max_staleness} as {@code SHOW} gives it. It follows its transaction. */
+  record Staleness(String text, long nanos) {
+    static final Staleness DEFAULT = of("2s");
+
+    /** Throws 22023 if it is no duration, or is too long. */
+    static Staleness of(String value) {
+      String text = Setting.MAX_STALENESS.accept(value);
+      return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS);
+    }
+  }
+
+  long token;
+  long snapshot;
+  String source = "node";
+  Settings settings;
+  Staleness staleness;
+  Staleness stalenessAfterCommit;
+  Staleness stalenessAfterRollback;
+
+  /** As ReadyForQuery gives it. */
+  char status = 'I';
+
+  /** What brings PostgreSQL's transaction to that status. Empty if it has it. */
+  String deferred = "";
+
+  /** The isolation level of a transaction that the site has begun. */
+  String isolation = "";
+
+  /** Whether the site has reported an error, and ignores messages until a Sync. */
+  boolean skipsToSync;
+
+  State(Settings settings, Staleness staleness) {
+    this.settings = settings;
+    this.staleness = staleness;
+    stalenessAfterCommit = staleness;
+    stalenessAfterRollback = staleness;
+  }
+
+  State copy() {
+    State copy = new State(settings, staleness);
+    copy.token = token;
+    copy.snapshot = snapshot;
+    copy.source = source;
+    copy.stalenessAfterCommit = stalenessAfterCommit;
+    copy.stalenessAfterRollback = stalenessAfterRollback;
+    copy.status = status;
+    copy.deferred = deferred;
+    copy.isolation = isolation;
+    copy.skipsToSync = skipsToSync;
+    return copy;
+  }
+
+  void raiseToken(long ts) {
+    token = Math.max(token, ts);
+  }
+
+  void setStaleness(Staleness value, boolean isLocal) {
+    staleness = value;
+    stalenessAfterCommit = isLocal ? stalenessAfterCommit : value;
+  }
+
+  /** Leaves a transaction failed, as PostgreSQL does after an error. */
+  void fail(boolean isOpenAtHome) {
+    status = 'E';
+    deferred = isOpenAtHome ? FAIL : "BEGIN;" + FAIL;
+  }
+
+  void endTransaction(boolean committed) {
+    status = 'I';
+    deferred = "";
+    staleness = committed ? stalenessAfterCommit : stalenessAfterRollback;
+    stalenessAfterCommit = staleness;
+    stalenessAfterRollback = staleness;
+  }
+
+  /** The value of one of Tidemark's own settings; null if it has none of that name. */
+  @Nullable String own(String name) {
+    return switch (name) {
+      case Parameters.TOKEN -> Long.toString(token);
+      case Parameters.SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
+      case Parameters.SOURCE -> source;
+      default -> name.equals(Setting.MAX_STALENESS.sqlName()) ? staleness.text : null;
+    };
+  }
+}

@@ -1,0 +1,90 @@
+package tidemark.frontend.routing;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.TextFormat;
+import tidemark.frontend.wire.Formats;
+import tidemark.sql.plan.Parsed;
+import tidemark.sql.plan.Statements;
+
+/** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */
+final class Text {
+  /** A byte to a character, as {@link Message} reads it. */
+  final String sql;
+
+  /** The types that a Parse declares; null for a Query. */
+  final @Nullable List<Integer> declaredTypes;
+
+  /** Whether the site could not answer it the last time that it tried. */
+  boolean wasPassedThrough;
+
+  private @Nullable Traits traits;
+  private @Nullable List<Parsed> statements;
+  private @Nullable SqlException failure;
+
+  Text(String sql, @Nullable List<Integer> declaredTypes) {
+    this.sql = sql;
+    this.declaredTypes = declaredTypes;
+  }
+
+  Traits traits() {
+    if (traits == null) {
+      traits = Traits.of(sql);
+    }
+    return traits;
+  }
+
+  /** Throws if it is outside the SQL that sites know. */
+  List<Parsed> statements() {
+    if (statements == null && failure == null) {
+      try {
+        statements = parse();
+      } catch (SqlException error) {
+        failure = error;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return Objects.requireNonNull(statements);
+  }
+
+  private List<Parsed> parse() {
+    if (writes()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "it is no plain read");
+    }
+    byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
+    String text = TextFormat.utf8(bytes, 0, bytes.length);
+    return declaredTypes == null
+        ? Statements.simple(text)
+        : List.of(
+            Statements.prepared(text, declaredTypes.stream().map(Formats::parameterType).toList()));
+  }
+
+  /** Spares the commonest writes, which may be long, the parser. */
+  private boolean writes() {
+    return sql.regionMatches(true, 0, "insert ", 0, 7)
+        || sql.regionMatches(true, 0, "update ", 0, 7)
+        || sql.regionMatches(true, 0, "delete ", 0, 7);
+  }
+
+  /**
+   * The text for PostgreSQL, which lacks {@code tidemark.use_token}. A function that gives back its
+   * argument will do, since the token that comes back from PostgreSQL covers every other.
+   */
+  String forPostgres() {
+    if (traits().tokenCalls.isEmpty()) {
+      return sql;
+    }
+    StringBuilder changed = new StringBuilder(sql);
+    for (int start : traits().tokenCalls) {
+      int end = sql.indexOf('(', start);
+      changed.replace(start, end, String.format("%-" + (end - start) + "s", "pg_catalog.btrim"));
+    }
+    return changed.toString();
+  }
+}

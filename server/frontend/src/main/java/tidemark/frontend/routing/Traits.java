@@ -1,0 +1,267 @@
+package tidemark.frontend.routing;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.Limits;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * What the words of any SQL text suggest that it does. Where PostgreSQL can be asked, these only
+ * say whether to ask.
+ */
+public final class Traits {
+  private static final Set<String> QUERIES = words("select with values table (");
+  private static final Set<String> MUTATIONS = words("insert update delete merge");
+  private static final Set<String> TRANSACTIONAL =
+      words(
+          "begin start commit end rollback abort savepoint release show copy fetch move lock notify"
+              + " truncate");
+
+  /** Before a parenthesis, these call nothing of the user's. */
+  private static final Set<String> NOT_ROUTINES =
+      words(
+          "all and any array as avg between by case cast coalesce conflict count else exists filter"
+              + " from group having in join lateral like limit lower max min not now nullif offset"
+              + " on or over returning row select set sum then union upper using values when where");
+
+  private static final Pattern SESSION_FUNCTIONS =
+      Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
+  private static final Pattern DOTTED_NAME = Pattern.compile("\\w{1,63}+(?:\\.\\w{1,63}+){1,3}");
+  private static final int MAX_NAMES = 64;
+
+  /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
+  boolean onlyReads = true;
+
+  /** Whether it is a query or a mutation, whose result keeps its type. */
+  boolean isData;
+
+  boolean changesSession;
+  boolean readsSequences;
+  boolean callsSetConfig;
+
+  /** Whether it names one of Tidemark's own settings or functions. */
+  boolean namesOurs;
+
+  /** Whether it has words for transactions that a site does not follow. */
+  boolean defers;
+
+  /** Whether it drops all prepared statements, and whether also the token. */
+  boolean deallocatesAll;
+
+  boolean discardsAll;
+  final List<String> deallocated = new ArrayList<>(0);
+  final List<String> executed = new ArrayList<>(0);
+  final Set<String> routines = new LinkedHashSet<>(0);
+  final Set<String> customSettings = new LinkedHashSet<>(0);
+
+  /** Where each {@code tidemark.use_token} starts. */
+  final List<Integer> tokenCalls = new ArrayList<>(0);
+
+  private boolean copies;
+
+  /** Null if it leaves the session inside or outside a transaction as it was. */
+  private @Nullable Boolean opensTransaction;
+
+  private Traits() {}
+
+  /**
+   * Reads a text of any number of statements.
+   *
+   * @param sql a byte to a character, as {@link Message} reads it
+   */
+  public static Traits of(String sql) {
+    Traits traits = new Traits();
+    if (sql.length() > Limits.STATEMENT_CHARS) {
+      traits.onlyReads = false;
+      traits.changesSession = true;
+    }
+    new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
+    return traits;
+  }
+
+  public boolean copies() {
+    return copies;
+  }
+
+  /** Whether a transaction is open afterwards, if all goes well. */
+  public boolean leavesOpen(boolean isOpen) {
+    return opensTransaction == null ? isOpen : opensTransaction;
+  }
+
+  /** Whether running it twice, or not at all, would leave the database the same. */
+  boolean isHarmless() {
+    return onlyReads && routines.isEmpty();
+  }
+
+  static void findDottedNames(CharSequence text, Set<String> names) {
+    Matcher name = DOTTED_NAME.matcher(text);
+    while (names.size() < MAX_NAMES && name.find()) {
+      names.add(name.group().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private static Set<String> words(String list) {
+    return Set.of(list.split(" "));
+  }
+
+  private static final class Scan {
+    private static final int LEADING_WORDS = 5;
+
+    private final Traits traits;
+    private final String sql;
+    private final Lexer lexer;
+    private final List<String> leading = new ArrayList<>(LEADING_WORDS);
+
+    // The last three tokens, the newest first. One that is no name or symbol is empty.
+    private String last = "";
+    private String second = "";
+    private String third = "";
+
+    private int ownSchemaStart;
+    private int statementStart;
+    private boolean mutates;
+    private boolean setsConfig;
+
+    Scan(Traits traits, String sql) {
+      this.traits = traits;
+      this.sql = sql;
+      lexer = new Lexer(sql);
+    }
+
+    void run() {
+      while (lexer.end() < sql.length()) {
+        Lexer.Kind kind;
+        try {
+          kind = lexer.next();
+        } catch (SqlException _) {
+          // The lexer has moved on, and PostgreSQL is the judge of what it passed.
+          continue;
+        }
+        if (lexer.isSymbol(';')) {
+          endStatement(lexer.end());
+        } else if (kind != Lexer.Kind.END) {
+          take(kind);
+        }
+      }
+      endStatement(sql.length());
+    }
+
+    private void take(Lexer.Kind kind) {
+      String token =
+          switch (kind) {
+            case WORD -> fold(lexer.source());
+            case SYMBOL -> lexer.source();
+            case QUOTED_NAME ->
+                sql.substring(lexer.start() + 1, lexer.end() - 1).replace("\"\"", "\"");
+            case STRING, NUMBER, PARAMETER, END -> "";
+          };
+      if (leading.size() < LEADING_WORDS) {
+        leading.add(token);
+      }
+      if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
+        traits.namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
+      } else if (kind == Lexer.Kind.WORD) {
+        // SELECT INTO makes a table, which may be temporary.
+        mutates |= MUTATIONS.contains(token) || token.equals("into");
+        traits.changesSession |=
+            last.equals("into") && token.matches("temp|temporary|local|pg_temp");
+        traits.defers |= token.equals("deferrable") || token.equals("chain");
+        ownSchemaStart = token.equals("tidemark") ? lexer.start() : ownSchemaStart;
+      } else if (token.equals(".")) {
+        traits.namesOurs |= last.equals("tidemark");
+      } else if (token.equals("(")) {
+        takeCall();
+      }
+      third = second;
+      second = last;
+      last = token;
+    }
+
+    /** Only ASCII has case, and the other characters are parts of others. */
+    private static String fold(String word) {
+      char[] letters = word.toCharArray();
+      for (int i = 0; i < letters.length; i++) {
+        letters[i] = letters[i] < 128 ? Character.toLowerCase(letters[i]) : letters[i];
+      }
+      return new String(letters);
+    }
+
+    private void takeCall() {
+      if (last.isEmpty()
+          || !(Character.isLetter(last.charAt(0)) || last.charAt(0) == '_' || last.charAt(0) > 127)
+          || NOT_ROUTINES.contains(last)
+          || second.equals("into")) {
+        return;
+      }
+      if (last.equals("use_token") && second.equals(".") && third.equals("tidemark")) {
+        traits.tokenCalls.add(ownSchemaStart);
+      } else if (SESSION_FUNCTIONS.matcher(last).matches() || traits.routines.size() == MAX_NAMES) {
+        traits.changesSession = true;
+        setsConfig |= last.equals("set_config");
+      } else {
+        traits.readsSequences |= last.equals("lastval") || last.equals("currval");
+        traits.routines.add(Message.toText(last));
+      }
+    }
+
+    private void endStatement(int end) {
+      if (!leading.isEmpty()) {
+        classify(leading.getFirst());
+        if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
+          findDottedNames(
+              sql.substring(statementStart, end).replace("\"", ""), traits.customSettings);
+        }
+      }
+      traits.callsSetConfig |= setsConfig;
+      statementStart = end;
+      leading.clear();
+      mutates = false;
+      setsConfig = false;
+    }
+
+    private void classify(String verb) {
+      traits.isData = QUERIES.contains(verb) || MUTATIONS.contains(verb);
+      traits.onlyReads &= (QUERIES.contains(verb) && !mutates) || verb.equals("show");
+      boolean isOfTransaction =
+          verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));
+      traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;
+      switch (verb) {
+        case "begin", "start" -> traits.opensTransaction = true;
+        case "commit", "end", "rollback", "abort" ->
+            traits.opensTransaction =
+                leading.contains("to") || (leading.contains("chain") && !leading.contains("no"));
+        case "prepare" -> {
+          if (word(1).equals("transaction")) {
+            traits.opensTransaction = false;
+          }
+        }
+        case "copy" -> traits.copies = true;
+        case "execute" -> traits.executed.add(word(1));
+        case "discard" -> {
+          traits.discardsAll |= word(1).equals("all");
+          traits.deallocatesAll |= traits.discardsAll;
+        }
+        case "deallocate" -> {
+          if (leading.getLast().equals("all")) {
+            traits.deallocatesAll = true;
+          } else {
+            traits.deallocated.add(leading.getLast());
+          }
+        }
+        default -> {}
+      }
+    }
+
+    private String word(int index) {
+      return index < leading.size() ? leading.get(index) : "";
+    }
+  }
+}

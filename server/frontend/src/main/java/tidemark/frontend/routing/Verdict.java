@@ -1,0 +1,32 @@
+package tidemark.frontend.routing;
+
+import java.util.List;
+import tidemark.core.SqlType;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.Shape;
+import tidemark.sql.plan.Query;
+
+/** That the site answers a query exactly as PostgreSQL would, for one catalog and one view. */
+final class Verdict {
+  final Verdicts.View view;
+  final long catalogVersion;
+  final Shape shape;
+  final Query query;
+  final List<Integer> parameterOids;
+
+  /** The {@link Message#resultType} of its rows. */
+  final long resultType;
+
+  Verdict(Verdicts.View view, long catalogVersion, Shape shape, Query query, RowFormat format) {
+    this.view = view;
+    this.catalogVersion = catalogVersion;
+    this.shape = shape;
+    this.query = query;
+    parameterOids = query.parameterTypes().stream().map(SqlType::oid).toList();
+    Output description = new Output(256);
+    format.describe(description);
+    resultType = new Message('T', description.since(0), true, true).resultType();
+  }
+}

@@ -1,0 +1,135 @@
+package tidemark.frontend.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.TimeZones;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Plans;
+import tidemark.sql.plan.Query;
+import tidemark.sql.plan.Signature;
+
+/** Remembers, for one loop, which queries the site may answer for whom. */
+final class Verdicts {
+  private static final long MAX_CHARS = 4 << 20;
+  private static final int ENTRY_CHARS = 1024;
+  private static final int MAX_VIEWS = 1_000;
+
+  /** Settings that change no answer. */
+  private static final Pattern NO_MATTER =
+      Pattern.compile(
+          "application_name|client_min_messages|.*_timeout|default_transaction_.*|.*\\..*");
+
+  /** A role with its settings. Sessions that have equal ones share one object. */
+  static final class View {
+    final Viewer viewer;
+
+    /** Null if only PostgreSQL knows the time zone. */
+    final @Nullable ZoneId zone;
+
+    final String zoneName;
+
+    private View(Viewer viewer) {
+      this.viewer = viewer;
+      zoneName = viewer.settings().getOrDefault("timezone", "");
+      zone = zoneOrNull(zoneName);
+    }
+
+    private static @Nullable ZoneId zoneOrNull(String name) {
+      try {
+        return TimeZones.parse(name);
+      } catch (SqlException _) {
+        return null;
+      }
+    }
+  }
+
+  record Viewer(String role, Map<String, String> settings) {}
+
+  private record Question(View view, Shape shape) {}
+
+  private record Answer(@Nullable Verdict verdict, @Nullable SqlException reason) {}
+
+  private final RowFormat.Recent formats;
+  private final Cache<Viewer, View> views =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
+  private final Cache<Question, Answer> answers =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CHARS)
+          .<Question, Answer>weigher((question, _) -> ENTRY_CHARS + question.shape.sql().length())
+          .build();
+  private final Plans tableless = new Plans(Catalog.EMPTY);
+  private Plans plans = tableless;
+
+  Verdicts(RowFormat.Recent formats) {
+    this.formats = formats;
+  }
+
+  View viewOf(Settings settings) {
+    Map<String, String> all = new HashMap<>(settings.profile.settings());
+    all.putAll(settings.changed);
+    all.keySet().removeIf(name -> NO_MATTER.matcher(name).matches());
+    String user = String.valueOf(all.remove("session_authorization"));
+    String role = all.remove("role");
+    Viewer viewer = new Viewer(role == null || role.equals("none") ? user : role, Map.copyOf(all));
+    return views.get(viewer, View::new);
+  }
+
+  /** Throws the reason if the site may not answer. */
+  Verdict on(Shape shape, View view, Catalog catalog) {
+    if (plans.catalog().version() != catalog.version()) {
+      plans = new Plans(catalog);
+      answers.invalidateAll();
+    }
+    Answer answer = answers.get(new Question(view, shape), this::judge);
+    if (answer.reason != null) {
+      throw answer.reason;
+    }
+    return Objects.requireNonNull(answer.verdict);
+  }
+
+  /** For a query that calls only the session's functions, which no catalog has a say in. */
+  Verdict onOwn(Shape shape, View view) {
+    return verdict(view, 0, shape, (Query) tableless.plan(shape));
+  }
+
+  private Answer judge(Question question) {
+    try {
+      Query query = (Query) plans.plan(question.shape);
+      if (query.readsTables()) {
+        throw LocalRun.because("the site does not know who may read its tables");
+      }
+      if (query.isVolatile()) {
+        throw LocalRun.because("it depends on the time, or on chance");
+      }
+      if (question.view.zone == null) {
+        throw LocalRun.because("only PostgreSQL knows the session's time zone");
+      }
+      return new Answer(
+          verdict(
+              question.view,
+              plans.catalog().version(),
+              Signature.sign(question.shape, query),
+              query),
+          null);
+    } catch (SqlException reason) {
+      return new Answer(null, reason);
+    }
+  }
+
+  private Verdict verdict(View view, long catalogVersion, Shape shape, Query query) {
+    RowFormat format = formats.of(query.columns(), Formats.TEXT, ZoneOffset.UTC);
+    return new Verdict(view, catalogVersion, shape, query, format);
+  }
+}

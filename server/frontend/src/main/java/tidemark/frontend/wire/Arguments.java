@@ -1,0 +1,47 @@
+package tidemark.frontend.wire;
+
+import java.time.ZoneId;
+import java.util.List;
+import tidemark.core.BinaryFormat;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
+
+/** Bounds what a client's values grow to: {@code 1e399} is 5 bytes of text and 166 of number. */
+public final class Arguments {
+  private static final int GROWTH = 8;
+  private static final int ALLOWANCE_BYTES = 256 << 10;
+
+  private Arguments() {}
+
+  /** A Bind's values as one row. Throws if one does not fit its type. */
+  public static byte[] read(Fields values, Formats formats, List<SqlType> types, ZoneId zone) {
+    int sentBytes = values.remaining();
+    ByteWriter row = new ByteWriter(sentBytes + Long.BYTES);
+    for (int i = 0; i < types.size(); i++) {
+      int length = values.int32();
+      byte[] body = values.array();
+      if (length == -1) {
+        Rows.append(row, null);
+      } else if (formats.isBinary(i)) {
+        Rows.append(row, BinaryFormat.parse(types.get(i), body, values.skip(length), length));
+      } else {
+        Rows.append(row, TextFormat.parse(types.get(i), body, values.skip(length), length, zone));
+      }
+      requireModestGrowth(sentBytes, row.size());
+    }
+    return row.toBytes();
+  }
+
+  /** Throws if values that were sent in so many bytes take far more now that they are encoded. */
+  public static void requireModestGrowth(long sentBytes, long encodedBytes) {
+    if (encodedBytes > GROWTH * sentBytes + ALLOWANCE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the values take over %d times the space in which they were sent".formatted(GROWTH));
+    }
+  }
+}

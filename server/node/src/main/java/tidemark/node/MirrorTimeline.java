@@ -1,0 +1,65 @@
+package tidemark.node;
+
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.log.Frame;
+import tidemark.origin.Database;
+import tidemark.pool.Timeline;
+import tidemark.sql.catalog.Origin;
+
+/** Follows a mirror for the pool, which asks from a thread of its own. */
+final class MirrorTimeline implements Timeline, Database.LogListener {
+  private final Scheduler scheduler;
+  private final Database database;
+  private final Consumer<String> hurryFeed;
+
+  /** The sites for which a seal is about to be asked. */
+  private final Set<String> due = ConcurrentHashMap.newKeySet();
+
+  private volatile long closedTs;
+  private volatile Origin origin = new Origin("", 0);
+
+  /** Call it on the scheduler's thread. */
+  MirrorTimeline(Scheduler scheduler, Database database, Consumer<String> hurryFeed) {
+    this.scheduler = scheduler;
+    this.database = database;
+    this.hurryFeed = hurryFeed;
+    database.follow(this);
+    catchUp();
+  }
+
+  @Override
+  public void onFrame(Frame frame) {
+    catchUp();
+  }
+
+  private void catchUp() {
+    origin = Objects.requireNonNullElse(database.catalog().origin(), origin);
+    closedTs = database.closedTs();
+  }
+
+  @Override
+  public long closedTs() {
+    return closedTs;
+  }
+
+  @Override
+  public long tokenOf(long position) {
+    return origin.token(position);
+  }
+
+  @Override
+  public void hurry(String site) {
+    if (due.add(site)) {
+      scheduler.execute(
+          () -> {
+            due.remove(site);
+            database.prove(Reply.of(_ -> hurryFeed.accept(site), _ -> {}));
+          });
+    }
+  }
+}
