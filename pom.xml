@@ -30,6 +30,7 @@
     <module>home/postgres</module>
     <module>home/pool</module>
     <module>site/rows</module>
+    <module>site/disk</module>
     <module>site/cache</module>
     <module>server/frontend</module>
     <module>server/node</module>
@@ -103,6 +104,11 @@
         <groupId>org.postgresql</groupId>
         <artifactId>postgresql</artifactId>
         <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rocksdb</groupId>
+        <artifactId>rocksdbjni</artifactId>
+        <version>11.8.1</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-rows</artifactId>
+      <artifactId>tidemark-disk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

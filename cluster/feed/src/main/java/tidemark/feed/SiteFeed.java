@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Fetch;
@@ -20,6 +21,7 @@ import tidemark.feed.FeedMessage.Proof;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.Reassembly.Gap;
+import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Read;
@@ -47,6 +49,7 @@ public final class SiteFeed implements Feed {
   private final Freshness freshness;
   private final Membership membership;
   private final FeedCounters counters;
+  private final PastFetches pastFetches;
   private @Nullable Listener listener;
   private @Nullable JoinedLog log;
 
@@ -89,6 +92,7 @@ public final class SiteFeed implements Feed {
     probeClock = new ProbeClock(scheduler);
     freshness = new Freshness(random.nextLong());
     membership = new Membership(scheduler, outbox, new Host(), random, freshness.incarnation());
+    pastFetches = new PastFetches(scheduler, outbox, this, () -> ++lastRequestId);
     counters = FeedCounters.register(metrics, this);
   }
 
@@ -156,6 +160,12 @@ public final class SiteFeed implements Feed {
   }
 
   @Override
+  public void fetchLog(long afterTs, long throughTs, Reply<Frame> reply) {
+    UUID history = Objects.requireNonNull(log).history();
+    pastFetches.fetch(history, afterTs, throughTs, membership.followed(), reply);
+  }
+
+  @Override
   public List<Peer> members() {
     return membership.members();
   }
@@ -210,6 +220,9 @@ public final class SiteFeed implements Feed {
 
   private void receive(Peer from, byte[] bytes) {
     FeedMessage message = FeedCodec.decode(bytes);
+    if (pastFetches.receive(message)) {
+      return;
+    }
     switch (message) {
       case Joined joined -> onJoined(joined);
       case Piece piece -> {

@@ -2,6 +2,7 @@ package tidemark.protocol;
 
 import java.util.List;
 import java.util.UUID;
+import tidemark.core.Reply;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.History;
@@ -35,6 +36,12 @@ public interface Feed extends HomeRoute {
    * time at home, and whether there is a fresh proof.
    */
   long freshnessFloor(UUID history, long arrivalNanos, long maxStalenessNanos);
+
+  /**
+   * Fetches some of the joined history's log after a timestamp, and maybe more or less than up to
+   * the other. Fails with 72000 if that part is no longer kept, and otherwise may be asked again.
+   */
+  void fetchLog(long afterTs, long throughTs, Reply<Frame> reply);
 
   /** The highest timestamp up to which this node has had a partition's records in full. */
   long watermark(int partition);

@@ -2,10 +2,7 @@ package tidemark.results;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
@@ -13,10 +10,7 @@ import tidemark.log.LogRecord;
 import tidemark.log.RecentChanges;
 import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
-import tidemark.sql.Call;
-import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Mutation;
 
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
 public final class LogView {
@@ -46,7 +40,7 @@ public final class LogView {
       }
       switch (next) {
         case RowChange change -> KeyChange.forEach(change, addToRun);
-        case BulkChange bulk -> changes.append(bulk, rewritesOf(bulk));
+        case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all));
         case SchemaChange schema -> {
           Catalog catalog = Catalog.decode(schema.catalog()).withVersion(schema.commitTs());
           plans = new QueryPlans(catalog);
@@ -65,18 +59,6 @@ public final class LogView {
     changes.appendAll(run);
     onKeyChanges.accept(run);
     run.clear();
-  }
-
-  private @Nullable Supplier<RowRewrite> rewritesOf(BulkChange bulk) {
-    Call call = bulk.statement();
-    // A commit that also changed the schema may have run its statement under another catalog.
-    if (call == null || bulk.commitTs() == plans.all.catalog().version()) {
-      return null;
-    }
-    return plans.all.plan(call.shape()) instanceof Mutation mutation
-            && mutation.asRewrite(call) != null
-        ? () -> Objects.requireNonNull(mutation.asRewrite(call))
-        : null;
   }
 
   public RecentChanges changes() {

@@ -1,13 +1,17 @@
 package tidemark.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.disk.Disk;
+import tidemark.disk.rocks.RocksDisk;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 
@@ -15,11 +19,10 @@ import tidemark.node.NodeSettings;
 @Command(
     description = {
       "Run one cache node. It answers reads in its site, and passes writes to the database.",
-      "It needs only the database's addresses: it finds its neighbours there, and keeps nothing on"
-          + " disk. Run one on each machine.",
+      "It needs only the database's addresses: it finds its neighbours there. Run one on each machine.",
       "",
       "  tidemark cache --name eu-1 --site eu --host 10.1.0.1 --memory 4g \\",
-      "      --db db-1=10.0.0.1:7400 --secrets /etc/tidemark/eu-1",
+      "      --db db-1=10.0.0.1:7400 --secrets /etc/tidemark/eu-1 --data-dir /var/cache/tidemark",
       ""
     })
 final class CacheCommand extends NodeCommand {
@@ -45,6 +48,20 @@ final class CacheCommand extends NodeCommand {
       description =
           "Threads that serve clients. Default: one for each core that the process may use.")
   private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Keep rows here too, to hold more than fits in memory and to restart warm. Default: keep nothing on disk.")
+  private @Nullable Path dataDir;
+
+  @Option(
+      names = "--disk",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "The budget for rows in --data-dir. Default: half of the free space there.")
+  private @Nullable Long diskBytes;
 
   @Option(
       names = "--pin",
@@ -85,6 +102,17 @@ final class CacheCommand extends NodeCommand {
       throw new UserError("--name %s is a database replica's", settings.self().name());
     }
     return Node.cache(
-        settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows), threads);
+        settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows), threads, disk());
+  }
+
+  private @Nullable Disk disk() {
+    if (dataDir == null) {
+      if (diskBytes != null) {
+        throw new UserError("--disk needs --data-dir");
+      }
+      return null;
+    }
+    long budgetBytes = Objects.requireNonNullElse(diskBytes, RocksDisk.HALF_OF_FREE);
+    return new RocksDisk(dataDir, budgetBytes, memoryBytes / 4);
   }
 }

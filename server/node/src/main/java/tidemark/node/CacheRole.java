@@ -1,10 +1,15 @@
 package tidemark.node;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tidemark.cache.CacheNode;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Keys;
+import tidemark.disk.Disk;
+import tidemark.disk.DiskSettings;
 import tidemark.feed.SiteFeed;
 import tidemark.net.Peer;
 import tidemark.node.status.QueryLoad;
@@ -16,13 +21,19 @@ final class CacheRole implements Role {
   /** Queries spread evenly over a site, so a few of its nodes can speak for it. */
   private static final int NODES_THAT_REPORT_QUERIES = 4;
 
+  /** They mostly wait, so there are more of them than cores. */
+  private static final int MIN_DISK_READERS = 8;
+
+  private static final long DISK_QUEUE_BYTES = 64 << 20;
+  private static final long CLOSE_SECONDS = 3;
+
   private final Peer self;
   private final SiteFeed feed;
   private final CacheNode cache;
   private final EventLoopScheduler scheduler;
   private final int threads;
 
-  CacheRole(Wiring wiring, CacheSettings settings, int threads) {
+  CacheRole(Wiring wiring, CacheSettings settings, int threads, @Nullable Disk disk) {
     this.threads = threads;
     scheduler = wiring.scheduler();
     self = wiring.settings().self();
@@ -41,7 +52,24 @@ final class CacheRole implements Role {
             feed,
             wiring.random(),
             wiring.metrics(),
-            settings);
+            settings,
+            disk == null ? null : withThreads(disk));
+  }
+
+  private DiskSettings withThreads(Disk disk) {
+    return new DiskSettings(
+        disk,
+        scheduler.newWorkers("disk-writer", 1),
+        scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 2 * threads)),
+        DISK_QUEUE_BYTES);
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    cache.close(() -> closed.complete(true));
+    // What a stuck disk has not saved by then is fetched again after the restart.
+    closed.completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS).join();
   }
 
   @Override

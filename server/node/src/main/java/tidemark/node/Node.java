@@ -9,9 +9,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.Reasons;
@@ -93,10 +95,12 @@ public final class Node {
   }
 
   /** A cache that serves clients on so many threads. It does not listen yet. */
-  public static Node cache(NodeSettings settings, CacheSettings cache, int threads)
+  public static Node cache(
+      NodeSettings settings, CacheSettings cache, int threads, @Nullable Disk disk)
       throws IOException {
     return new Node(
-        settings, wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads)));
+        settings,
+        wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads, disk)));
   }
 
   /** A database replica, which does not listen yet. */

@@ -24,6 +24,8 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.disk.DiskSettings;
+import tidemark.disk.DiskTier;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -71,7 +73,8 @@ public final class CacheNode implements Backend {
       Feed feed,
       RandomGenerator random,
       Metrics metrics,
-      CacheSettings settings) {
+      CacheSettings settings,
+      @Nullable DiskSettings diskSettings) {
     this.scheduler = scheduler;
     this.feed = feed;
 
@@ -80,8 +83,14 @@ public final class CacheNode implements Backend {
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
     this.activity = new Activity(metrics);
+    DiskTier disk =
+        diskSettings == null || !settings.holdRows()
+            ? null
+            : new DiskTier(
+                scheduler, diskSettings, settings.excludedTables(), feed::fetchLog, metrics);
     this.parts =
-        new CacheParts(scheduler, workers, feed, home, neighbours, placement, logWait, settings);
+        new CacheParts(
+            scheduler, workers, feed, home, neighbours, placement, logWait, disk, settings);
     this.resolver = new Resolver(parts, activity, metrics);
     this.entrance = new Entrance(feed, metrics);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
@@ -224,6 +233,15 @@ public final class CacheNode implements Backend {
   @Override
   public boolean isReady() {
     return holdings != null && feed.hasFreshProof();
+  }
+
+  /** Saves what the disk has been given, and closes it. Any thread may ask. */
+  public void close(Runnable done) {
+    if (parts.disk() == null) {
+      done.run();
+    } else {
+      parts.disk().close(done);
+    }
   }
 
   /** The busiest query shapes that entered here, busiest first. */

@@ -65,7 +65,7 @@ class FollowerReadsTest {
     List<Peer> peers = processes.stream().map(SimNode::self).toList();
     SiteFeed feed = new SiteFeed(far, far, peers, world.newRandom(), Metrics.NONE);
     CacheSettings settings = new CacheSettings(1 << 24, Set.of(), Set.of(), false);
-    cache = new CacheNode(far, far, far, feed, world.newRandom(), Metrics.NONE, settings);
+    cache = new CacheNode(far, far, far, feed, world.newRandom(), Metrics.NONE, settings, null);
     world.runFor(3 * Scheduler.SECONDS);
     write("CREATE TABLE t (id int PRIMARY KEY)");
     write("INSERT INTO t VALUES (1)");

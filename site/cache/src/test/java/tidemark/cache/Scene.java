@@ -124,7 +124,8 @@ final class Scene {
     metrics.put(node, new RecordedMetrics());
     caches.put(
         node,
-        new CacheNode(process, process, process, feed, world.newRandom(), metrics(node), settings));
+        new CacheNode(
+            process, process, process, feed, world.newRandom(), metrics(node), settings, null));
     loops.put(node, cache(node).newLoopReader());
   }
 

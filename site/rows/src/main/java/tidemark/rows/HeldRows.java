@@ -157,6 +157,11 @@ public final class HeldRows {
     return slices;
   }
 
+  public boolean holdsStartOf(KeyRange range) {
+    HeldIndex index = indexes.get(range.indexId());
+    return index != null && index.pageAt(range.low()) != null;
+  }
+
   public boolean isHole(KeyRange key) {
     HeldIndex index = indexes.get(key.indexId());
     return index != null && index.isHole(key.low());

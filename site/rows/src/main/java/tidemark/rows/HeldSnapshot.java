@@ -9,6 +9,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.LogPoint;
+import tidemark.origin.Slice;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowSource;
 
@@ -40,6 +41,7 @@ public final class HeldSnapshot implements RowSource {
   private final HeldRows rows;
   private final BooleanSupplier wantsGaps;
   private final LongPredicate mayGoOn;
+  private StoredRows stored = StoredRows.NONE;
   private List<Gap> gaps = List.of();
   private @Nullable HeldIndex lastIndex;
 
@@ -62,6 +64,12 @@ public final class HeldSnapshot implements RowSource {
     this.ts = ts;
     this.wantsGaps = wantsGaps;
     this.mayGoOn = mayGoOn;
+  }
+
+  /** Lets scans go on among these rows where memory has none. They may then block. */
+  public HeldSnapshot backedBy(StoredRows slower) {
+    stored = slower;
+    return this;
   }
 
   /** Whether every scan got all that it asked for. */
@@ -124,6 +132,12 @@ public final class HeldSnapshot implements RowSource {
   @Nullable Page firstPage(HeldIndex index, KeyRange range) {
     Page page = prefetched == null ? null : prefetched.take(index, range.low());
     return page != null ? page : index.directory().holder(range.low());
+  }
+
+  /** A private page of stored rows from one end of a range, or null. */
+  @Nullable Page load(KeyRange range, boolean descending, int maxBytes) {
+    Slice slice = stored.read(range, descending, maxBytes);
+    return slice == null ? null : SliceReplay.pageAt(slice, log, ts);
   }
 
   void onPage(long pageChangedTs) {

@@ -9,22 +9,26 @@ import tidemark.core.KeyRange;
 /**
  * Keys that any thread has found in need of the writer's attention. Beyond a bound they go unnoted.
  */
-final class NotedKeys {
+public final class NotedKeys {
   private final int capacity;
   private final SequencedSet<KeyRange> keys = new LinkedHashSet<>();
 
-  NotedKeys(int capacity) {
+  public NotedKeys(int capacity) {
     this.capacity = capacity;
   }
 
-  synchronized void add(int indexId, byte[] key) {
+  void add(int indexId, byte[] key) {
+    add(KeyRange.prefix(indexId, key));
+  }
+
+  public synchronized void add(KeyRange range) {
     if (keys.size() < capacity) {
-      keys.add(KeyRange.prefix(indexId, key));
+      keys.add(range);
     }
   }
 
-  /** Takes the oldest, each as a range of one key. */
-  synchronized List<KeyRange> take(int most) {
+  /** Takes the oldest. */
+  public synchronized List<KeyRange> take(int most) {
     List<KeyRange> taken = new ArrayList<>();
     while (taken.size() < most && !keys.isEmpty()) {
       taken.add(keys.removeFirst());

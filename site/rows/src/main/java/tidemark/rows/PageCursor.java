@@ -11,6 +11,7 @@ import tidemark.sql.RowCursor;
 /** Walks a range of held rows as they were at a snapshot, while the writer goes on. */
 abstract sealed class PageCursor implements RowCursor {
   private static final byte MAX_TURNS = 3;
+  private static final int MAX_STORED_BYTES = 32 << 10;
 
   final HeldSnapshot snapshot;
   final HeldIndex index;
@@ -24,6 +25,7 @@ abstract sealed class PageCursor implements RowCursor {
   @Nullable Page source;
 
   private @Nullable PastPages past;
+  private int storedBytes = Page.TARGET_BYTES;
   private boolean ended;
   private byte[] copied = KeyChange.ABSENT;
   private boolean isCopied;
@@ -55,6 +57,18 @@ abstract sealed class PageCursor implements RowCursor {
     page = found;
     source = rows;
     return rows;
+  }
+
+  /** Likewise for stored rows, of which it takes more each time. */
+  final @Nullable Page enterStored(KeyRange rest, boolean descending) {
+    Page loaded = snapshot.load(rest, descending, storedBytes);
+    if (loaded != null) {
+      storedBytes = Math.min(2 * storedBytes, MAX_STORED_BYTES);
+      snapshot.onPage(loaded.changedTs());
+      page = loaded;
+      source = loaded;
+    }
+    return loaded;
   }
 
   private @Nullable Page copyOf(Page found) {
@@ -139,6 +153,7 @@ abstract sealed class PageCursor implements RowCursor {
     boolean advance() {
       if (page == null) {
         Page first = enter(snapshot.firstPage(index, range));
+        first = first != null ? first : enterStored(range, false);
         if (first == null) {
           return snapshot.missing(range, false);
         }
@@ -150,10 +165,18 @@ abstract sealed class PageCursor implements RowCursor {
           return false;
         }
         Page rows = enter(PageDirectory.after(done));
-        if (rows == null) {
-          return snapshot.missing(new KeyRange(index.id(), done.high, range.high()), false);
+        if (rows != null) {
+          entry.reset(rows.data, 0, rows.size);
+          continue;
         }
-        entry.reset(rows.data, 0, rows.size);
+        // A page of stored rows has no links, and memory may go on where it ends.
+        KeyRange rest = new KeyRange(index.id(), done.high, range.high());
+        rows = enter(index.directory().search(done.high));
+        rows = rows != null ? rows : enterStored(rest, false);
+        if (rows == null) {
+          return snapshot.missing(rest, false);
+        }
+        rows.seek(done.high, entry);
       }
       return entry.isKeyBelow(range.high(), highPrefix, 0);
     }
@@ -181,12 +204,13 @@ abstract sealed class PageCursor implements RowCursor {
         if (Arrays.compareUnsigned(reached, range.low()) <= 0) {
           return false;
         }
+        KeyRange rest = new KeyRange(index.id(), range.low(), reached);
         Page rows = enter(index.directory().below(reached));
+        rows = rows != null ? rows : enterStored(rest, true);
         if (rows == null) {
-          return snapshot.missing(new KeyRange(index.id(), range.low(), reached), true);
+          return snapshot.missing(rest, true);
         }
         // A page that was fetched again since the last one was read may reach into that one.
-        KeyRange rest = new KeyRange(index.id(), range.low(), reached);
         for (entry.reset(rows.data, 0, rows.size); entry.next(); ) {
           if (rest.contains(entry.data, entry.keyOffset, entry.keyLength)) {
             starts = left == starts.length ? Arrays.copyOf(starts, 2 * left) : starts;

@@ -57,6 +57,7 @@ final class Cluster {
   private final Map<Peer, Long> clockErrorsMicros = new HashMap<>();
   private final Map<String, FeedFault> feedFaults = new TreeMap<>();
   private final RecordedMetrics metrics = new RecordedMetrics();
+  private final CacheDisks disks;
   private Consensus consensus;
   private long workerDelayNanos = MILLIS;
   private @Nullable Backup backup;
@@ -68,6 +69,7 @@ final class Cluster {
     this.ledger = ledger;
     this.diary = diary;
     random = world.newRandom();
+    disks = new CacheDisks(scenario, world.newRandom());
     consensus = new Consensus(world, diary, ledger, scenario, new MemoryStorage());
     for (int i = 1; i <= scenario.replicas(); i++) {
       replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
@@ -91,6 +93,10 @@ final class Cluster {
 
   List<Peer> caches() {
     return caches;
+  }
+
+  CacheDisks disks() {
+    return disks;
   }
 
   /** The counters of all processes, added together. */
@@ -186,7 +192,8 @@ final class Cluster {
     RandomGenerator own = world.newRandom();
     SiteFeed feed = new SiteFeed(node, node, replicas, own, metrics, scenario.feed());
     Executor workers = task -> node.schedule(own.nextLong(workerDelayNanos), task);
-    CacheNode cache = new CacheNode(node, workers, node, feed, own, metrics, scenario.cache());
+    CacheNode cache =
+        new CacheNode(node, workers, node, feed, own, metrics, scenario.cache(), disks.mount(node));
     return serve(node, cache, feed);
   }
 
@@ -200,7 +207,7 @@ final class Cluster {
     Environment environment =
         new Environment(
             node,
-            new SerialThread(node, random),
+            new SerialThread(node, () -> random.nextLong(MILLIS / 2)),
             task -> node.schedule(random.nextLong(MILLIS), task),
             workers,
             task -> node.schedule(random.nextLong(MILLIS), task),
@@ -217,23 +224,5 @@ final class Cluster {
     HomeServer server =
         new HomeServer(node, node, watched, metrics, scenario.home(), machine.feed::hurry);
     return serve(node, server.backend(replicas, world.newRandom()), null);
-  }
-
-  /** Runs tasks in order, each a little late, so that it interleaves with the node's scheduler. */
-  private static final class SerialThread implements Executor {
-    private final SimNode node;
-    private final RandomGenerator random;
-    private long lastDueNanos;
-
-    SerialThread(SimNode node, RandomGenerator random) {
-      this.node = node;
-      this.random = random;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      lastDueNanos = Math.max(lastDueNanos, node.nowNanos() + random.nextLong(MILLIS / 2));
-      node.schedule(lastDueNanos - node.nowNanos(), task);
-    }
   }
 }

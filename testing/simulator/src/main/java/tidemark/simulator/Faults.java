@@ -24,6 +24,11 @@ import tidemark.testkit.World;
 final class Faults {
   private enum Kind {
     KILL_CACHE,
+    KILL_SITE,
+    SWAP_DISK,
+    DAMAGE_DISK,
+    FILL_DISK,
+    SLOW_DISK,
     PAUSE_CACHE,
     CUT_CACHE,
     CUT_SITE,
@@ -111,6 +116,7 @@ final class Faults {
     if (random.nextBoolean()) {
       cluster.flush(pick(cluster.replicas()));
     }
+    cluster.disks().copy(cache);
     long id = ++strikes;
     pendingUndos.put(id, apply(kind, cache, replica));
     world.after(lastsNanos, () -> undo(id));
@@ -127,6 +133,12 @@ final class Faults {
     String site = cache.site();
     return switch (kind) {
       case KILL_CACHE -> kill(List.of(cache));
+      case KILL_SITE ->
+          kill(cluster.caches().stream().filter(one -> one.site().equals(site)).toList());
+      case SWAP_DISK -> swapDisk(cache);
+      case DAMAGE_DISK -> cluster.disks().damage(cache);
+      case FILL_DISK -> cluster.disks().fill(cache);
+      case SLOW_DISK -> cluster.disks().slow(cache);
       case PAUSE_CACHE -> pause(cache, SimNode::pause);
       case FREEZE_CACHE -> pause(cache, SimNode::freeze);
       case CUT_CACHE -> cut((inside, outside) -> inside.equals(cache) && !outside.equals(cache));
@@ -178,6 +190,12 @@ final class Faults {
     Consumer<SimNode> how = random.nextBoolean() ? SimNode::kill : SimNode::powerOff;
     peers.forEach(peer -> how.accept(cluster.endpoint(peer).node()));
     return () -> peers.forEach(cluster::start);
+  }
+
+  private Runnable swapDisk(Peer cache) {
+    Runnable restart = kill(List.of(cache));
+    cluster.disks().swap(cache);
+    return restart;
   }
 
   private Runnable wipe(Peer replica) {

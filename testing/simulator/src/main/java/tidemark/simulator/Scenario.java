@@ -17,6 +17,7 @@ import tidemark.testkit.Links;
  * The shape of one run. Limits are often tiny, so that a few hundred rows take the paths that only
  * millions would otherwise.
  *
+ * @param diskBytes the budget of each cache's disk, or 0 if they have none
  * @param definitionShare how many of the single statements change the schema
  * @param workerDelayNanos how long work off a replica's main threads may take, until the faults end
  * @param faultGapNanos the mean time from one fault to the next
@@ -25,6 +26,7 @@ record Scenario(
     int replicas,
     List<Site> sites,
     CacheSettings cache,
+    long diskBytes,
     FeedLimits feed,
     HomeLimits home,
     StoreLimits store,
@@ -66,6 +68,7 @@ record Scenario(
             random.nextInt(4) == 0 ? Set.of("t1") : Set.of(),
             random.nextInt(8) == 0 ? Set.of("t2") : Set.of(),
             random.nextInt(5) != 0),
+        oneOf(random, 0, 0, 24 << 10, 64 << 20, 64 << 20),
         random.nextBoolean() ? FeedLimits.DEFAULT : new FeedLimits(8000, 4000, 200_000, 2000),
         random.nextInt(4) != 0 ? HomeLimits.DEFAULT : new HomeLimits(readsPerSecond, 50_000, 4000),
         new StoreLimits(

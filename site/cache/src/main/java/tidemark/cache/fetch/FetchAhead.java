@@ -53,6 +53,7 @@ final class FetchAhead {
 
   private final CacheParts parts;
   private final HeldRows rows;
+  private final Stock stock;
   private final HoldingPlan plan;
   private final RowFetcher fetcher;
   private final ReplicaTurns replicas;
@@ -74,9 +75,10 @@ final class FetchAhead {
   private int copiesLeft;
   private int workLeft;
 
-  FetchAhead(CacheParts parts, HeldRows rows, HoldingPlan plan, RowFetcher fetcher) {
+  FetchAhead(CacheParts parts, HeldRows rows, Stock stock, HoldingPlan plan, RowFetcher fetcher) {
     this.parts = parts;
     this.rows = rows;
+    this.stock = stock;
     this.plan = plan;
     this.fetcher = fetcher;
     this.replicas =
@@ -99,6 +101,11 @@ final class FetchAhead {
   /** Whether a whole round has found nothing missing. */
   boolean isSettled() {
     return gapsSeenInRound < round - 1;
+  }
+
+  /** Whether all that is planned of an index should be in memory, and has been found there. */
+  boolean isAllInMemory(int indexId) {
+    return plan.isInMemory(indexId) && planVersion == plan.version() && !isBusy() && isSettled();
   }
 
   /** Something has changed that may have left gaps: go once all the way round, quickly. */
@@ -134,6 +141,7 @@ final class FetchAhead {
     int window = Math.max(1, stride * MAX_NEIGHBOUR_REQUESTS / sharers);
     while (workLeft > 0
         && copiesLeft > 0
+        && !stock.isBusy()
         && neighbourRequests < window
         && forHome.size() < MAX_QUEUED
         && parts.scheduler().nowNanos() < untilNanos) {
@@ -160,16 +168,21 @@ final class FetchAhead {
     long hash = blocks.hash(number);
     if (!index.share.hasRoomFor(hash)
         || !parts.placement().ranksWithin(index.share.copies(), hash)) {
+      stock.release(blocks.range(number));
       return;
     }
-    List<KeyRange> gaps = index.held.gaps(blocks.range(number), round);
-    if (gaps.isEmpty() || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+    List<KeyRange> gaps = stock.gaps(index, blocks.range(number), round);
+    if (gaps.isEmpty() || stock.isCrowded(index.held.id())) {
       return;
     }
     gapsSeenInRound = round;
     // One range over all the gaps: a block is small, and each range is a read of the database.
     KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
     if (underWay.contains(end(gap))) {
+      return;
+    }
+    if (stock.copyAcross(index, gap, round, this::wake)) {
+      copiesLeft--;
       return;
     }
     // In a cold site nobody has anything, and waiting to hear so would hold up every block.
@@ -255,7 +268,7 @@ final class FetchAhead {
               .findFirst()
               .map(got -> remainder(gap, got))
               .orElse(null);
-      if (rest == null || rows.bytes() >= parts.settings().crowdedRowBytes()) {
+      if (rest == null || stock.isCrowded(gap.indexId())) {
         underWay.remove(end(gap));
       } else {
         forHome.addFirst(rest);

@@ -17,6 +17,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.disk.DiskTier;
 import tidemark.net.Peer;
 import tidemark.origin.Layout;
 import tidemark.results.LogView;
@@ -33,6 +34,9 @@ public final class HoldingPlan {
   /** Reads that a large index needs before it is fetched ahead, so that a one-off costs nothing. */
   private static final int MIN_USES = 8;
 
+  /** The part of memory for whole indexes, when the rest is for hot rows from the disk. */
+  private static final double SMALL_PART = 0.25;
+
   private static final long SMALL_INDEX_BYTES = 1 << 20;
   private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
   private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
@@ -44,6 +48,9 @@ public final class HoldingPlan {
     @Nullable Blocks blocks;
     Share share = Share.NONE;
     boolean excluded;
+
+    /** Whether its share belongs in memory. If not it is on the disk, and only hot rows come in. */
+    boolean inMemory = true;
 
     /** Whether the rows of one first column have proved too many to fetch together. */
     boolean hasLargeGroups;
@@ -83,6 +90,7 @@ public final class HoldingPlan {
   private final SiteLayouts layouts;
   private final Placement placement;
   private final CacheSettings settings;
+  private final @Nullable DiskTier disk;
   private final LogView log;
   private final HeldRows rows;
   private final Map<Integer, IndexPlan> plans = new LinkedHashMap<>();
@@ -90,12 +98,16 @@ public final class HoldingPlan {
   private long updatedNanos;
   private int version;
   private boolean machineSuffices;
+  private boolean fitsInMemory = true;
+  private boolean countsOnDisk;
 
   HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
     this.scheduler = parts.scheduler();
     this.layouts = new SiteLayouts(parts);
     this.placement = parts.placement();
     this.settings = parts.settings();
+    this.disk = parts.disk();
+    this.countsOnDisk = disk != null;
     this.log = log;
     this.rows = rows;
     this.updatedNanos = scheduler.nowNanos();
@@ -108,6 +120,21 @@ public final class HoldingPlan {
   /** The indexes with a share, the most worthwhile first. */
   List<IndexPlan> planned() {
     return planned;
+  }
+
+  /** The disk, if the plan counts on it. */
+  @Nullable DiskTier disk() {
+    return countsOnDisk ? disk : null;
+  }
+
+  boolean fitsInMemory() {
+    return fitsInMemory;
+  }
+
+  /** Whether an index has a share, which belongs in memory. */
+  boolean isInMemory(int indexId) {
+    IndexPlan plan = plans.get(indexId);
+    return plan != null && plan.inMemory && plan.share.fraction() > 0;
   }
 
   /** Changes whenever a share or a layout does. */
@@ -158,6 +185,8 @@ public final class HoldingPlan {
         table.indexes().forEach(index -> rows.index(index.id()));
       }
     }
+    List<Integer> onDisk = disk == null ? List.of() : disk.indexes();
+    onDisk.forEach(rows::index);
     rows.retainIndexes(id -> catalog.tableOfIndex(id) != null);
     plans.keySet().removeIf(id -> catalog.tableOfIndex(id) == null);
     for (HeldIndex held : rows.indexes()) {
@@ -166,13 +195,13 @@ public final class HoldingPlan {
       plan.pinned = settings.pinnedTables().contains(table);
       plan.excluded = settings.excludedTables().contains(table);
       long uses = held.takeUses();
-      plan.uses += uses;
+      plan.uses = Math.max(plan.uses + uses, onDisk.contains(held.id()) ? MIN_USES : 0);
       plan.heat = plan.heat * decay + (double) uses;
       if ((plan.pinned || plan.uses > 0) && !plan.excluded && nowNanos >= plan.layoutDueNanos) {
         askLayout(plan);
       }
     }
-    divideMemory();
+    divideRoom();
   }
 
   private void askLayout(IndexPlan plan) {
@@ -228,7 +257,7 @@ public final class HoldingPlan {
     update();
   }
 
-  private void divideMemory() {
+  private void divideRoom() {
     List<IndexPlan> wanted =
         plans.values().stream()
             .filter(plan -> plan.blocks != null && !plan.excluded)
@@ -237,7 +266,11 @@ public final class HoldingPlan {
             .toList();
     List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
     SiteSize site = placement.siteSize();
-    List<Share> shares = Share.divide(sizes, settings.settledRowBytes(), site);
+    boolean counted = countsOnDisk;
+    countsOnDisk = disk != null && disk.isDependable();
+    version += counted == countsOnDisk ? 0 : 1;
+    long diskBytes = disk != null && countsOnDisk ? disk.roomBytes() : 0;
+    List<Share> shares = Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), site);
     // Where each node holds everything a read hops only while rows are missing, and then the
     // site's owner is the likeliest to have them.
     machineSuffices =
@@ -248,5 +281,32 @@ public final class HoldingPlan {
       wanted.get(i).share = shares.get(i);
     }
     planned = wanted.stream().filter(plan -> plan.share.fraction() > 0).toList();
+    divideMemory(diskBytes > settings.settledRowBytes(), site);
+    if (disk != null && countsOnDisk && disk.isFull()) {
+      plans.values().stream()
+          .filter(plan -> plan.blocks != null && plan.share.fraction() == 0)
+          .forEach(plan -> disk.drop(KeyRange.all(plan.held.id())));
+    }
+  }
+
+  /** Memory takes all the shares if it can. If not, it takes pinned and small ones. */
+  private void divideMemory(boolean sharesAreOfDisk, SiteSize site) {
+    double room = (double) settings.settledRowBytes();
+    fitsInMemory =
+        !sharesAreOfDisk
+            || planned.stream().mapToDouble(plan -> plan.share.bytesOf(plan.size(), site)).sum()
+                <= room;
+    double small = room * SMALL_PART;
+    for (IndexPlan plan : planned) {
+      double bytes = plan.share.bytesOf(plan.size(), site);
+      boolean inMemory =
+          fitsInMemory || (plan.pinned && bytes <= room) || bytes <= Math.min(small, room);
+      if (inMemory) {
+        room -= bytes;
+        small -= plan.pinned ? 0 : bytes;
+      }
+      version += inMemory == plan.inMemory ? 0 : 1;
+      plan.inMemory = inMemory;
+    }
   }
 }

@@ -1,7 +1,11 @@
 package tidemark.cache.fetch;
 
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import tidemark.core.Scheduler;
+import tidemark.disk.DiskReader;
+import tidemark.disk.DiskTier;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
@@ -10,6 +14,7 @@ import tidemark.origin.History;
 import tidemark.results.LogView;
 import tidemark.results.ResultStore;
 import tidemark.rows.HeldRows;
+import tidemark.rows.StoredRows;
 import tidemark.sql.catalog.Catalog;
 
 /**
@@ -36,11 +41,13 @@ public final class Holdings {
 
   private final CacheParts parts;
   private final FetchAhead fetchAhead;
+  private final HotRanges hotRanges;
   private final HoleRefresh holeRefresh;
   private final PlanGossip gossip;
   private long stepDueNanos;
   private long plannedNanos;
   private long holesRefreshedNanos;
+  private boolean needsDisk = true;
   private boolean retired;
 
   public Holdings(CacheParts parts, History history, long ts, Catalog catalog) {
@@ -52,11 +59,16 @@ public final class Holdings {
     this.results = new ResultStore(settings.resultBytes(0));
     this.rows = new HeldRows(log.changes());
     this.plan = new HoldingPlan(parts, log, rows);
-    RowFetcher fetcher = new RowFetcher(parts, history, log, rows, this::dropEverything);
+    Stock stock = new Stock(parts, history, log, rows, plan);
+    RowFetcher fetcher = new RowFetcher(parts, history, log, stock, this::dropEverything);
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
-    this.fetchAhead = new FetchAhead(parts, rows, plan, fetcher);
-    this.holeRefresh = new HoleRefresh(parts, rows, plan, fetcher);
+    this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher);
+    this.hotRanges = new HotRanges(parts, history.id(), rows, stock);
+    this.holeRefresh = new HoleRefresh(parts, rows, stock, plan, fetcher);
     this.gossip = new PlanGossip(parts, history, plan);
+    if (parts.disk() != null) {
+      parts.disk().onJoin(history.id(), log);
+    }
     if (settings.holdRows()) {
       parts.scheduler().schedule(0, this::upkeep);
     }
@@ -64,6 +76,21 @@ public final class Holdings {
 
   public boolean isIn(UUID otherHistory) {
     return history.id().equals(otherHistory);
+  }
+
+  /** Whether the disk can be read, and may have rows that memory has not. */
+  public boolean needsDisk() {
+    return needsDisk && parts.disk() != null && parts.disk().isCurrent();
+  }
+
+  /**
+   * Lets a thread that may block read the disk. The rows are not ahead of any frontier that it gets
+   * meanwhile.
+   */
+  public <T> T withDisk(Function<StoredRows, T> work) {
+    try (DiskReader reader = Objects.requireNonNull(parts.disk()).openReader(history.id())) {
+      return work.apply(hotRanges.watching(reader));
+    }
   }
 
   public int holes() {
@@ -75,12 +102,18 @@ public final class Holdings {
     if (log.apply(frame, rows::apply)) {
       results.clear();
     }
+    if (parts.disk() != null) {
+      parts.disk().onFrame(frame);
+    }
     if (log.changes().lastBulkTs() != lastBulkTs) {
       fetchAhead.wake();
     }
   }
 
   public void repair(Frame repair) {
+    if (parts.disk() != null) {
+      parts.disk().onRepair(repair);
+    }
     for (LogRecord record : repair.records()) {
       if (record instanceof RowChange change) {
         KeyChange.forEach(change, rows::repair);
@@ -118,6 +151,11 @@ public final class Holdings {
       holeRefresh.step();
     }
     gossip.maybeAsk();
+    DiskTier disk = parts.disk();
+    if (disk != null && disk.isCurrent()) {
+      needsDisk = !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
+      hotRanges.step(disk);
+    }
     boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
     fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
@@ -127,6 +165,7 @@ public final class Holdings {
         pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
     boolean atRest =
         fetchAhead.isSettled()
+            && !needsDisk()
             && holeRefresh.count() == 0
             && rows.bytes() <= settings.settledRowBytes();
     long delayNanos = busy ? BUSY_STEP_NANOS : atRest ? PLAN_PERIOD_NANOS : IDLE_STEP_NANOS;

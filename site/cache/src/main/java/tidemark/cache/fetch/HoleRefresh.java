@@ -44,14 +44,16 @@ final class HoleRefresh {
 
   private final CacheParts parts;
   private final HeldRows rows;
+  private final Stock stock;
   private final HoldingPlan plan;
   private final RowFetcher fetcher;
   private final Map<KeyRange, Hole> holes = new LinkedHashMap<>();
   private final Allowance allowance = new Allowance();
 
-  HoleRefresh(CacheParts parts, HeldRows rows, HoldingPlan plan, RowFetcher fetcher) {
+  HoleRefresh(CacheParts parts, HeldRows rows, Stock stock, HoldingPlan plan, RowFetcher fetcher) {
     this.parts = parts;
     this.rows = rows;
+    this.stock = stock;
     this.plan = plan;
     this.fetcher = fetcher;
   }
@@ -120,6 +122,7 @@ final class HoleRefresh {
       postpone(hole);
     } else {
       holes.remove(key);
+      stock.mendOnDisk(key);
     }
     return hole;
   }

@@ -28,15 +28,14 @@ final class RowFetcher {
   private final CacheParts parts;
   private final History history;
   private final LogView log;
-  private final HeldRows rows;
+  private final Stock stock;
   private final Runnable onOtherHistory;
 
-  RowFetcher(
-      CacheParts parts, History history, LogView log, HeldRows rows, Runnable onOtherHistory) {
+  RowFetcher(CacheParts parts, History history, LogView log, Stock stock, Runnable onOtherHistory) {
     this.parts = parts;
     this.history = history;
     this.log = log;
-    this.rows = rows;
+    this.stock = stock;
     this.onOtherHistory = onOtherHistory;
     parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
   }
@@ -79,10 +78,14 @@ final class RowFetcher {
     boolean compressed = in.bool();
     List<KeyRange> ranges = in.list(KeyRange::readFrom);
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
-    List<Slice> slices =
-        rows.copy(ranges, MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()), forRead);
-    Fetched fetched = new Fetched(history.id(), slices);
-    reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
+    stock.copy(
+        ranges,
+        MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()),
+        forRead,
+        slices -> {
+          Fetched fetched = new Fetched(history.id(), slices);
+          reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
+        });
   }
 
   private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {
@@ -112,9 +115,7 @@ final class RowFetcher {
   private List<Slice> install(List<Slice> slices, int round) {
     List<Slice> installed = new ArrayList<>();
     for (Slice slice : slices) {
-      if (rows.bytes() < parts.settings().maxRowBytes()
-          && log.catalog().tableOfIndex(slice.range().indexId()) != null
-          && rows.install(slice, round)) {
+      if (stock.install(slice, round)) {
         installed.add(slice);
       }
     }

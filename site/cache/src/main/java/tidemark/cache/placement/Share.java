@@ -61,7 +61,7 @@ public record Share(int copies, double fraction) {
     return site.machines() == site.nodes() ? ALL : new Share(site.machines(), 1);
   }
 
-  private double bytesOf(long indexBytes, SiteSize site) {
+  public double bytesOf(long indexBytes, SiteSize site) {
     return indexBytes * fraction * site.partHeld(copies);
   }
 

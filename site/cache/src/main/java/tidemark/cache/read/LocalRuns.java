@@ -17,6 +17,7 @@ import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.results.ResultKey;
 import tidemark.rows.HeldSnapshot;
+import tidemark.rows.StoredRows;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
@@ -53,6 +54,11 @@ final class LocalRuns {
 
   /** Null if the read is no query under the frontier's catalog. */
   @Nullable Lookup lookUp(Holdings held, Frontier frontier, Demand demand) {
+    return lookUp(held, frontier, demand, StoredRows.NONE);
+  }
+
+  /** Likewise for a thread that may wait for stored rows. */
+  @Nullable Lookup lookUp(Holdings held, Frontier frontier, Demand demand, StoredRows stored) {
     Query query = frontier.query(demand.call);
     if (query == null) {
       return null;
@@ -61,7 +67,8 @@ final class LocalRuns {
     ProvenResult kept = held.results.get(key);
     if (kept != null && kept.throughTs() < frontier.ts()) {
       LogCheck check = new LogCheck(frontier.point());
-      ProvenResult patched = demand.pinnedTs == 0 ? patch(held, frontier, key, kept, check) : null;
+      ProvenResult patched =
+          demand.pinnedTs == 0 ? patch(held, frontier, key, kept, check, stored) : null;
       if (patched != null || kept.extend(check, demand.floor.ts())) {
         activity.onInvalidation(demand.call, check.lastMatch());
       }
@@ -72,18 +79,24 @@ final class LocalRuns {
 
   /** Runs the query for as long as an event loop can spare. */
   Attempt runBriefly(Lookup lookup, Demand demand, BooleanSupplier wantsGaps) {
-    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler));
+    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler), StoredRows.NONE);
   }
 
   /** The frontier must have reached the read's floor. */
-  Attempt run(Lookup lookup, Demand demand, BooleanSupplier wantsGaps, LongPredicate patience) {
+  Attempt run(
+      Lookup lookup,
+      Demand demand,
+      BooleanSupplier wantsGaps,
+      LongPredicate patience,
+      StoredRows stored) {
     Frontier frontier = lookup.frontier();
     long ts = demand.pinnedTs != 0 ? demand.pinnedTs : frontier.ts();
     long catalogVersion = frontier.catalog().version();
     if (ts < catalogVersion) {
       return new Attempt.Lacking(List.of());
     }
-    HeldSnapshot snapshot = lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, patience);
+    HeldSnapshot snapshot =
+        lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, patience).backedBy(stored);
     Query query = lookup.query();
     ProvenResult kept = lookup.kept();
     List<Scanned> scanned = new ArrayList<>();
@@ -132,14 +145,21 @@ final class LocalRuns {
    * there are none, or it cannot be done.
    */
   private @Nullable ProvenResult patch(
-      Holdings held, Frontier frontier, ResultKey key, ProvenResult kept, LogCheck check) {
+      Holdings held,
+      Frontier frontier,
+      ResultKey key,
+      ProvenResult kept,
+      LogCheck check,
+      StoredRows stored) {
     List<byte[]> touched = kept.touchedRows(check);
     if (touched == null || touched.isEmpty()) {
       return null;
     }
     long ts = frontier.ts();
+    Patience patience =
+        stored.equals(StoredRows.NONE) ? Patience.ofLoop(scheduler) : Patience.ofWorker(scheduler);
     HeldSnapshot snapshot =
-        held.rows.snapshot(frontier.point(), ts, () -> false, Patience.ofLoop(scheduler));
+        held.rows.snapshot(frontier.point(), ts, () -> false, patience).backedBy(stored);
     ProvenResult patched;
     try {
       patched = kept.patched(touched, snapshot, ts, snapshot::changedTs);

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.Holdings;
 import tidemark.log.ProvenResult;
+import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.results.ResultKey;
 import tidemark.sql.plan.Query;
@@ -27,6 +28,10 @@ record Lookup(
   }
 
   void deliverKept(Demand demand) {
-    demand.deliver(frontier.toFill(Objects.requireNonNull(kept), demand.wantsProof));
+    demand.deliver(keptFill(demand));
+  }
+
+  Fill keptFill(Demand demand) {
+    return frontier.toFill(Objects.requireNonNull(kept), demand.wantsProof);
   }
 }

@@ -31,7 +31,8 @@ public final class Resolver {
   private final Forwarder forwarder;
   private final Supplier<LocalRuns> newRuns;
   private final HeavyShapes heavyShapes = new HeavyShapes();
-  private final HeavyRuns heavyRuns;
+  private final WorkerRuns heavyRuns;
+  private final @Nullable WorkerRuns diskRuns;
   private final Refills refills;
   private final Backlog backlog;
   private final boolean holdsRows;
@@ -46,9 +47,14 @@ public final class Resolver {
     this.backlog = new Backlog(parts.scheduler());
     this.holdsRows = parts.settings().holdRows();
     this.localRuns = newRuns.get();
+    WorkerAttempts attempts = new WorkerAttempts(parts.scheduler(), newRuns.get(), heavyShapes);
     this.heavyRuns =
-        new HeavyRuns(
-            parts.scheduler(), parts.workers(), newRuns.get(), heavyShapes, this::resolve);
+        new WorkerRuns(parts.scheduler(), parts.workers(), attempts::inMemory, this::resolve);
+    this.diskRuns =
+        parts.disk() == null
+            ? null
+            : new WorkerRuns(
+                parts.scheduler(), parts.disk().readers(), attempts::withDisk, this::resolve);
   }
 
   /** Any thread may ask. */
@@ -109,6 +115,10 @@ public final class Resolver {
     }
     BooleanSupplier wantsGaps =
         () -> refills.wouldGather(lookup.held(), lookup.query(), lookup.key(), demand);
+    if (diskRuns != null && lookup.held().needsDisk() && diskRuns.keepsUp()) {
+      runWithDisk(diskRuns, lookup, demand, wantsGaps);
+      return null;
+    }
     Attempt attempt =
         heavyShapes.isHeavy(demand.call)
             ? new Attempt.TooLong()
@@ -120,6 +130,20 @@ public final class Resolver {
       heavyRuns.run(lookup, demand, wantsGaps.getAsBoolean());
     }
     return null;
+  }
+
+  /** Nobody waits for the disk who could have a closed result meanwhile. */
+  private static void runWithDisk(
+      WorkerRuns runs, Lookup lookup, Demand demand, BooleanSupplier wantsGaps) {
+    ProvenResult kept = lookup.kept();
+    if (kept == null || !lookup.satisfies(demand)) {
+      runs.run(lookup, demand, wantsGaps.getAsBoolean());
+      return;
+    }
+    if (!runs.isRunning(lookup.key())) {
+      runs.run(lookup, demand.refillAfter(kept.throughTs()), wantsGaps.getAsBoolean());
+    }
+    lookup.deliverKept(demand);
   }
 
   /**

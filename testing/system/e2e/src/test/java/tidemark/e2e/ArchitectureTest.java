@@ -67,9 +67,10 @@ class ArchitectureTest {
     "store, core sql log results origin",
     "postgres, core sql log origin store",
     "rows, core sql log origin",
-    "cache, core sql log results origin net protocol rows",
+    "disk, core sql log results origin rows",
+    "cache, core sql log results origin net protocol rows disk",
     "frontend, core sql results origin net passthrough",
-    "node, core sql log results origin net protocol transport feed home store postgres rows cache frontend pool"
+    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache frontend pool"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

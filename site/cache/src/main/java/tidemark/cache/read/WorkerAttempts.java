@@ -1,0 +1,71 @@
+package tidemark.cache.read;
+
+import java.util.function.LongPredicate;
+import tidemark.core.Scheduler;
+import tidemark.results.Frontier;
+import tidemark.rows.StoredRows;
+
+/** Runs one read on a worker's thread, at the newest frontier: its rows need the least undoing. */
+final class WorkerAttempts {
+  /** A read with less time left than this goes home instead, where it may take longer. */
+  private static final long LEAST_TIME_LEFT_NANOS = 2_500 * Scheduler.MILLIS;
+
+  private final Scheduler scheduler;
+  private final LocalRuns runs;
+  private final HeavyShapes shapes;
+
+  WorkerAttempts(Scheduler scheduler, LocalRuns runs, HeavyShapes shapes) {
+    this.scheduler = scheduler;
+    this.runs = runs;
+    this.shapes = shapes;
+  }
+
+  Attempt inMemory(Lookup lookup, Demand demand, boolean wantsGaps) {
+    if (isLate(demand)) {
+      return new Attempt.TooLong();
+    }
+    Frontier newest = lookup.held().log.frontier();
+    Lookup current =
+        newest.catalog().equals(lookup.frontier().catalog())
+            ? new Lookup(lookup.held(), newest, lookup.query(), lookup.key(), lookup.kept())
+            : lookup;
+    LongPredicate brief = Patience.ofLoop(scheduler);
+    LongPredicate patient = Patience.ofWorker(scheduler);
+    boolean[] overran = {false};
+    LongPredicate noting =
+        work -> {
+          overran[0] |= !brief.test(work);
+          return patient.test(work);
+        };
+    Attempt attempt = runs.run(current, demand, () -> wantsGaps, noting, StoredRows.NONE);
+    shapes.record(demand.call, overran[0]);
+    return attempt;
+  }
+
+  /** Reads from the disk what memory lacks. A kept result is patched if it can be. */
+  Attempt withDisk(Lookup lookup, Demand demand, boolean wantsGaps) {
+    if (isLate(demand)) {
+      return new Attempt.TooLong();
+    }
+    // How long this takes says nothing of the statement, so the loops get to try it again.
+    shapes.record(demand.call, false);
+    return lookup
+        .held()
+        .withDisk(
+            stored -> {
+              Frontier newest = lookup.held().log.frontier();
+              Lookup current = runs.lookUp(lookup.held(), newest, demand, stored);
+              if (current == null) {
+                return new Attempt.TooLong();
+              }
+              return current.settles(demand)
+                  ? new Attempt.Answered(current.keptFill(demand))
+                  : runs.run(
+                      current, demand, () -> wantsGaps, Patience.ofWorker(scheduler), stored);
+            });
+  }
+
+  private boolean isLate(Demand demand) {
+    return demand.deadlineNanos - scheduler.nowNanos() < LEAST_TIME_LEFT_NANOS;
+  }
+}

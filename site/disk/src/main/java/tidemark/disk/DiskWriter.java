@@ -1,0 +1,173 @@
+package tidemark.disk;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.disk.Format.Contents;
+import tidemark.disk.Store.Cursor;
+import tidemark.disk.Store.Snapshot;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+
+/** Opens, judges, writes and discards the store, on the one thread that does so. */
+final class DiskWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
+
+  /** How the disk stands after some work. */
+  record Report(long ts, Spans coverage, long bytes, long roomBytes) {}
+
+  private final Disk disk;
+  private final Set<String> excludedTables;
+  private @Nullable Store store;
+  private @Nullable RowKeeper keeper;
+  private volatile @Nullable DiskView view;
+  private boolean closed;
+
+  DiskWriter(Disk disk, Set<String> excludedTables) {
+    this.disk = disk;
+    this.excludedTables = excludedTables;
+  }
+
+  /**
+   * The newest view if it is of this history, which the caller must release. Any thread may ask.
+   */
+  @Nullable DiskView retainView(UUID history) {
+    for (DiskView newest = view;
+        newest != null && newest.contents.history().equals(history);
+        newest = view) {
+      if (newest.retain()) {
+        return newest;
+      }
+    }
+    return null;
+  }
+
+  /** Reads what an earlier process left, or discards it if that cannot be done. */
+  void recover() {
+    try {
+      store = disk.open();
+      try (Snapshot snapshot = store.snapshot();
+          Cursor cursor = snapshot.cursor()) {
+        Contents found = Format.read(cursor);
+        keeper = found == null ? null : new RowKeeper(store, found);
+      }
+    } catch (UncheckedIOException | UnusableException | SqlException e) {
+      LOG.warn("Discarding what is on the disk: {}", e.getMessage());
+      discard();
+    }
+  }
+
+  /** Goes on with the rows that are there if the log can bring them to a timestamp. */
+  Report attach(UUID history, long ts, Catalog catalog) {
+    if (closed) {
+      throw new UnusableException("the node is stopping");
+    }
+    Contents found = keeper == null ? null : keeper.contents();
+    if (found != null && !found.coverage().ranges().isEmpty()) {
+      String objection = objection(found, history, ts);
+      if (objection == null) {
+        LOG.info("The disk holds rows as at {}; catching up to {}", found.ts(), ts);
+        return publish();
+      }
+      LOG.warn("Discarding the rows on the disk: {}", objection);
+    }
+    closeStore();
+    disk.erase();
+    store = disk.open();
+    store.write(List.of(Format.head(history, ts), Format.catalog(catalog)));
+    keeper = new RowKeeper(store, new Contents(history, ts, catalog, Spans.NONE));
+    return publish();
+  }
+
+  private @Nullable String objection(Contents found, UUID history, long ts) {
+    if (!found.history().equals(history)) {
+      return "they are from another cluster or history";
+    }
+    return found.ts() > ts ? "they are ahead of the database" : exclusion(found);
+  }
+
+  /** Removing keys would leave their bytes in the files for a while. */
+  private @Nullable String exclusion(Contents contents) {
+    for (String name : excludedTables) {
+      Table table = contents.catalog().table(name);
+      if (table != null
+          && table.indexes().stream()
+              .anyMatch(index -> contents.coverage().indexes().contains(index.id()))) {
+        return "they include " + name + ", which is now excluded";
+      }
+    }
+    return null;
+  }
+
+  Report run(List<Job> jobs, boolean flushes) {
+    if (keeper == null) {
+      throw new UnusableException("the node is stopping");
+    }
+    long catalogVersion = keeper.contents().catalog().version();
+    keeper.run(jobs);
+    Contents contents = keeper.contents();
+    String objection = contents.catalog().version() == catalogVersion ? null : exclusion(contents);
+    if (objection != null) {
+      throw new UnusableException(objection);
+    }
+    if (flushes) {
+      keeper.flush();
+    }
+    return publish();
+  }
+
+  private Report publish() {
+    Store open = Objects.requireNonNull(store);
+    Contents contents = Objects.requireNonNull(keeper).contents();
+    show(new DiskView(contents, open.snapshot()));
+    long bytes = open.bytes();
+    return new Report(contents.ts(), contents.coverage(), bytes, disk.roomBytes(bytes));
+  }
+
+  private void show(@Nullable DiskView newer) {
+    DiskView older = view;
+    view = newer;
+    if (older != null) {
+      older.release();
+    }
+  }
+
+  /** Gives the space back if it can. The next {@link #attach} starts from nothing in any case. */
+  void discard() {
+    closeStore();
+    try {
+      if (!closed) {
+        disk.erase();
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot clear the disk: {}", e.getMessage());
+    }
+  }
+
+  void close() {
+    closed = true;
+    try {
+      if (keeper != null) {
+        keeper.flush();
+      }
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot save the newest rows on the disk: {}", e.getMessage());
+    }
+    closeStore();
+  }
+
+  private void closeStore() {
+    show(null);
+    keeper = null;
+    if (store != null) {
+      store.close();
+      store = null;
+    }
+  }
+}

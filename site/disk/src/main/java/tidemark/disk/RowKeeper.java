@@ -1,0 +1,273 @@
+package tidemark.disk;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.KeyRange;
+import tidemark.core.SqlException;
+import tidemark.disk.Format.Contents;
+import tidemark.disk.Store.Cursor;
+import tidemark.disk.Store.Edit;
+import tidemark.disk.Store.Snapshot;
+import tidemark.log.BulkChange;
+import tidemark.log.Frame;
+import tidemark.log.KeyChange;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.log.SchemaChange;
+import tidemark.origin.Slice;
+import tidemark.results.BulkRewrites;
+import tidemark.rows.SliceReplay;
+import tidemark.sql.RowRewrite;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Plans;
+
+/**
+ * Keeps an open store's rows current from the log.
+ *
+ * <p>After every single write, the store holds exactly the rows of its saved coverage as at its
+ * saved timestamp, so it does not matter which write a crash takes it back to. Row changes and
+ * slices go in one write with the timestamp. A bulk change may be too large for that: its ranges
+ * leave the saved coverage first, and return to it with the timestamp that includes the change.
+ * Rows outside the coverage mean nothing, and are cleared before it takes their range in again.
+ */
+final class RowKeeper {
+  private static final int EDITS_PER_BULK_WRITE = 10_000;
+
+  private final Store store;
+  private final UUID history;
+  private final List<Edit> pending = new ArrayList<>();
+  private long ts;
+  private Plans plans;
+  private Spans coverage;
+  private Spans savedCoverage;
+
+  /** The store must have these contents. */
+  RowKeeper(Store store, Contents contents) {
+    this.store = store;
+    this.history = contents.history();
+    this.ts = contents.ts();
+    this.plans = new Plans(contents.catalog());
+    this.coverage = contents.coverage();
+    this.savedCoverage = coverage;
+  }
+
+  Contents contents() {
+    return new Contents(history, ts, plans.catalog(), coverage);
+  }
+
+  void run(List<Job> jobs) {
+    for (Job job : jobs) {
+      switch (job) {
+        case Job.Apply(Frame frame) -> apply(frame);
+        case Job.Repair(Frame repair) -> repair(repair);
+        case Job.Keep(Slice slice, var log) -> {
+          Slice current = ts <= log.closedTs() ? SliceReplay.at(slice, log, ts) : null;
+          if (current != null && plans.catalog().tableOfIndex(slice.range().indexId()) != null) {
+            keep(current);
+          }
+        }
+        case Job.Drop(KeyRange range) -> drop(range);
+      }
+    }
+    commit();
+  }
+
+  /** Saves the timestamp too, which an idle log moves on without a write. */
+  void flush() {
+    store.write(List.of(Format.head(history, ts)));
+    store.flush();
+  }
+
+  private void apply(Frame frame) {
+    if (frame.afterTs() > ts) {
+      throw new IllegalStateException("the log has a gap after " + ts);
+    }
+    List<LogRecord> records = frame.records();
+    records.removeIf(record -> record.commitTs() <= ts);
+    Set<Long> bulkCommits = new HashSet<>();
+    for (LogRecord record : records) {
+      if (record instanceof BulkChange) {
+        bulkCommits.add(record.commitTs());
+      }
+    }
+    for (LogRecord record : records) {
+      if (!bulkCommits.isEmpty() && bulkCommits.remove(record.commitTs())) {
+        ts = record.commitTs() - 1;
+        commit();
+      }
+      switch (record) {
+        case RowChange change -> KeyChange.forEach(change, this::apply);
+        case BulkChange bulk -> apply(bulk);
+        case SchemaChange schema ->
+            adopt(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
+      }
+    }
+    ts = Math.max(ts, frame.closedTs());
+  }
+
+  private void apply(KeyChange change) {
+    if (coverage.holder(change.indexId(), change.key()) != null) {
+      byte[] row = change.after();
+      byte[] value =
+          KeyChange.isUnknown(row)
+              ? Format.hole(change.commitTs())
+              : KeyChange.isAbsent(row) ? null : Format.value(row);
+      pending.add(new Edit(Format.rowKey(change.indexId(), change.key()), value));
+    }
+  }
+
+  private void adopt(Catalog catalog) {
+    plans = new Plans(catalog);
+    pending.add(Format.catalog(catalog));
+    for (int indexId : coverage.indexes()) {
+      if (catalog.tableOfIndex(indexId) == null) {
+        drop(KeyRange.all(indexId));
+      }
+    }
+  }
+
+  private void apply(BulkChange bulk) {
+    Supplier<RowRewrite> rewrites = BulkRewrites.of(bulk, plans);
+    Spans changed = Spans.NONE;
+    for (KeyRange range : bulk.ranges()) {
+      changed = changed.with(range);
+    }
+    for (KeyRange range : changed.ranges()) {
+      if (rewrites == null || bulk.reorderedIndexes().contains(range.indexId())) {
+        drop(range);
+      } else {
+        coverage.within(range).forEach(part -> rewrite(part, rewrites.get()));
+      }
+    }
+  }
+
+  private void rewrite(KeyRange range, RowRewrite statement) {
+    if (!statement.maySelect(range)) {
+      return;
+    }
+    withdraw(range);
+    List<Edit> edits = new ArrayList<>();
+    try {
+      forEachRow(
+          range,
+          (key, cursor) -> {
+            Edit edit = rewritten(key, cursor.value(), statement);
+            if (edit != null && edits.add(edit) && edits.size() == EDITS_PER_BULK_WRITE) {
+              store.write(edits);
+              edits.clear();
+            }
+          });
+      store.write(edits);
+    } catch (SqlException _) {
+      // It succeeded at home on the same rows, so these cannot be trusted.
+      drop(range);
+    }
+  }
+
+  private static @Nullable Edit rewritten(byte[] key, byte[] value, RowRewrite statement) {
+    int length = Format.rowLength(value);
+    if (length == 0) {
+      // The row that a repair would bring is from before this statement.
+      return new Edit(key, Format.hole(Format.UNDATED));
+    }
+    if (!statement.selects(value, 1, length)) {
+      return null;
+    }
+    byte[] row = statement.rewrite(value, 1, length);
+    return new Edit(key, row == null ? null : Format.value(row));
+  }
+
+  private void repair(Frame repair) {
+    commit();
+    try (Snapshot snapshot = store.snapshot();
+        Cursor cursor = snapshot.cursor()) {
+      for (LogRecord record : repair.records()) {
+        if (record instanceof RowChange row) {
+          KeyChange.forEach(row, change -> fillHole(change, cursor));
+        }
+      }
+    }
+  }
+
+  private void fillHole(KeyChange change, Cursor cursor) {
+    byte[] key = Format.rowKey(change.indexId(), change.key());
+    if (change.after().length > 0
+        && coverage.holder(change.indexId(), change.key()) != null
+        && cursor.seek(key)
+        && Arrays.equals(cursor.key(), key)
+        && Arrays.equals(cursor.value(), Format.hole(change.commitTs()))) {
+      pending.add(new Edit(key, Format.value(change.after())));
+    }
+  }
+
+  private void keep(Slice slice) {
+    commit();
+    KeyRange range = slice.range();
+    forEachRow(range, (key, _) -> pending.add(new Edit(key, null)));
+    for (ByteReader in = new ByteReader(slice.entries()); in.remaining() > 0; ) {
+      pending.add(new Edit(Format.rowKey(range.indexId(), in.bytes()), Format.value(in.bytes())));
+    }
+    coverage = coverage.with(range);
+  }
+
+  private void drop(KeyRange range) {
+    if (!coverage.within(range).isEmpty()) {
+      coverage = coverage.without(range);
+      withdraw(range);
+      store.remove(
+          Format.rowKey(range.indexId(), range.low()),
+          Format.rowKey(range.indexId(), range.high()));
+    }
+  }
+
+  /** Takes a range out of the saved coverage, so that its rows may be changed piecemeal. */
+  private void withdraw(KeyRange range) {
+    List<Edit> edits = new ArrayList<>();
+    saveCoverage(savedCoverage.without(range), edits);
+    store.write(edits);
+  }
+
+  private void commit() {
+    saveCoverage(coverage, pending);
+    if (!pending.isEmpty()) {
+      pending.add(Format.head(history, ts));
+      store.write(pending);
+      pending.clear();
+    }
+  }
+
+  private void saveCoverage(Spans wanted, List<Edit> edits) {
+    if (!wanted.equals(savedCoverage)) {
+      savedCoverage.notIn(wanted).forEach(span -> edits.add(Format.span(span, false)));
+      wanted.notIn(savedCoverage).forEach(span -> edits.add(Format.span(span, true)));
+      savedCoverage = wanted;
+    }
+  }
+
+  private interface RowVisitor {
+    void visit(byte[] storeKey, Cursor at);
+  }
+
+  private void forEachRow(KeyRange range, RowVisitor visitor) {
+    byte[] end = Format.rowKey(range.indexId(), range.high());
+    try (Snapshot snapshot = store.snapshot();
+        Cursor cursor = snapshot.cursor()) {
+      for (boolean more = cursor.seek(Format.rowKey(range.indexId(), range.low()));
+          more;
+          more = cursor.next()) {
+        byte[] key = cursor.key();
+        if (Arrays.compareUnsigned(key, end) >= 0) {
+          return;
+        }
+        visitor.visit(key, cursor);
+      }
+    }
+  }
+}
