@@ -23,7 +23,7 @@ final class Page {
   static final int TARGET_BYTES = 1536;
 
   /** A longer row is never changed in place, and so can be read where it lies. */
-  static final int MAX_OVERWRITTEN_BYTES = Boolean.getBoolean("tidemark.copyPages") ? 0 : 256;
+  static final int MAX_OVERWRITTEN_BYTES = 256;
 
   /** Lets a search read eight bytes at any key. */
   private static final int SLACK_BYTES = Long.BYTES;

@@ -16,7 +16,6 @@ import tidemark.log.ProvenResult;
 import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.results.ResultKey;
-import tidemark.results.ResultStore;
 import tidemark.rows.HeldSnapshot;
 import tidemark.rows.StoredRows;
 import tidemark.sql.Call;
@@ -42,8 +41,6 @@ final class LocalRuns {
 
   private final Scheduler scheduler;
   private final Activity activity;
-  private final @Nullable ResultStore own =
-      Boolean.getBoolean("tidemark.resultsPerLoop") ? new ResultStore(256 << 20) : null;
   private final Popularity popularity = new Popularity();
   private final LongAdder recomputes;
   private final LongAdder patches;
@@ -67,7 +64,7 @@ final class LocalRuns {
       return null;
     }
     ResultKey key = new ResultKey(query, demand.call);
-    ProvenResult kept = results(held).get(key);
+    ProvenResult kept = held.results.get(key);
     if (kept != null && kept.throughTs() < frontier.ts()) {
       LogCheck check = new LogCheck(frontier.point());
       ProvenResult patched =
@@ -78,10 +75,6 @@ final class LocalRuns {
       kept = patched != null ? patched : kept;
     }
     return new Lookup(held, frontier, query, key, kept);
-  }
-
-  private ResultStore results(Holdings held) {
-    return own == null ? held.results : own;
   }
 
   /** Runs the query for as long as an event loop can spare. */
@@ -141,7 +134,7 @@ final class LocalRuns {
           ranking != null && ranking.isPatchable()
               ? new ProvenResult(query, demand.call, ranking, scanned, fromTs, ts, checkSteps)
               : new ProvenResult(query, demand.call, rows, scanned, fromTs, ts, checkSteps);
-      results(lookup.held()).put(lookup.key(), result);
+      lookup.held().results.put(lookup.key(), result);
     }
     return new Attempt.Answered(
         new Fill(rows, demand.wantsProof ? scanned : List.of(), catalogVersion, fromTs, ts));
@@ -176,7 +169,7 @@ final class LocalRuns {
     }
     if (patched != null) {
       patches.increment();
-      results(held).put(key, patched);
+      held.results.put(key, patched);
     }
     return patched;
   }
