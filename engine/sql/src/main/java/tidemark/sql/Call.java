@@ -16,15 +16,17 @@ public record Call(Shape shape, byte[] arguments, String timeZone, long nowMicro
   }
 
   public void writeTo(ByteWriter out) {
-    writeUnsigned(out.int64(shape.signature()));
+    shape.viewpoint().writeTo(out.int64(shape.signature()));
+    writeUnsigned(out);
   }
 
   public static Call readFrom(ByteReader in) {
-    return readFrom(in, in.int64());
+    return readFrom(in, in.int64(), Viewpoint.readFrom(in));
   }
 
-  private static Call readFrom(ByteReader in, long signature) {
-    return new Call(Shape.readFrom(in, signature), in.bytes(), in.string(), in.varLong());
+  private static Call readFrom(ByteReader in, long signature, Viewpoint viewpoint) {
+    return new Call(
+        Shape.readFrom(in, signature, viewpoint), in.bytes(), in.string(), in.varLong());
   }
 
   /** The form that the log stores. */
@@ -34,6 +36,6 @@ public record Call(Shape shape, byte[] arguments, String timeZone, long nowMicro
   }
 
   public static Call readUnsigned(ByteReader in) {
-    return readFrom(in, Shape.UNSIGNED);
+    return readFrom(in, Shape.UNSIGNED, Viewpoint.PUBLIC);
   }
 }

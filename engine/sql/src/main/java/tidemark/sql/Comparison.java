@@ -50,4 +50,9 @@ public enum Comparison {
       case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
     };
   }
+
+  /** Whether it asks for more than equality. */
+  public boolean isOrdering() {
+    return this != EQUAL && this != NOT_EQUAL;
+  }
 }

@@ -1,12 +1,19 @@
 package tidemark.sql;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 
-/** A column of a statement's result. An array's modifier is that of its elements. */
-public record ResultColumn(String name, SqlType type, TypeModifier modifier) {
+/**
+ * A column of a statement's result. An array's modifier is that of its elements.
+ *
+ * @param source only in a mirror, for a table's column or a type of the database's own. It is not
+ *     stored or sent, since each node plans for itself.
+ */
+public record ResultColumn(
+    String name, SqlType type, TypeModifier modifier, @Nullable ColumnSource source) {
   private static final SqlType[] TYPES = SqlType.values();
 
   /** Set in the type's byte if a modifier follows. Release 0.1.0 stored columns without one. */
@@ -16,8 +23,21 @@ public record ResultColumn(String name, SqlType type, TypeModifier modifier) {
     this(name, type, TypeModifier.NONE);
   }
 
+  public ResultColumn(String name, SqlType type, TypeModifier modifier) {
+    this(name, type, modifier, null);
+  }
+
   public ResultColumn named(String alias) {
-    return new ResultColumn(alias, type, modifier);
+    return new ResultColumn(alias, type, modifier, source);
+  }
+
+  public ResultColumn from(@Nullable ColumnSource other) {
+    return new ResultColumn(name, type, modifier, other);
+  }
+
+  /** The id of its type in PostgreSQL. */
+  public int oid() {
+    return source == null ? type.oid() : source.type().oid();
   }
 
   /** The modifier as a RowDescription gives it. */

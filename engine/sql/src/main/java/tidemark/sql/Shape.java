@@ -9,8 +9,9 @@ import tidemark.core.SqlType;
  * A statement's text, with its declared parameter types. Equal shapes have the same plan.
  *
  * @param signature the signature that its plan must have
+ * @param viewpoint how its names resolve in front of PostgreSQL
  */
-public record Shape(String sql, List<SqlType> parameterTypes, long signature) {
+public record Shape(String sql, List<SqlType> parameterTypes, long signature, Viewpoint viewpoint) {
   /** Of a shape that assumes nothing. */
   public static final long UNSIGNED = 0;
 
@@ -18,11 +19,19 @@ public record Shape(String sql, List<SqlType> parameterTypes, long signature) {
   private static final int ENTRY_WEIGHT = 64;
 
   public Shape(String sql, List<SqlType> parameterTypes) {
-    this(sql, parameterTypes, UNSIGNED);
+    this(sql, parameterTypes, UNSIGNED, Viewpoint.PUBLIC);
   }
 
   public Shape unsigned() {
-    return new Shape(sql, parameterTypes);
+    return signed(UNSIGNED);
+  }
+
+  public Shape signed(long digest) {
+    return new Shape(sql, parameterTypes, digest, viewpoint);
+  }
+
+  public Shape seenFrom(Viewpoint other) {
+    return new Shape(sql, parameterTypes, UNSIGNED, other);
   }
 
   /** What it counts for in a cache that is bounded by characters of SQL. */
@@ -35,7 +44,7 @@ public record Shape(String sql, List<SqlType> parameterTypes, long signature) {
     out.string(sql).list(parameterTypes, (type, to) -> to.int8(type.ordinal()));
   }
 
-  static Shape readFrom(ByteReader in, long signature) {
-    return new Shape(in.string(), in.list(from -> from.oneOf(TYPES)), signature);
+  static Shape readFrom(ByteReader in, long signature, Viewpoint viewpoint) {
+    return new Shape(in.string(), in.list(from -> from.oneOf(TYPES)), signature, viewpoint);
   }
 }

@@ -9,6 +9,7 @@ import tidemark.core.Scheduler;
 import tidemark.log.Frame;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
@@ -21,7 +22,7 @@ final class MirrorTimeline implements Timeline, Database.LogListener {
   private final Set<String> due = ConcurrentHashMap.newKeySet();
 
   private volatile long closedTs;
-  private volatile Origin origin = new Origin("", 0);
+  private volatile Origin origin = new Origin("", 0, Definitions.NONE);
 
   /** Call it on the scheduler's thread. */
   MirrorTimeline(Scheduler scheduler, Database database, Consumer<String> hurryFeed) {

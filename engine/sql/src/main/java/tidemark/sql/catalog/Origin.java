@@ -11,7 +11,7 @@ import tidemark.core.ByteWriter;
  * @param walOffset what is added to a WAL position to make it a timestamp. It rises when the server
  *     goes back in time, so that timestamps do not.
  */
-public record Origin(String database, long walOffset) {
+public record Origin(String database, long walOffset, Definitions definitions) {
   private static final Pattern POSITION = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
 
   /** Far beyond any server's WAL, and low enough for an offset to be added. */
@@ -37,10 +37,10 @@ public record Origin(String database, long walOffset) {
   }
 
   public void writeTo(ByteWriter out) {
-    out.string(database).varLong(walOffset);
+    DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset));
   }
 
   public static Origin readFrom(ByteReader in) {
-    return new Origin(in.string(), in.varLong());
+    return new Origin(in.string(), in.varLong(), DefinitionsCodec.read(in));
   }
 }

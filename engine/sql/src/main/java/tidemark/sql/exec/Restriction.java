@@ -77,6 +77,7 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
         List<Restriction> each = of(option, relation);
         if (each.size() != 1
             || each.getFirst().kind != Kind.EQUAL
+            || !each.getFirst().exact
             || (column >= 0 && each.getFirst().column != column)) {
           return;
         }
@@ -107,6 +108,15 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
       int column = slot - relation.firstSlot();
       if (SqlType.areAlike(type, side.type()) || kind == Kind.IS_NULL) {
         found.add(new Restriction(condition, column, kind, value, kind != Kind.PREFIX));
+        return;
+      }
+      if (type == SqlType.BPCHAR) {
+        TypeModifier width = relation.columns().get(column).modifier();
+        if (kind == Kind.EQUAL && width.precision() > 0) {
+          found.add(
+              new Restriction(
+                  condition, column, kind, new Scalar.Cast(value, type, width, true), false));
+        }
         return;
       }
       if (kind != Kind.AT_MOST && kind != Kind.BELOW) {

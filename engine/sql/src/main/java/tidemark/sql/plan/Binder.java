@@ -52,7 +52,11 @@ final class Binder {
 
   Expr bind(Node node) {
     compilation.countExpression();
-    return compilation.hoist(resolve(node));
+    return compilation.vetting.vet(compilation.hoist(resolve(node)), scope);
+  }
+
+  Vetting vetting() {
+    return compilation.vetting;
   }
 
   List<Expr> bindAll(List<Node> nodes) {
@@ -78,7 +82,18 @@ final class Binder {
 
   Expr compare(Comparison comparison, Expr left, Expr right) {
     SqlType type = Coercion.operandType(left.type(), comparison.symbol(), right.type());
-    return new Condition.Compare(comparison, comparable(left, type), comparable(right, type));
+    List<Expr> sides = List.of(comparable(left, type), comparable(right, type));
+    sides = comparison.isOrdering() ? compilation.collating.ordered(sides, scope) : sides;
+    return new Condition.Compare(comparison, sides.getFirst(), sides.getLast());
+  }
+
+  private Expr compare(Node.Compare node) {
+    Expr left = bind(node.left());
+    Expr right = bind(node.right());
+    return compare(
+        node.comparison(),
+        NamedCasts.widened(left, right, coercion),
+        NamedCasts.widened(right, left, coercion));
   }
 
   private Expr comparable(Expr value, SqlType type) {
@@ -128,8 +143,7 @@ final class Binder {
       case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
       case Node.Signed node -> signed(node);
       case Node.Infix node -> strict(infix(node));
-      case Node.Compare node ->
-          strict(compare(node.comparison(), bind(node.left()), bind(node.right())));
+      case Node.Compare node -> strict(compare(node));
       case Node.Quantified node -> quantified(node);
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
@@ -143,6 +157,7 @@ final class Binder {
       }
       case Node.Match node -> match(node);
       case Node.Cast node -> cast(node);
+      case Node.NamedCast node -> NamedCasts.bind(node, bind(node.operand()), compilation, scope);
       case Node.FunctionCall node -> call(node);
       case Node.Case node -> choice(node);
       case Node.ArrayOf node -> array(bindAll(node.elements()));
@@ -191,7 +206,9 @@ final class Binder {
       type = type == null ? null : Casts.commonType(type, item.type());
       sameForAllRows &= !item.depends(Expr.ON_ROW);
     }
-    if (type == null || type.isArray() || !sameForAllRows) {
+    boolean isPadded =
+        type == SqlType.BPCHAR && items.stream().noneMatch(item -> item.type() == SqlType.TEXT);
+    if (type == null || type.isArray() || isPadded || !sameForAllRows) {
       List<Expr> comparisons = new ArrayList<>();
       for (Expr item : items) {
         comparisons.add(compare(Comparison.EQUAL, bind(node.operand()), item));
@@ -239,7 +256,9 @@ final class Binder {
     Function<Expr, Expr> prepare =
         operand -> {
           Expr typed = coercion.resolved(operand);
-          return node.ignoreCase() ? Unary.LOWER.of(SqlType.TEXT, typed) : typed;
+          return node.ignoreCase()
+              ? compilation.collating.lower(typed, List.of(text, pattern), scope)
+              : typed;
         };
     Expr compiled =
         Binary.COMPILE_LIKE.of(
@@ -290,9 +309,13 @@ final class Binder {
   }
 
   private Expr call(Node.FunctionCall node) {
+    Expr known = compilation.lookup.sessionValue(node.name(), node.arguments());
+    if (known != null) {
+      return known;
+    }
     Aggregate.Kind kind = Aggregate.Kind.named(node.name());
     if (kind == null) {
-      Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve();
+      Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve(scope);
       if (node.distinct()) {
         throw Errors.of("42809", "DISTINCT specified, but %s is not an aggregate", node.name());
       }
@@ -311,17 +334,18 @@ final class Binder {
       throw Errors.of("42803", "aggregate functions are not allowed in %s", clause);
     }
     Expr argument = new Functions(compilation, node.name(), arguments).aggregated(kind);
+    argument = compilation.vetting.aggregated(kind, node.distinct(), argument, scope);
     for (Aggregate earlier : aggregates) {
       if (earlier.kind() == kind
           && earlier.distinct() == node.distinct()
           && earlier.argument().equals(argument)) {
-        return earlier.result();
+        return compilation.collating.plain(earlier.result(), argument);
       }
     }
     Expr.Slot result = new Expr.Slot(compilation.newSlots(1), kind.resultType(argument.type()));
     aggregates.add(new Aggregate(kind, node.distinct(), argument, result));
     Errors.checkListLength(aggregates.size());
-    return result;
+    return compilation.collating.plain(result, argument);
   }
 
   private Expr subquery(Node.Subquery node) {

@@ -148,7 +148,9 @@ public final class Coercion {
     if (value.type().isArray()) {
       throw Errors.unsupported("comparing, sorting or grouping arrays");
     }
-    if (value.type() == SqlType.BPCHAR) {
+    // All values of a column are padded alike.
+    if (value.type() == SqlType.BPCHAR
+        && !(value instanceof Expr.Slot || Collating.isOrdered(value))) {
       throw Errors.unsupported("sorting or grouping values of type character");
     }
     return value;

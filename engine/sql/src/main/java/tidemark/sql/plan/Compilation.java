@@ -10,6 +10,7 @@ import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Table;
@@ -27,6 +28,9 @@ public final class Compilation {
 
   final Catalog catalog;
   final Coercion coercion = new Coercion(this);
+  final Lookup lookup;
+  final Collating collating;
+  final Vetting vetting;
   boolean usesTimeZone;
   boolean isVolatile;
   boolean usesSession;
@@ -43,8 +47,15 @@ public final class Compilation {
   private int expressionCount;
 
   Compilation(Catalog catalog, List<SqlType> declaredTypes) {
+    this(catalog, new Shape("", declaredTypes));
+  }
+
+  Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
-    this.parameterTypes = new ArrayList<>(declaredTypes);
+    parameterTypes = new ArrayList<>(shape.parameterTypes());
+    lookup = new Lookup(this, shape);
+    collating = new Collating(this);
+    vetting = new Vetting(this);
   }
 
   Expr parameter(int index) {

@@ -9,8 +9,8 @@ import tidemark.sql.Comparison;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.DeclaredType;
-import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Source;
@@ -18,6 +18,7 @@ import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Command.From;
 import tidemark.sql.syntax.Command.Join;
 import tidemark.sql.syntax.Node;
+import tidemark.sql.syntax.Parser;
 
 /** Binds the relations of a {@code FROM} clause, and the conditions of its joins. */
 final class FromClause {
@@ -66,7 +67,9 @@ final class FromClause {
       }
       List<Expr> sides = List.of(shared(joined, name), shared(Scope.of(relation), name));
       DeclaredType type = DeclaredType.of(Coercion.resultType(sides, "JOIN/USING"));
-      equalities.add(binder.compare(Comparison.EQUAL, sides.getFirst(), sides.getLast()));
+      equalities.add(
+          compilation.vetting.vet(
+              binder.compare(Comparison.EQUAL, sides.getFirst(), sides.getLast()), joined));
       // Equal values can be written differently. An inner join shows a side that needs no cast.
       boolean showsRight = item.join() == Join.INNER && sides.getFirst().type() != type.type();
       Expr shown =
@@ -88,7 +91,8 @@ final class FromClause {
   private Relation relation(From item, Scope joined) {
     Relation relation =
         switch (item.origin()) {
-          case Command.NamedTable(String name) -> compilation.relation(table(name), item.alias());
+          case Command.NamedTable named ->
+              compilation.lookup.relation(named, item.alias(), sql -> stored(sql, item.alias()));
           case Command.DerivedTable(Command.Select select) -> derived(select, item.alias());
           case Command.GenerateSeries(List<Node> arguments) ->
               series(arguments, item.alias(), joined);
@@ -105,11 +109,13 @@ final class FromClause {
         item.alias(), relation.firstSlot(), columns, relation.table(), relation.source());
   }
 
-  private Table table(String name) {
-    if (name.startsWith("pg_") && compilation.catalog.table(name) == null) {
-      throw Errors.unsupported("the system table " + name + " in this statement");
+  /** A query from the catalog. */
+  private Relation stored(String sql, String alias) {
+    Command query = Parser.parse(new Shape(sql, List.of())).command();
+    if (!(query instanceof Command.Select select) || select.locking()) {
+      throw Errors.unsupported("a view that is not a plain query");
     }
-    return compilation.catalog.requireTable(name);
+    return derived(select, alias);
   }
 
   private Relation derived(Command.Select select, String alias) {

@@ -38,17 +38,17 @@ final class Functions {
     this.arguments = arguments;
   }
 
-  Expr resolve() {
+  Expr resolve(Scope scope) {
     return switch (name) {
       case "coalesce" -> {
         SqlType type = commonType();
         yield new Scalar.Coalesce(type, coercion.implicit(arguments, type));
       }
-      case "greatest" -> extreme(Comparison.GREATER);
-      case "least" -> extreme(Comparison.LESS);
+      case "greatest" -> extreme(Comparison.GREATER, scope);
+      case "least" -> extreme(Comparison.LESS, scope);
       case "nullif" -> nullIf();
-      case "lower" -> Unary.LOWER.of(TEXT, only(TEXT));
-      case "upper" -> Unary.UPPER.of(TEXT, only(TEXT));
+      case "lower" -> compilation.collating.lower(only(TEXT), scope);
+      case "upper" -> compilation.collating.upper(only(TEXT), scope);
       case "length", "char_length", "character_length" -> length();
       case "abs" -> {
         SqlType type = firstType().isNumber() ? firstType() : DOUBLE;
@@ -115,10 +115,12 @@ final class Functions {
     return List.of(coercion.explicit(bounds.get(0), DeclaredType.of(type)), bounds.get(1), step);
   }
 
-  private Expr extreme(Comparison beats) {
+  private Expr extreme(Comparison beats, Scope scope) {
     SqlType type = commonType();
     arguments.forEach(Coercion::requireComparable);
-    return new Scalar.Extreme(beats, type, coercion.implicit(arguments, type));
+    List<Expr> ordered = compilation.collating.ordered(coercion.implicit(arguments, type), scope);
+    return compilation.collating.plain(
+        new Scalar.Extreme(beats, type, ordered), ordered.getFirst());
   }
 
   private Expr nullIf() {

@@ -44,10 +44,11 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
         TypeModifier modifier =
             switch (item.node()) {
               case Node.Cast cast -> cast.type().modifier();
-              case Node.Signed _ -> TypeModifier.NONE;
+              case Node.Signed _, Node.NamedCast _ -> TypeModifier.NONE;
               default -> new ResultModifiers(scope).of(value);
             };
-        columns.add(new ResultColumn(field.name(), value.type(), modifier));
+        ResultColumn column = new ResultColumn(field.name(), value.type(), modifier);
+        columns.add(binder.vetting().described(column, item.node(), value, scope));
       }
       Errors.checkListLength(values.size());
     }
@@ -67,6 +68,7 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
     return switch (item.node()) {
       case Node.Cast(_, DeclaredType(SqlType type, _)) ->
           (type.isArray() ? type.element() : type).catalogName();
+      case Node.NamedCast cast -> NamedCasts.columnName(cast);
       case Node.Case _ -> "case";
       default -> "?column?";
     };
@@ -78,6 +80,7 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
       case Node.ColumnName column -> column.column();
       case Node.FunctionCall call -> call.name().substring(call.name().lastIndexOf('.') + 1);
       case Node.Cast cast -> ownName(cast.operand(), whole);
+      case Node.NamedCast cast -> ownName(cast.operand(), whole);
       case Node.Case choice -> ownName(choice.otherwise(), whole);
       case Node.ArrayOf _ -> "array";
       case Node.Subquery(_, Node.Subquery.Use use) ->

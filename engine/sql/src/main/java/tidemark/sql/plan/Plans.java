@@ -6,6 +6,7 @@ import java.util.List;
 import tidemark.sql.Errors;
 import tidemark.sql.Names;
 import tidemark.sql.Shape;
+import tidemark.sql.Viewpoint;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Parser;
@@ -40,6 +41,14 @@ public final class Plans {
     return cache.get(shape);
   }
 
+  /**
+   * In front of PostgreSQL, the plan that gives what PostgreSQL would give this viewer. Throws if
+   * that cannot be proved, with the reason as its message. Callers keep the verdict.
+   */
+  public Served serve(Shape shape, Viewer viewer) {
+    return new Proof(catalog, viewer).serve(shape, this::plan);
+  }
+
   /** The shape whose plan inserts one line of a load, with a parameter for each field. */
   public static Shape shapeOf(Statement.CopyIn copy) {
     String columns = copy.columns().isEmpty() ? "" : " (" + Names.quoteAll(copy.columns()) + ")";
@@ -55,7 +64,12 @@ public final class Plans {
   }
 
   private static Plan compile(Shape shape, Catalog catalog) {
-    Parser.Syntax syntax = Parser.parse(shape);
+    return compile(shape, new Compilation(catalog, shape));
+  }
+
+  static Plan compile(Shape shape, Compilation compilation) {
+    Catalog catalog = compilation.catalog;
+    Parser.Syntax syntax = Parser.parse(shape.seenFrom(Viewpoint.PUBLIC));
     if (syntax.statement() instanceof Statement.CopyIn copy) {
       return compile(copy.insert(catalog), catalog);
     }
@@ -63,7 +77,7 @@ public final class Plans {
         || syntax.command() == null) {
       throw Errors.unsupported("this statement outside a client's session");
     }
-    Compilation compilation = new Compilation(catalog, shape.parameterTypes());
+
     Plan plan =
         switch (syntax.command()) {
           case Command.Select select -> new QueryPlan(compilation, select, statement.kind());
@@ -71,6 +85,7 @@ public final class Plans {
           case Command.Modify modify -> new ModifyPlan(compilation, modify);
           case Command.Ddl ddl -> new DefinitionPlan(ddl, shape.parameterTypes());
         };
+    compilation.lookup.requireSchemas(syntax.spelling().qualifiers());
     if (compilation.usesSession && statement.kind() != Statement.Kind.TABLELESS_SELECT) {
       throw Errors.unsupported("a session function in a statement that names a table");
     }

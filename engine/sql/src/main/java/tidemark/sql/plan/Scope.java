@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.TypeModifier;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Expr;
@@ -96,13 +97,23 @@ final class Scope {
     return relations.stream().filter(relation -> relation.hasSlot(slot)).findFirst().orElse(null);
   }
 
-  /** The modifier of the column that has a slot, here or in an enclosing query. */
-  TypeModifier modifierOf(int slot) {
+  /** The column that has a slot, here or in an enclosing query. */
+  @Nullable ResultColumn columnOf(int slot) {
     Relation owner = ownerOf(slot);
     if (owner != null) {
-      return owner.columns().get(slot - owner.firstSlot()).modifier();
+      return owner.columns().get(slot - owner.firstSlot());
     }
-    return outer == null ? TypeModifier.NONE : outer.modifierOf(slot);
+    return outer == null ? null : outer.columnOf(slot);
+  }
+
+  TypeModifier modifierOf(int slot) {
+    ResultColumn column = columnOf(slot);
+    return column == null ? TypeModifier.NONE : column.modifier();
+  }
+
+  @Nullable ColumnSource sourceOf(int slot) {
+    ResultColumn column = columnOf(slot);
+    return column == null ? null : column.source();
   }
 
   boolean hasColumn(String name) {

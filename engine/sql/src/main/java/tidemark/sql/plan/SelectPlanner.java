@@ -73,6 +73,7 @@ final class SelectPlanner {
     boolean grouped = !aggregates.isEmpty() || !groupKeys.isEmpty() || !having.isEmpty();
     if (select.distinct()) {
       values.forEach(Coercion::requireComparable);
+      values.forEach(value -> compilation.vetting.requireEquality(value, scope));
     }
     if (select.locking() && (grouped || select.distinct())) {
       throw Errors.unsupported("FOR UPDATE with DISTINCT, GROUP BY or aggregates");
@@ -115,6 +116,7 @@ final class SelectPlanner {
   private boolean suitsRanker(JoinPlan join, boolean grouped, boolean sorts) {
     boolean limited = select.limit() != null;
     return join.readsAllPerDrivingRow()
+        && order.stream().map(JoinOrder.Term::value).noneMatch(Collating::isOrdered)
         && !select.distinct()
         && (!grouped || groupsByRowOf(join.driver()))
         && (limited ? sorts : join.sources().size() > 1);
@@ -182,7 +184,9 @@ final class SelectPlanner {
     }
     if (value instanceof Expr.Slot(int slot, _)) {
       Relation owner = scope.ownerOf(slot);
-      if (owner != null && !groupsByPrimaryKeyOf(owner)) {
+      if (owner != null
+          && !(groupsByPrimaryKeyOf(owner)
+              && compilation.lookup.hasPrimaryKey(owner.requireTable()))) {
         groupKeys.forEach(key -> refuseToMatchSubqueries(key, result));
         throw Errors.of(
             "42803",
@@ -217,6 +221,11 @@ final class SelectPlanner {
         values.add(value);
       }
     }
+    Expr ordered = compilation.collating.ordered(values.get(position), scope);
+    if (Collating.isOrdered(ordered)) {
+      position = values.size();
+      values.add(ordered);
+    }
     SortKey key = new SortKey(position, sort.descending(), sort.nullsFirst());
     order.add(new JoinOrder.Term(Coercion.requireComparable(values.get(position)), key));
   }
@@ -233,6 +242,7 @@ final class SelectPlanner {
     if (aggregates.stream().anyMatch(aggregate -> slots.get(aggregate.result().index()))) {
       throw new SqlException("42803", "aggregate functions are not allowed in GROUP BY");
     }
+    compilation.vetting.requireEquality(key, scope);
     groupKeys.add(Coercion.requireComparable(key));
   }
 

@@ -40,6 +40,6 @@ public final class Signature {
 
   /** A shape, for only those catalogs under which it takes and gives what the plan does. */
   public static Shape sign(Shape shape, Plan plan) {
-    return new Shape(shape.sql(), shape.parameterTypes(), of(plan));
+    return shape.signed(of(plan));
   }
 }

@@ -44,7 +44,7 @@ public sealed interface Command {
   /** Where a relation's rows come from. */
   sealed interface Origin {}
 
-  record NamedTable(String name) implements Origin {}
+  record NamedTable(@Nullable String schema, String name) implements Origin {}
 
   record DerivedTable(Select select) implements Origin {}
 

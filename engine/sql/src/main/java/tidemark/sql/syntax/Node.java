@@ -50,6 +50,9 @@ public sealed interface Node {
 
   record Cast(Node operand, DeclaredType type) implements Node {}
 
+  /** A cast to a type that the built-in store lacks. */
+  record NamedCast(Node operand, @Nullable String schema, String name) implements Node {}
+
   /** {@code count(*)} has one argument, a {@link Star}. */
   record FunctionCall(String name, List<Node> arguments, boolean distinct) implements Node {}
 

@@ -201,7 +201,7 @@ final class NodeBuilder {
       return primary(tree.primary());
     }
     if (tree.type() != null) {
-      return new Node.Cast(value(tree.value(0)), Trees.type(tree.type()));
+      return Trees.cast(value(tree.value(0)), tree.type());
     }
     if (tree.value(1) != null) {
       return new Node.Infix(tree.operator.getText(), value(tree.value(0)), value(tree.value(1)));
@@ -252,8 +252,7 @@ final class NodeBuilder {
       case ExistsContext exists -> subquery(Trees.select(exists.subselect()), Use.EXISTS);
       case CallContext call -> call(call);
       case ColumnContext column -> column(Trees.parts(column.qualifiedName()));
-      case CastContext cast ->
-          new Node.Cast(expression(cast.expression()), Trees.type(cast.type()));
+      case CastContext cast -> Trees.cast(expression(cast.expression()), cast.type());
       case CaseExpressionContext choice ->
           new Node.Case(
               optional(choice.operand),
@@ -292,7 +291,7 @@ final class NodeBuilder {
 
   private static Node column(List<String> parts) {
     String relation =
-        parts.size() == 1 ? null : Trees.tableName(parts.subList(0, parts.size() - 1));
+        parts.size() == 1 ? null : Trees.namedTable(parts.subList(0, parts.size() - 1)).name();
     return new Node.ColumnName(relation, parts.getLast());
   }
 

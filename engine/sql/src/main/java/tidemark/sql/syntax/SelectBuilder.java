@@ -88,7 +88,10 @@ final class SelectBuilder {
       if (item.STAR() != null) {
         QualifiedNameContext relation = item.qualifiedName();
         items.add(
-            new Item(new Node.Star(relation == null ? null : Trees.tableName(relation)), null));
+            new Item(
+                new Node.Star(
+                    relation == null ? null : Trees.namedTable(Trees.parts(relation)).name()),
+                null));
       } else {
         String alias = Trees.optionalName(item.AS() != null ? item.label() : item.name());
         items.add(new Item(nodes.expression(item.expression()), alias));
@@ -189,9 +192,9 @@ final class SelectBuilder {
       origin = new Command.GenerateSeries(nodes.expressions(tree.expressions().expression()));
       alias = Objects.requireNonNullElse(alias, function);
     } else {
-      String table = Trees.tableName(tree.qualifiedName());
-      origin = new Command.NamedTable(table);
-      alias = Objects.requireNonNullElse(alias, table);
+      Command.NamedTable table = Trees.namedTable(Trees.parts(tree.qualifiedName()));
+      origin = table;
+      alias = Objects.requireNonNullElse(alias, table.name());
     }
     return new From(origin, alias, Trees.names(written.names()), join, on, using);
   }

@@ -40,7 +40,7 @@ import tidemark.sql.grammar.SqlGrammar.ZoneContext;
  * Finds what the grammar takes, but PostgreSQL refuses or reads in another way. Only clients are
  * refused: a statement in the log, or an expression in the catalog, may be from release 0.1.0.
  */
-final class Spelling {
+public final class Spelling {
   /** The unreserved words that label a column only after {@code AS}. */
   private static final Set<String> NEED_AS =
       Set.of(
@@ -77,7 +77,7 @@ final class Spelling {
           "user");
 
   private final Set<String> aliases = new HashSet<>();
-  private final Set<String> tablesAfterSchema = new HashSet<>();
+  private final Set<List<String>> qualifiers = new HashSet<>();
 
   private final Shape shape;
   private @Nullable SqlException refusal;
@@ -114,6 +114,11 @@ final class Spelling {
     }
   }
 
+  /** Each schema and table that stands before the name of a column, or before a star. */
+  public Set<List<String>> qualifiers() {
+    return qualifiers;
+  }
+
   private void checkRule(ParserRuleContext rule) {
     switch (rule) {
       case SelectContext tree -> checkOrderOfClauses(tree);
@@ -142,7 +147,7 @@ final class Spelling {
    * {@code public.t.a} passes over an alias {@code t} to find the table, which scopes cannot do.
    */
   private void checkSchemas() {
-    if (tablesAfterSchema.stream().anyMatch(aliases::contains)) {
+    if (qualifiers.stream().map(List::getLast).anyMatch(aliases::contains)) {
       throw Errors.unsupported("a schema before a name that is also an alias");
     }
   }
@@ -163,7 +168,7 @@ final class Spelling {
   private void checkItem(SelectItemContext item) {
     checkOperatorAsLabel(item);
     if (item.qualifiedName() != null && !item.qualifiedName().label().isEmpty()) {
-      tablesAfterSchema.add(Trees.parts(item.qualifiedName()).getLast());
+      qualifiers.add(Trees.parts(item.qualifiedName()));
     }
     if (item.name() != null && NEED_AS.contains(word(item.getStop()))) {
       throw near(item.getStop());
@@ -197,7 +202,7 @@ final class Spelling {
 
   private void checkColumn(QualifiedNameContext column) {
     if (column.label().size() == 2) {
-      tablesAfterSchema.add(Trees.parts(column).get(1));
+      qualifiers.add(Trees.parts(column).subList(0, 2));
     } else if (column.label().isEmpty() && word(column.getStart()).equals("system_user")) {
       throw Errors.unsupported("system_user");
     }

@@ -56,6 +56,28 @@ final class Trees {
     return parts.getLast();
   }
 
+  /** A table that a query reads, or that stands before a column. Planning checks its schema. */
+  static Command.NamedTable namedTable(List<String> parts) {
+    if (parts.size() > 2) {
+      throw Errors.unsupported("a database before a schema (" + String.join(".", parts) + ")");
+    }
+    return new Command.NamedTable(parts.size() == 2 ? parts.getFirst() : null, parts.getLast());
+  }
+
+  /** A cast, perhaps to a type that only a mirrored database has. */
+  static Node cast(Node operand, TypeContext tree) {
+    boolean isPlain =
+        tree.modifiers() == null
+            && tree.OPEN_BRACKET() == null
+            && (tree.zone() == null
+                || (tree.zone().WITH() == null && typeName(tree.typeName()).equals("time")));
+    if (!isPlain || ownType(typeName(tree.typeName())) != null) {
+      return new Node.Cast(operand, type(tree));
+    }
+    Command.NamedTable type = namedTable(parts(tree.typeName().qualifiedName()));
+    return new Node.NamedCast(operand, type.schema(), type.name());
+  }
+
   /** The name of a function or type, without the schema of the built-in ones. */
   static String builtInName(QualifiedNameContext qualified) {
     List<String> parts = parts(qualified);
@@ -75,24 +97,29 @@ final class Trees {
     return type.DOUBLE() != null ? "float8" : "varchar";
   }
 
+  private static @Nullable SqlType ownType(String name) {
+    return switch (name) {
+      case "boolean", "bool" -> SqlType.BOOLEAN;
+      case "smallint", "int2" -> SqlType.SMALLINT;
+      case "integer", "int", "int4" -> SqlType.INTEGER;
+      case "bigint", "int8" -> SqlType.BIGINT;
+      case "float8", "float" -> SqlType.DOUBLE;
+      case "numeric", "decimal", "dec" -> SqlType.NUMERIC;
+      case "text" -> SqlType.TEXT;
+      case "varchar" -> SqlType.VARCHAR;
+      case "date" -> SqlType.DATE;
+      case "timestamp" -> SqlType.TIMESTAMP;
+      case "timestamptz" -> SqlType.TIMESTAMPTZ;
+      case "uuid" -> SqlType.UUID;
+      default -> null;
+    };
+  }
+
   private static SqlType baseType(TypeNameContext typeName, @Nullable ZoneContext zone) {
-    String name = typeName(typeName);
-    SqlType type =
-        switch (name) {
-          case "boolean", "bool" -> SqlType.BOOLEAN;
-          case "smallint", "int2" -> SqlType.SMALLINT;
-          case "integer", "int", "int4" -> SqlType.INTEGER;
-          case "bigint", "int8" -> SqlType.BIGINT;
-          case "float8", "float" -> SqlType.DOUBLE;
-          case "numeric", "decimal", "dec" -> SqlType.NUMERIC;
-          case "text" -> SqlType.TEXT;
-          case "varchar" -> SqlType.VARCHAR;
-          case "date" -> SqlType.DATE;
-          case "timestamp" -> SqlType.TIMESTAMP;
-          case "timestamptz" -> SqlType.TIMESTAMPTZ;
-          case "uuid" -> SqlType.UUID;
-          default -> throw Errors.unsupported("type " + name);
-        };
+    SqlType type = ownType(typeName(typeName));
+    if (type == null) {
+      throw Errors.unsupported("type " + typeName(typeName));
+    }
     if (zone == null) {
       return type;
     }

@@ -11,21 +11,22 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
-import tidemark.postgres.catalog.ServerCatalog.Collation;
 import tidemark.postgres.catalog.ServerCatalog.DataType;
 import tidemark.postgres.catalog.ServerCatalog.Database;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.ServerCatalog.Partition;
+import tidemark.postgres.catalog.ServerCatalog.Policy;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.ServerCatalog.Schema;
+import tidemark.postgres.catalog.ServerCatalog.View;
 import tidemark.postgres.connect.Link;
 
 /**
- * Reads a {@link ServerCatalog}. It needs no privilege and locks no table of the user's. Whatever
- * it reads must count in the {@link Fingerprint}.
+ * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
+ * Whatever it reads must count in the {@link Fingerprint}.
  */
 public final class CatalogReader {
   private static final String USER_RELATIONS =
@@ -46,27 +47,40 @@ public final class CatalogReader {
     link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     ServerCatalog catalog = new CatalogReader(link, filter).read();
     link.execute("COMMIT");
-    return catalog;
+    boolean hasTexts =
+        !catalog.views().isEmpty()
+            || catalog.tables().values().stream().anyMatch(table -> !table.policies().isEmpty());
+    return hasTexts ? catalog.with(StoredQueries.read(link, catalog.fingerprint())) : catalog;
   }
 
   private ServerCatalog read() throws SQLException {
     Set<Long> included = included();
-    String tableIds = arrayOf(included);
-    Map<Long, DataType> types = types(tableIds);
+    Set<Long> described = new TreeSet<>(included);
+    described.addAll(
+        link.list("SELECT c.oid " + USER_RELATIONS + "AND relkind = 'v'", row -> row.getLong(1)));
+    String tableIds = arrayOf(described);
+    Map<Long, List<Attribute>> columns = columns(tableIds);
     return new ServerCatalog(
         database(),
         schemas(),
         link.list(
             "SELECT nspname, relname " + USER_RELATIONS + "ORDER BY 1, 2", row -> name(row, 1)),
-        tables(included, tableIds),
-        types,
-        collations(tableIds),
+        tables(included, tableIds, columns),
+        views(columns),
+        types(tableIds),
+        link.list(
+            """
+            SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+            WHERE typrelid = 0 AND typcategory <> 'A' OR typtype = 'd' OR typtype = 'e' ORDER BY 1, 2
+            """,
+            row -> name(row, 1)),
+        CollationReader.read(link, tableIds),
         roles(),
         routines(),
-        link.one(
-            "SELECT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384)", row -> row.getBoolean(1)),
+        hasUserCasts(),
         publication(),
-        Fingerprint.read(link, tableIds, arrayOf(types.keySet())));
+        Fingerprint.read(link, tableIds),
+        StoredQueries.NONE);
   }
 
   /** The tables that the filter admits, and their partitions at every level. */
@@ -117,8 +131,15 @@ public final class CatalogReader {
         row -> new Schema(row.getLong(1), row.getString(2), new TreeSet<>(ids(row, 3))));
   }
 
-  private Map<Long, Relation> tables(Set<Long> included, String tableIds) throws SQLException {
-    Map<Long, List<Attribute>> columns = columns(tableIds);
+  private Map<Long, Relation> tables(
+      Set<Long> included, String tableIds, Map<Long, List<Attribute>> columns) throws SQLException {
+    Map<Long, List<Policy>> policies =
+        grouped(
+            """
+            SELECT polrelid, oid, polroles::int8[], polpermissive FROM pg_policy
+            WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL ORDER BY polname
+            """,
+            row -> new Policy(row.getLong(2), new TreeSet<>(ids(row, 3)), row.getBoolean(4)));
     Map<Long, List<Btree>> indexes = indexes(tableIds);
     Map<Long, List<Partition>> children =
         grouped(
@@ -128,7 +149,8 @@ public final class CatalogReader {
         """
         SELECT c.oid, relnamespace, nspname, relname, relkind = 'p', relispartition,
           (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
-          relpersistence = 'p', relrowsecurity, relreplident, relfilenode, relowner, %s
+          relpersistence = 'p', relrowsecurity, relreplident, relfilenode, relowner, %s,
+          relforcerowsecurity
         %s AND relkind IN ('r', 'p')
         """
             .formatted(grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS),
@@ -147,6 +169,8 @@ public final class CatalogReader {
               (parent != 0 && !isPartition) || (children.containsKey(oid) && !isPartitioned),
               row.getBoolean(8),
               row.getBoolean(9),
+              row.getBoolean(14),
+              policies.getOrDefault(oid, List.of()),
               row.getString(10).charAt(0),
               row.getLong(11),
               row.getLong(12),
@@ -157,11 +181,30 @@ public final class CatalogReader {
         });
   }
 
+  private List<View> views(Map<Long, List<Attribute>> columns) throws SQLException {
+    return link.list(
+        """
+        SELECT c.oid, nspname, relname, relowner, EXISTS (
+          SELECT FROM pg_options_to_table(reloptions)
+          WHERE CASE option_name WHEN 'security_invoker' THEN option_value::bool END), %s
+        %s AND relkind = 'v'
+        """
+            .formatted(grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS),
+        row ->
+            new View(
+                row.getLong(1),
+                name(row, 2),
+                row.getLong(4),
+                row.getBoolean(5),
+                new TreeSet<>(ids(row, 6)),
+                columns.getOrDefault(row.getLong(1), List.of())));
+  }
+
   private Map<Long, List<Attribute>> columns(String tableIds) throws SQLException {
     return grouped(
         """
         SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attgenerated <> '',
-          attcollation
+          attcollation, attndims
         FROM pg_attribute
         WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
         """,
@@ -173,7 +216,8 @@ public final class CatalogReader {
                 row.getInt(5),
                 row.getBoolean(6),
                 row.getBoolean(7),
-                row.getLong(8)),
+                row.getLong(8),
+                row.getInt(9)),
         tableIds);
   }
 
@@ -201,13 +245,15 @@ public final class CatalogReader {
         """
         WITH RECURSIVE used (oid) AS (
           SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0
-          UNION
-          SELECT unnest(ARRAY[typbasetype, typelem]) FROM used JOIN pg_type USING (oid))
+          UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype])
+          FROM used JOIN pg_type USING (oid) LEFT JOIN pg_range ON rngtypid = oid)
         SELECT t.oid, nspname, typname, typtype, typbasetype,
-          CASE WHEN typlen = -1 THEN typelem END,
+          CASE WHEN typlen = -1 THEN coalesce(rngsubtype, typelem) END,
           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-          ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid)::text
+          ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid)::text,
+          typlen, typtypmod, (SELECT prosrc FROM pg_proc WHERE oid = typoutput), typsend <> 0
         FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
+        LEFT JOIN pg_range ON rngtypid = t.oid
         """,
         row ->
             new DataType(
@@ -217,27 +263,11 @@ public final class CatalogReader {
                 row.getLong(5),
                 row.getLong(6),
                 List.of((String[]) row.getArray(7).getArray()),
-                row.getString(8)),
-        tableIds);
-  }
-
-  /** The locale's column has changed its name between versions, hence the JSON. */
-  private Map<Long, Collation> collations(String tableIds) throws SQLException {
-    return byId(
-        """
-        SELECT 100::oid, datlocprovider, coalesce(
-          to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datcollate), true
-        FROM pg_database d WHERE datname = current_database()
-        UNION ALL
-        SELECT oid, collprovider, coalesce(
-          to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale', collcollate, ''),
-          collisdeterministic
-        FROM pg_collation c WHERE oid <> 100 AND oid IN (
-          SELECT attcollation FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]))
-        """,
-        row ->
-            new Collation(
-                row.getLong(1), row.getString(2).charAt(0), row.getString(3), row.getBoolean(4)),
+                row.getString(8),
+                row.getInt(9),
+                row.getInt(10),
+                row.getString(11),
+                row.getBoolean(12)),
         tableIds);
   }
 
@@ -245,7 +275,7 @@ public final class CatalogReader {
   private Map<Long, Role> roles() throws SQLException {
     return byId(
         """
-        SELECT oid, rolname, rolsuper, rolcanlogin, ARRAY(
+        SELECT oid, rolname, rolsuper, rolcanlogin, rolbypassrls, ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
             AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit) ORDER BY 1)
         FROM pg_roles r
@@ -256,15 +286,34 @@ public final class CatalogReader {
                 row.getString(2),
                 row.getBoolean(3),
                 row.getBoolean(4),
-                ids(row, 5)));
+                row.getBoolean(5),
+                ids(row, 6)));
   }
 
+  /** A conversion of an enum through text is what PostgreSQL does anyway. */
+  private boolean hasUserCasts() throws SQLException {
+    return link.one(
+        """
+        SELECT EXISTS (
+          SELECT FROM pg_cast c
+          JOIN pg_type s ON s.oid = castsource AND (s.oid < 16384 OR s.typtype = 'e')
+          JOIN pg_type t ON t.oid = casttarget AND (t.oid < 16384 OR t.typtype = 'e')
+          WHERE c.oid >= 16384 AND NOT (castmethod = 'i' AND 'e' IN (s.typtype, t.typtype)))
+        """,
+        row -> row.getBoolean(1));
+  }
+
+  /** Extensions have many of the built-in names, for types of their own. Those do not count. */
   private List<Name> routines() throws SQLException {
     return link.list(
         """
+        WITH foreign_type AS (
+          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e'))
         SELECT nspname, name FROM pg_namespace n JOIN (
           SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
+            AND coalesce(proargtypes[0], 0) NOT IN (TABLE foreign_type)
           UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
+            AND oprleft NOT IN (TABLE foreign_type) AND oprright NOT IN (TABLE foreign_type)
         ) routine (schema, name) ON n.oid = schema
         WHERE nspname NOT LIKE 'pg\\_t%' ORDER BY 1, 2
         """,

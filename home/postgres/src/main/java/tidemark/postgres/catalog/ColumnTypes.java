@@ -1,10 +1,19 @@
 package tidemark.postgres.catalog;
 
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
+import tidemark.core.Opaque;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
+import tidemark.core.opaque.OpaqueText;
+import tidemark.core.opaque.ServerType;
+import tidemark.core.opaque.ServerType.Form;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.ServerCatalog.DataType;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.DeclaredType;
 
@@ -28,17 +37,133 @@ public final class ColumnTypes {
 
   /** Null if a table with such a column cannot be mirrored. */
   static @Nullable Carried of(ServerCatalog server, Attribute attribute) {
-    SqlType type = SqlType.ofOid((int) attribute.type());
-    if (type == null || type.isArray()) {
+    DataType base = base(server, attribute.type());
+    if (!isSafeToStream(server, base)) {
       return null;
     }
-    DeclaredType declared =
-        new DeclaredType(type, TypeModifier.fromTypmod(type, attribute.typmod()));
+    int typmod = typmod(server, attribute);
+    ServerType own = describe(server, base);
+    SqlType type = computedType(server, attribute, own);
+    DeclaredType declared = new DeclaredType(type, TypeModifier.fromTypmod(type, typmod));
     // From version 18 a column may be marked NOT NULL before its rows have been checked.
     boolean notNull = attribute.notNull() && server.database().serverVersion() < 18_0000;
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
-        (bytes, offset, length) -> BinaryFormat.parse(type, bytes, offset, length),
-        true);
+        decoder(type, own),
+        type != SqlType.OPAQUE
+            && !type.isArray()
+            && !type.catalogName().startsWith("json")
+            && type.oid() != 1186);
+  }
+
+  static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {
+    DataType base = base(server, attribute.type());
+    return new ColumnSource(
+        relation,
+        attribute.number(),
+        describe(server, base),
+        attribute.collation(),
+        base.oid() != attribute.type());
+  }
+
+  static ServerType describe(ServerCatalog server, DataType type) {
+    ServerType element =
+        type.element() == 0 ? null : describe(server, base(server, type.element()));
+    Form form = form(type);
+    if (element != null && (form == Form.NONE || element.form() == Form.NONE)) {
+      form = Form.NONE;
+      element = null;
+    }
+    return new ServerType(
+        (int) type.oid(), type.name().name(), type.length(), form, type.labels(), element);
+  }
+
+  /** Goes by the code that prints the type, which also tells the types of extensions. */
+  private static Form form(DataType type) {
+    if (!type.hasBinaryForm()) {
+      return Form.NONE;
+    }
+    if (type.output().equals("array_out")) {
+      return Form.ARRAY;
+    }
+    if (SqlType.ofOid((int) type.oid()) != null) {
+      return Form.COMPUTED;
+    }
+    return switch (type.output()) {
+      case "enum_out" -> Form.ENUM;
+      case "textout", "json_out" -> Form.TEXT;
+      case "jsonb_out", "ltree_out" -> Form.VERSIONED_TEXT;
+      case "oidout" -> Form.OID;
+      case "inet_out", "cidr_out" -> Form.INET;
+      case "macaddr_out", "macaddr8_out" -> Form.MACADDR;
+      case "bit_out", "varbit_out" -> Form.BITS;
+      case "timetz_out" -> Form.TIMETZ;
+      case "point_out" -> Form.POINT;
+      case "tsvectorout" -> Form.TSVECTOR;
+      case "hstore_out" -> Form.HSTORE;
+      case "range_out" -> type.name().schema().equals("pg_catalog") ? Form.RANGE : Form.NONE;
+      default -> Form.NONE;
+    };
+  }
+
+  private static SqlType computedType(ServerCatalog server, Attribute attribute, ServerType own) {
+    // PostgreSQL has no operators for a domain over an enum.
+    if (own.form() == Form.ENUM && own.oid() == (int) attribute.type()) {
+      return SqlType.ENUM;
+    }
+    SqlType type = SqlType.ofOid(own.oid());
+    boolean isComputed =
+        type != null
+            && type != SqlType.NAME
+            && type != SqlType.NAME_ARRAY
+            && (type != SqlType.BPCHAR || typmod(server, attribute) >= 0)
+            && attribute.dimensions() <= 1
+            && (attribute.collation() == 0
+                || server.collations().containsKey(attribute.collation()));
+    return isComputed ? Objects.requireNonNull(type) : SqlType.OPAQUE;
+  }
+
+  private static Decoder decoder(SqlType type, ServerType own) {
+    if (own.form() == Form.NONE) {
+      return Decoder.NOTHING;
+    }
+    if (type != SqlType.OPAQUE) {
+      return (bytes, offset, length) -> BinaryFormat.parse(type, bytes, offset, length);
+    }
+    return (bytes, offset, length) -> {
+      byte[] value = Arrays.copyOfRange(bytes, offset, offset + length);
+      if (own.printedAs() == SqlType.NUMERIC) {
+        // A NaN must fail now, and not halfway through a result.
+        OpaqueText.format(own, value, ZoneOffset.UTC);
+      }
+      return new Opaque(value);
+    };
+  }
+
+  /** PostgreSQL would end the stream at a value with a part that has no binary form. */
+  private static boolean isSafeToStream(ServerCatalog server, DataType type) {
+    if (type.element() == 0) {
+      return type.kind() != 'c'
+          && type.kind() != 'p'
+          && (type.kind() != 'm' || type.oid() < 16_384);
+    }
+    DataType element = base(server, type.element());
+    return element.hasBinaryForm() && isSafeToStream(server, element);
+  }
+
+  private static DataType base(ServerCatalog server, long oid) {
+    DataType type = Objects.requireNonNull(server.types().get(oid));
+    return type.base() == 0 ? type : base(server, type.base());
+  }
+
+  /** That of the innermost domain, if the column has one. */
+  private static int typmod(ServerCatalog server, Attribute attribute) {
+    int typmod = attribute.typmod();
+    for (DataType type = Objects.requireNonNull(server.types().get(attribute.type()));
+        type.base() != 0;
+        type = Objects.requireNonNull(server.types().get(type.base()))) {
+      typmod = type.typmod();
+    }
+    return typmod;
   }
 }

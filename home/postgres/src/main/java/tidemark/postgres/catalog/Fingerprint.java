@@ -14,16 +14,17 @@ import tidemark.postgres.connect.Link;
  * them, since the stream obeys that before others can see it. Roles are hashed by value, as their
  * rows are for superusers only.
  *
- * @param tables the ids of those whose columns and indexes count, as an array's text
- * @param types likewise
+ * @param relations the ids of those whose columns and indexes count, as an array's text
  */
-public record Fingerprint(String tables, String types, String hash) {
+public record Fingerprint(String relations, String hash) {
   private static final String HASH =
       Stream.of(
               "xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
               "xmin FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0",
               "xmin FROM pg_index WHERE indrelid = ANY (?::text::oid[])",
-              "xmin FROM pg_type WHERE oid = ANY (?::text::oid[])",
+              "xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0",
+              "xmin FROM pg_rewrite WHERE oid >= 16384",
+              "xmin FROM pg_policy",
               "xmin FROM pg_inherits",
               "xmin FROM pg_enum",
               "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",
@@ -35,7 +36,7 @@ public record Fingerprint(String tables, String types, String hash) {
               "ARRAY[xmin, xmax] FROM pg_publication",
               "ARRAY[xmin, xmax] FROM pg_publication_rel",
               "xmin FROM pg_publication_namespace",
-              "(oid, rolname, rolsuper, rolinherit, rolcanlogin)::text FROM pg_roles")
+              "(oid, rolname, rolsuper, rolinherit, rolcanlogin, rolbypassrls)::text FROM pg_roles")
           .map(rows -> "hash_array_extended(ARRAY(SELECT " + rows + "), 0)")
           .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
 
@@ -44,8 +45,8 @@ public record Fingerprint(String tables, String types, String hash) {
   /** What one statement saw. */
   public record Sighting(Snapshot snapshot, String hash) {}
 
-  static Fingerprint read(Link link, String tables, String types) throws SQLException {
-    return new Fingerprint(tables, types, new Fingerprint(tables, types, "").look(link).hash);
+  static Fingerprint read(Link link, String relations) throws SQLException {
+    return new Fingerprint(relations, new Fingerprint(relations, "").look(link).hash);
   }
 
   /** The hash as it is now. */
@@ -53,8 +54,7 @@ public record Fingerprint(String tables, String types, String hash) {
     return link.one(
         QUERY,
         row -> new Sighting(Snapshot.parse(row.getString(1)), row.getString(2)),
-        tables,
-        tables,
-        types);
+        relations,
+        relations);
   }
 }

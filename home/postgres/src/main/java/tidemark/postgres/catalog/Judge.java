@@ -52,7 +52,7 @@ final class Judge {
       require(table.isIncluded(), "it is excluded");
       require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
       require(!table.inherits(), "it has a parent or a child by inheritance");
-      require(!table.hasRowSecurity(), "it has row-level security");
+
       List<Carried> columns = columns(table);
       IndexKey key = key(table);
       for (int position : key.columns()) {
@@ -62,6 +62,7 @@ final class Judge {
       List<Leaf> leaves = new ArrayList<>();
       List<Object> shape =
           new ArrayList<>(List.of(ColumnTypes.VERSION, table.oid(), key.columns(), layout(table)));
+      shape.add(columns.stream().map(carried -> carried.column().type()).toList());
       addLeaves(table, table, key, leaves, shape);
       return new Followable(
           table, columns, keys(table, key, columns), leaves, shapeIfPublished(leaves, shape));
@@ -154,7 +155,9 @@ final class Judge {
   private Leaf leaf(Relation root, Relation table, IndexKey key) throws Objection {
     String it = table.parent() == 0 ? "it" : "its partition " + table.name();
     require(table.isLogged(), it + " is unlogged");
-    require(!table.hasRowSecurity(), it + " has row-level security");
+    require(
+        own.seesAllRows(table),
+        it + " has row-level security that binds Tidemark's role, which lacks BYPASSRLS");
     require(
         table.columns().stream().noneMatch(Attribute::isGenerated), it + " has a generated column");
     require(

@@ -6,6 +6,7 @@ import java.util.Set;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.ServerCatalog.Schema;
+import tidemark.sql.catalog.Definitions;
 
 /**
  * What one role may do. It is worked out from the catalog's rows, because functions such as {@code
@@ -17,10 +18,12 @@ public final class Rights {
 
   private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
   private final boolean isSuperuser;
+  private final boolean bypassesPolicies;
 
   Rights(ServerCatalog server, long role) {
     Role own = server.roles().get(role);
     isSuperuser = own != null && own.isSuperuser();
+    bypassesPolicies = isSuperuser || (own != null && own.bypassesPolicies());
     hold(server, role);
   }
 
@@ -44,6 +47,17 @@ public final class Rights {
 
   public boolean actsAs(long owner) {
     return isSuperuser || held.contains(owner);
+  }
+
+  /** Whether no policy hides a row of the table. */
+  boolean seesAllRows(Relation table) {
+    return !table.hasRowSecurity()
+        || bypassesPolicies
+        || (actsAs(table.owner()) && !table.forcesRowSecurity());
+  }
+
+  Definitions.Role forSites() {
+    return new Definitions.Role(held, readsAll(), bypassesPolicies);
   }
 
   private boolean readsAll() {

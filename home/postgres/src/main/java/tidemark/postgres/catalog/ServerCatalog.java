@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.collation.Collation;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -12,8 +13,12 @@ import tidemark.postgres.connect.Link;
  *
  * @param relations every relation that users have made and that is not temporary, of any kind
  * @param tables the ordinary and partitioned ones among them
- * @param types those of the included tables' columns, and those that they are made of
- * @param routines the functions and operators that users have made
+ * @param types those of the views' and included tables' columns, and those that they are made of
+ * @param typeNames of every type but arrays and the rows of relations
+ * @param collations the deterministic ones in use, and the default, whose id is 100
+ * @param routines the functions and operators that users have made, and that could be chosen for
+ *     values of the types on which sites compute
+ * @param hasUserCasts between such types
  * @param publication Tidemark's, if it exists
  */
 public record ServerCatalog(
@@ -21,20 +26,23 @@ public record ServerCatalog(
     Map<Long, Schema> schemas,
     List<Name> relations,
     Map<Long, Relation> tables,
+    List<View> views,
     Map<Long, DataType> types,
+    List<Name> typeNames,
     Map<Long, Collation> collations,
     Map<Long, Role> roles,
     List<Name> routines,
     boolean hasUserCasts,
     @Nullable Publication publication,
-    Fingerprint fingerprint) {
+    Fingerprint fingerprint,
+    StoredQueries storedQueries) {
   /** Stands for every role among grantees. */
   public static final long PUBLIC = 0;
 
   /** The name of Tidemark's publication. */
   public static final String PUBLICATION = "tidemark";
 
-  /** Its collation is the one whose id is 100, and {@code self} is Tidemark's own role. */
+  /** {@code self} is Tidemark's own role. */
   public record Database(
       long oid, String name, long owner, String encoding, int serverVersion, long self) {}
 
@@ -74,6 +82,8 @@ public record ServerCatalog(
       boolean inherits,
       boolean isLogged,
       boolean hasRowSecurity,
+      boolean forcesRowSecurity,
+      List<Policy> policies,
       char identity,
       long file,
       long owner,
@@ -81,6 +91,17 @@ public record ServerCatalog(
       List<Partition> partitions,
       List<Attribute> columns,
       List<Btree> indexes) {}
+
+  /** A policy that limits what can be read. */
+  public record Policy(long oid, Set<Long> roles, boolean isPermissive) {}
+
+  public record View(
+      long oid,
+      Name name,
+      long owner,
+      boolean runsAsInvoker,
+      Set<Long> readers,
+      List<Attribute> columns) {}
 
   public record Partition(long oid, boolean isDetaching, String version) {}
 
@@ -92,7 +113,8 @@ public record ServerCatalog(
       int typmod,
       boolean notNull,
       boolean isGenerated,
-      long collation) {}
+      long collation,
+      int dimensions) {}
 
   /**
    * A valid B-tree index.
@@ -113,7 +135,9 @@ public record ServerCatalog(
    *
    * @param kind {@code pg_type.typtype}
    * @param base a domain's, or 0
-   * @param element an array's, or 0
+   * @param element an array's, or what a range is of, or 0
+   * @param typmod a domain's
+   * @param output the name of the C function that prints it
    * @param labels an enum's, in order
    */
   public record DataType(
@@ -123,14 +147,20 @@ public record ServerCatalog(
       long base,
       long element,
       List<String> labels,
-      String labelsVersion) {}
-
-  /** Its provider is {@code pg_collation.collprovider}, but never the default. */
-  public record Collation(long oid, char provider, String locale, boolean isDeterministic) {}
+      String labelsVersion,
+      int length,
+      int typmod,
+      String output,
+      boolean hasBinaryForm) {}
 
   /** It has the rights of the roles that it {@code inherits}, and so on upward. */
   public record Role(
-      long oid, String name, boolean isSuperuser, boolean canLogIn, List<Long> inherits) {}
+      long oid,
+      String name,
+      boolean isSuperuser,
+      boolean canLogIn,
+      boolean bypassesPolicies,
+      List<Long> inherits) {}
 
   /**
    * A publication.
@@ -144,6 +174,24 @@ public record ServerCatalog(
 
   /** A table's entry is sound if it has no filters, and nobody is removing it. */
   public record Published(boolean isSound, String version) {}
+
+  ServerCatalog with(StoredQueries texts) {
+    return new ServerCatalog(
+        database,
+        schemas,
+        relations,
+        tables,
+        views,
+        types,
+        typeNames,
+        collations,
+        roles,
+        routines,
+        hasUserCasts,
+        publication,
+        fingerprint,
+        texts);
+  }
 
   public Rights rights(long role) {
     return new Rights(this, role);

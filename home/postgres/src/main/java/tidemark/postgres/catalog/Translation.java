@@ -20,9 +20,19 @@ public final class Translation {
   public static Catalog catalog(
       ServerCatalog server, List<Stored> served, long walOffset, int nextId) {
     return Catalog.mirroring(
-        new Origin(server.database().name(), walOffset),
+        new Origin(server.database().name(), walOffset, DefinitionsBuilder.build(server, served)),
         nextId,
         served.stream().map(Translation::table).toList());
+  }
+
+  /** A name that no other table has. */
+  static String name(Name name) {
+    if (name.schema().contains(".")
+        || name.name().contains(".")
+        || name.toString().contains("\"")) {
+      return name.quoted();
+    }
+    return name.schema().equals("public") ? name.name() : name.toString();
   }
 
   /** Only the first index is unique, so a constraint that is dropped cannot mislead a plan. */
@@ -35,9 +45,9 @@ public final class Translation {
           new Index(
               stored.indexIds.get(indexes.size()), key.name(), key.columns(), isFirst, isFirst));
     }
-    Name name = source.table().name();
+
     return new Table(
-        name.schema().equals("public") ? name.name() : name.toString(),
+        name(source.table().name()),
         source.columns().stream().map(Carried::column).toList(),
         List.copyOf(indexes),
         List.of());

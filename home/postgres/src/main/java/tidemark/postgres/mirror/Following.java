@@ -19,6 +19,7 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
@@ -236,7 +237,7 @@ final class Following implements Upstream.Follower {
   private void forgetAll() throws InterruptedException {
     tables = null;
     long walOffset = Place.decode(intake.position()).walOffset();
-    Origin origin = new Origin(settings.url().database(), walOffset);
+    Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
     intake.seal(
         new Seal(

@@ -69,7 +69,9 @@ class SchemaChangesTest extends MirrorTest {
   @Test
   void publishingBetweenTwoInsertsLosesNeither() throws Exception {
     makeSmallTable();
-    app.run("CREATE PUBLICATION tidemark", "ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    app.run(
+        "CREATE PUBLICATION tidemark",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
     startHome();
     awaitPassedThrough("t", "row-level security");
     home.stop("db-1");

@@ -1,14 +1,19 @@
 package tidemark.frontend.wire;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
 import tidemark.core.ByteReader;
+import tidemark.core.Opaque;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
+import tidemark.core.opaque.OpaqueText;
+import tidemark.core.opaque.ServerType;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 
@@ -39,8 +44,14 @@ public final class RowFormat {
         SqlType type = columns.get(i).type();
         types[i] = type;
         binary[i] = formats.isBinary(i);
-        out.string(columns.get(i).name()).int32(0).int16(0);
-        out.int32(type.oid()).int16(type.length());
+        ColumnSource source = columns.get(i).source();
+        out.string(columns.get(i).name());
+        if (source == null) {
+          out.int32(0).int16(0).int32(type.oid()).int16(type.length());
+        } else {
+          out.int32((int) source.table()).int16(source.number());
+          out.int32(source.type().oid()).int16(source.type().length());
+        }
         out.int32(columns.get(i).typmod()).int16(binary[i] ? 1 : 0);
       }
       out.end();
@@ -84,6 +95,9 @@ public final class RowFormat {
         int start = out.size();
         if (binary[i]) {
           BinaryFormat.writeStored(out.body(), types[i], row, position);
+        } else if (types[i] == SqlType.OPAQUE) {
+          writeOpaque(
+              out, columns.get(i), (Opaque) Objects.requireNonNull(Rows.valueAt(row, position)));
         } else {
           TextFormat.writeStored(out.body(), types[i], row, position, zone);
         }
@@ -91,6 +105,11 @@ public final class RowFormat {
       }
     }
     out.end();
+  }
+
+  private void writeOpaque(Output out, ResultColumn column, Opaque value) {
+    ServerType type = Objects.requireNonNull(column.source()).type();
+    out.raw(OpaqueText.format(type, value.bytes(), zone).getBytes(StandardCharsets.UTF_8));
   }
 
   @SuppressWarnings("ReferenceEquality") // Nearly always the same objects.

@@ -1,0 +1,27 @@
+package tidemark.sql;
+
+import java.util.List;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+
+/**
+ * As much of a session as a statement's meaning depends on, in front of PostgreSQL. Sessions whose
+ * names resolve alike have the same one, and so share plans and results.
+ *
+ * @param schemas those of the search path in which the statement's names were found
+ * @param role empty unless the rows depend on who asks
+ */
+public record Viewpoint(List<String> schemas, String role) {
+  public static final Viewpoint PUBLIC = new Viewpoint(List.of("public"), "");
+
+  void writeTo(ByteWriter out) {
+    out.bool(equals(PUBLIC));
+    if (!equals(PUBLIC)) {
+      out.list(schemas, (schema, to) -> to.string(schema)).string(role);
+    }
+  }
+
+  static Viewpoint readFrom(ByteReader in) {
+    return in.bool() ? PUBLIC : new Viewpoint(in.list(ByteReader::string), in.string());
+  }
+}

@@ -1,0 +1,94 @@
+package tidemark.sql.catalog;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.collation.Collation;
+import tidemark.core.opaque.ServerType;
+import tidemark.sql.ColumnSource;
+
+/**
+ * What decides the meaning of a statement in a PostgreSQL database, and who may run it. It travels
+ * in the catalog, so it is as fresh as a write.
+ *
+ * @param collations those that columns have and that are deterministic, and the default
+ * @param hasOwnCasts whether users have made casts between types on which sites compute
+ */
+public record Definitions(
+    int serverVersion,
+    Map<String, Role> roles,
+    Map<String, Schema> schemas,
+    Map<Long, Collation> collations,
+    boolean hasOwnCasts) {
+  public static final Definitions NONE = new Definitions(0, Map.of(), Map.of(), Map.of(), false);
+  public static final long DEFAULT_COLLATION = 100;
+
+  /**
+   * A role.
+   *
+   * @param holds the ids of the roles whose rights it has, with its own and 0 for everyone
+   * @param readsAll whether it needs no grant to read a table or use a schema
+   */
+  public record Role(Set<Long> holds, boolean readsAll, boolean bypassesPolicies) {
+    public boolean isAmong(Set<Long> ids) {
+      return !Collections.disjoint(holds, ids);
+    }
+
+    public boolean isGranted(Set<Long> grantees) {
+      return readsAll || isAmong(grantees);
+    }
+  }
+
+  /**
+   * A schema.
+   *
+   * @param routines its functions and operators that could be chosen over built-in ones
+   * @param types the names of its types, other than arrays and the rows of relations
+   * @param enums those of them that sites compute on
+   */
+  public record Schema(
+      Set<Long> users,
+      Map<String, Entry> relations,
+      Set<String> routines,
+      Set<String> types,
+      Map<String, ServerType> enums) {}
+
+  /** What the name of a relation stands for. */
+  public sealed interface Entry {}
+
+  /** The reason finishes a sentence such as "It is passed through, as ...". */
+  public record PassedThrough(String reason) implements Entry {}
+
+  /**
+   * A table whose rows sites have.
+   *
+   * @param name its name in the catalog
+   * @param hasPrimaryKey whether its first index is one in PostgreSQL too
+   * @param security null if it has no row-level security
+   */
+  public record Mirrored(
+      String name,
+      Set<Long> readers,
+      List<ColumnSource> columns,
+      boolean hasPrimaryKey,
+      @Nullable RowSecurity security)
+      implements Entry {}
+
+  /**
+   * A view.
+   *
+   * @param sql its query, in which all names but the built-in ones have their schemas
+   * @param runsAs the role as which it reads its tables; empty for the one that reads it
+   */
+  public record View(
+      String sql, Set<Long> readers, String runsAs, List<String> names, List<ColumnSource> columns)
+      implements Entry {}
+
+  /** The policies that apply to reading. {@code exempt} has the owner, unless they are forced. */
+  public record RowSecurity(Set<Long> exempt, List<Policy> policies) {}
+
+  /** Its condition is written as a view's query is. */
+  public record Policy(Set<Long> roles, boolean isPermissive, String condition) {}
+}

@@ -1,0 +1,147 @@
+package tidemark.sql.catalog;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.collation.Collation;
+import tidemark.core.opaque.ServerType;
+import tidemark.sql.ColumnSource;
+import tidemark.sql.catalog.Definitions.Entry;
+import tidemark.sql.catalog.Definitions.Mirrored;
+import tidemark.sql.catalog.Definitions.PassedThrough;
+import tidemark.sql.catalog.Definitions.Policy;
+import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Definitions.RowSecurity;
+import tidemark.sql.catalog.Definitions.Schema;
+import tidemark.sql.catalog.Definitions.View;
+
+/** Everything is written in order, since sites drop their results whenever the bytes change. */
+final class DefinitionsCodec {
+  private static final int PASSED_THROUGH = 0;
+  private static final int MIRRORED = 1;
+  private static final int VIEW = 2;
+
+  private DefinitionsCodec() {}
+
+  static void write(Definitions definitions, ByteWriter out) {
+    out.varLong(definitions.serverVersion());
+    writeNamed(definitions.roles(), DefinitionsCodec::writeRole, out);
+    writeNamed(definitions.schemas(), DefinitionsCodec::writeSchema, out);
+    out.list(
+        new TreeMap<>(definitions.collations()).entrySet(),
+        (each, to) -> each.getValue().writeTo(to.varLong(each.getKey())));
+    out.bool(definitions.hasOwnCasts());
+  }
+
+  static Definitions read(ByteReader in) {
+    return new Definitions(
+        in.varInt(),
+        readMap(in, ByteReader::string, from -> new Role(readIds(from), from.bool(), from.bool())),
+        readMap(in, ByteReader::string, DefinitionsCodec::readSchema),
+        readMap(in, ByteReader::varLong, Collation::readFrom),
+        in.bool());
+  }
+
+  private static void writeRole(Role role, ByteWriter out) {
+    writeIds(role.holds(), out).bool(role.readsAll()).bool(role.bypassesPolicies());
+  }
+
+  private static void writeSchema(Schema schema, ByteWriter out) {
+    writeIds(schema.users(), out);
+    writeNamed(schema.relations(), DefinitionsCodec::writeEntry, out);
+    writeNames(new TreeSet<>(schema.routines()), out);
+    writeNames(new TreeSet<>(schema.types()), out);
+    writeNamed(schema.enums(), ServerType::writeTo, out);
+  }
+
+  private static Schema readSchema(ByteReader in) {
+    return new Schema(
+        readIds(in),
+        readMap(in, ByteReader::string, DefinitionsCodec::readEntry),
+        Set.copyOf(in.list(ByteReader::string)),
+        Set.copyOf(in.list(ByteReader::string)),
+        readMap(in, ByteReader::string, ServerType::readFrom));
+  }
+
+  private static void writeEntry(Entry entry, ByteWriter out) {
+    switch (entry) {
+      case PassedThrough(String reason) -> out.int8(PASSED_THROUGH).string(reason);
+      case Mirrored table -> {
+        writeIds(table.readers(), out.int8(MIRRORED).string(table.name()));
+        out.list(table.columns(), ColumnSource::writeTo).bool(table.hasPrimaryKey());
+        RowSecurity security = table.security();
+        out.bool(security != null);
+        if (security != null) {
+          writeIds(security.exempt(), out).list(security.policies(), DefinitionsCodec::writePolicy);
+        }
+      }
+      case View view -> {
+        writeIds(view.readers(), out.int8(VIEW).string(view.sql())).string(view.runsAs());
+        writeNames(view.names(), out).list(view.columns(), ColumnSource::writeTo);
+      }
+    }
+  }
+
+  private static Entry readEntry(ByteReader in) {
+    return switch (in.int8()) {
+      case PASSED_THROUGH -> new PassedThrough(in.string());
+      case MIRRORED ->
+          new Mirrored(
+              in.string(),
+              readIds(in),
+              in.list(ColumnSource::readFrom),
+              in.bool(),
+              in.bool()
+                  ? new RowSecurity(readIds(in), in.list(DefinitionsCodec::readPolicy))
+                  : null);
+      case VIEW ->
+          new View(
+              in.string(),
+              readIds(in),
+              in.string(),
+              in.list(ByteReader::string),
+              in.list(ColumnSource::readFrom));
+      default -> throw ByteReader.malformed();
+    };
+  }
+
+  private static void writePolicy(Policy policy, ByteWriter out) {
+    writeIds(policy.roles(), out).bool(policy.isPermissive()).string(policy.condition());
+  }
+
+  private static Policy readPolicy(ByteReader in) {
+    return new Policy(readIds(in), in.bool(), in.string());
+  }
+
+  private static ByteWriter writeIds(Set<Long> ids, ByteWriter out) {
+    return out.list(new TreeSet<>(ids), (id, to) -> to.varLong(id));
+  }
+
+  private static Set<Long> readIds(ByteReader in) {
+    return Set.copyOf(in.list(ByteReader::varLong));
+  }
+
+  private static ByteWriter writeNames(Collection<String> names, ByteWriter out) {
+    return out.list(names, (name, to) -> to.string(name));
+  }
+
+  private static <T> void writeNamed(
+      Map<String, T> named, BiConsumer<T, ByteWriter> write, ByteWriter out) {
+    out.list(
+        new TreeMap<>(named).entrySet(),
+        (each, to) -> write.accept(each.getValue(), to.string(each.getKey())));
+  }
+
+  private static <K, V> Map<K, V> readMap(
+      ByteReader in, Function<ByteReader, K> key, Function<ByteReader, V> value) {
+    return in.list(from -> Map.entry(key.apply(from), value.apply(from))).stream()
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+}

@@ -1,0 +1,155 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tidemark.core.SqlType;
+import tidemark.sql.Shape;
+import tidemark.sql.Viewpoint;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Definitions.Schema;
+import tidemark.sql.catalog.Origin;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * Decides whether a plan gives what PostgreSQL would give a viewer. Planning itself refuses what
+ * depends on the catalog alone: see {@link Lookup}, {@link Collating} and {@link Vetting}. This
+ * adds the search path, what it may put in the place of built-in functions, and the settings.
+ */
+final class Proof {
+  private static final String BUILT_IN = "pg_catalog";
+
+  /** These change how any statement is read or answered. */
+  private static final Map<String, String> REQUIRED =
+      Map.of(
+          "client_encoding", "UTF8",
+          "standard_conforming_strings", "on",
+          "transform_null_equals", "off",
+          "array_nulls", "on",
+          "backslash_quote", "safe_encoding",
+          "quote_all_identifiers", "off",
+          "restrict_nonsystem_relation_kind", "");
+
+  /** Keywords stand for these, so a statement may use one without writing it. */
+  private static final Set<String> IMPLIED_OPERATORS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*");
+
+  private final Catalog catalog;
+  private final Definitions definitions;
+  private final Viewer viewer;
+
+  Proof(Catalog catalog, Viewer viewer) {
+    Origin origin = catalog.origin();
+    if (origin == null) {
+      throw Refusal.because("the site has no catalog yet");
+    }
+    this.catalog = catalog;
+    this.definitions = origin.definitions();
+    this.viewer = viewer;
+  }
+
+  Served serve(Shape shape, Function<Shape, Plan> plans) {
+    REQUIRED.forEach(this::require);
+    if (shape.sql().contains(Lookup.UNGUARDED)) {
+      throw Refusal.because("it has a zero byte");
+    }
+    List<String> path = path();
+    requireBuiltInRoutines(shape.sql(), path);
+    Shape asked = shape.seenFrom(new Viewpoint(path, viewer.role()));
+    Compilation compilation = new Compilation(catalog, asked);
+    if (!(Plans.compile(asked, compilation) instanceof Query query) || query.locksRows()) {
+      throw Refusal.because("it writes or locks rows");
+    }
+    if (compilation.usesSession) {
+      throw Refusal.because("it asks about the session");
+    }
+    compilation.vetting.requireDescribed(query.columns());
+    requireSettings(compilation);
+    Lookup lookup = compilation.lookup;
+    Shape resolved = Signature.sign(shape.seenFrom(lookup.viewpoint()), query);
+    return new Served(
+        resolved,
+        (Query) plans.apply(resolved),
+        lookup.settings(),
+        compilation.vetting.enumParameters(),
+        readsMonthFirst(),
+        definitions.serverVersion() >= 16_0000);
+  }
+
+  /** The schemas that PostgreSQL searches after its own. */
+  private List<String> path() {
+    Role role = definitions.roles().get(viewer.role());
+    if (role == null) {
+      throw Refusal.because("the site does not know the role " + viewer.role() + " yet");
+    }
+    List<String> path = new ArrayList<>();
+    for (String name : viewer.searchPath().stream().distinct().toList()) {
+      Schema schema = definitions.schemas().get(name);
+      if (name.equals(BUILT_IN) ? !path.isEmpty() : name.equals("information_schema")) {
+        throw Refusal.because("its search path has information_schema, or has pg_catalog late");
+      }
+      if (schema != null && !name.equals(BUILT_IN) && role.isGranted(schema.users())) {
+        path.add(name);
+      }
+    }
+    return List.copyOf(path);
+  }
+
+  /** Goes by the statement's words, so that no construct can be overlooked. */
+  private void requireBuiltInRoutines(String sql, List<String> path) {
+    if (definitions.hasOwnCasts()) {
+      throw Refusal.because("the database has casts of its own between built-in types");
+    }
+    Set<String> used = new HashSet<>(IMPLIED_OPERATORS);
+    used.addAll(Lexer.routineNames(sql));
+    for (String name : Stream.concat(Stream.of(BUILT_IN), path.stream()).toList()) {
+      Schema schema = definitions.schemas().get(name);
+      for (String routine : used) {
+        if (schema != null && schema.routines().contains(routine)) {
+          throw Refusal.because("it may use the database's own " + name + "." + routine);
+        }
+      }
+    }
+  }
+
+  private void requireSettings(Compilation compilation) {
+    for (SqlType type : compilation.vetting.types()) {
+      switch (type.catalogName()) {
+        case "date", "timestamp", "timestamptz" -> {
+          require("timezone_abbreviations", "Default");
+          require("datestyle", viewer.setting("datestyle", "ISO").startsWith("ISO"));
+        }
+        case "float4", "float8" ->
+            require(
+                "extra_float_digits", viewer.setting("extra_float_digits", "1").matches("[123]"));
+        case "bytea" -> require("bytea_output", "hex");
+        case "interval" -> require("intervalstyle", "postgres");
+        default -> {}
+      }
+    }
+    require("datestyle", readsMonthFirst() || !compilation.vetting.readsDates());
+    if (compilation.lookup.appliesPolicies()) {
+      require("row_security", "on");
+    }
+  }
+
+  private boolean readsMonthFirst() {
+    return viewer.setting("datestyle", "MDY").endsWith("MDY");
+  }
+
+  private void require(String setting, String value) {
+    require(setting, viewer.setting(setting, value).equalsIgnoreCase(value));
+  }
+
+  private void require(String setting, boolean isFollowed) {
+    if (!isFollowed) {
+      throw Refusal.because("its session has " + setting + " = " + viewer.setting(setting, ""));
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.opaque.ServerType;
+import tidemark.sql.ColumnSource;
+import tidemark.sql.Errors;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.catalog.DeclaredType;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.exec.Aggregate;
+import tidemark.sql.exec.Condition;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.ServerText;
+import tidemark.sql.syntax.Node;
+
+/**
+ * Looks over each expression of a statement on a mirror. It refuses what sites cannot compute as
+ * PostgreSQL does, finds which enum or carried type a value has, and notes what {@link Proof}
+ * needs.
+ */
+final class Vetting {
+  private final Compilation compilation;
+  private final boolean isMirror;
+  private final Set<Expr> vetted = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<SqlType> types = EnumSet.noneOf(SqlType.class);
+  private final Map<Integer, ServerType> enumParameters = new HashMap<>();
+  private boolean hasOwnCollations;
+  private boolean hasDomains;
+  private boolean readsDates;
+
+  Vetting(Compilation compilation) {
+    this.compilation = compilation;
+    isMirror = compilation.catalog.origin() != null;
+  }
+
+  /** The types of all values, and of the elements of arrays and ranges. */
+  Set<SqlType> types() {
+    return types;
+  }
+
+  Map<Integer, ServerType> enumParameters() {
+    return enumParameters;
+  }
+
+  /** Whether any value so far has another collation than the database's. */
+  boolean hasOwnCollations() {
+    return hasOwnCollations;
+  }
+
+  /** Whether it turns text into a date or a time, other than by taking a parameter. */
+  boolean readsDates() {
+    return readsDates;
+  }
+
+  Expr vet(Expr value, Scope scope) {
+    if (!isMirror) {
+      if (value.type().isMirrored()) {
+        throw Errors.unsupported("type " + value.type().sqlName());
+      }
+    } else if (vetted.add(value)) {
+      for (Expr operand : value.operands()) {
+        vet(operand, scope);
+      }
+      note(value, scope);
+      check(value, scope);
+    }
+    return value;
+  }
+
+  /** Refuses an aggregate whose result depends on the order in which PostgreSQL meets the rows. */
+  Expr aggregated(Aggregate.Kind kind, boolean distinct, Expr argument, Scope scope) {
+    if (distinct) {
+      requireEquality(argument, scope);
+    }
+    boolean adds = kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG;
+    if (isMirror && adds && argument.type() == SqlType.DOUBLE) {
+      throw Refusal.because("it adds up doubles, whose sum depends on PostgreSQL's plan");
+    }
+    if (kind != Aggregate.Kind.MIN && kind != Aggregate.Kind.MAX) {
+      return argument;
+    }
+    if (argument.type() == SqlType.BYTEA) {
+      throw Refusal.because("it takes the least or greatest bytea");
+    }
+    return compilation.collating.ordered(argument, scope);
+  }
+
+  /** For a value by which rows are grouped or told apart. */
+  void requireEquality(Expr value, Scope scope) {
+    if (value.type() == SqlType.OPAQUE) {
+      ServerType type = sharedType(List.of(value), scope);
+      if (!type.isEqualAsBytes()) {
+        throw carried(type);
+      }
+    }
+  }
+
+  /** Gives a column of a select list the source that PostgreSQL reports for it. */
+  ResultColumn described(ResultColumn column, Node written, Expr value, Scope scope) {
+    vet(value, scope);
+    Expr cast = value instanceof Scalar.Cast each ? each.operand() : value;
+    if (isMirror && cast instanceof Expr.Slot slot && slot.type() == value.type()) {
+      ResultColumn read = scope.columnOf(slot.index());
+      if (read != null && read.source() != null && leavesAsItIs(written, read)) {
+        return column.from(read.source());
+      }
+    }
+    return value.type() == SqlType.ENUM || value.type() == SqlType.OPAQUE
+        ? column.from(ColumnSource.computed(sharedType(List.of(value), scope)))
+        : column;
+  }
+
+  void requireDescribed(List<ResultColumn> columns) {
+    for (ResultColumn column : columns) {
+      // An array that is made of a domain's values has a type of its own.
+      if (column.source() == null
+          && (column.type().standsForMany() || (hasDomains && column.type().isArray()))) {
+        throw Refusal.because("sites cannot tell the type of its column " + column.name());
+      }
+    }
+  }
+
+  /** The one enum or carried type of some values. Their strings and parameters are given it. */
+  ServerType sharedType(List<Expr> values, Scope scope) {
+    Set<ServerType> found = new HashSet<>();
+    List<Expr> untyped = new ArrayList<>();
+    values.forEach(value -> gather(value, scope, found, untyped));
+    if (found.size() != 1) {
+      throw Refusal.because("sites cannot tell the type of one of its values");
+    }
+    ServerType type = found.iterator().next();
+    untyped.forEach(value -> assign(value, type));
+    return type;
+  }
+
+  void assign(Expr untyped, ServerType type) {
+    if (untyped instanceof Expr.Argument argument) {
+      enumParameters.put(argument.index(), type);
+    } else if (untyped instanceof Expr.Constant(Object value, _) && value != null) {
+      for (Object label : value instanceof List<?> labels ? labels : List.of(value)) {
+        if (label != null) {
+          ServerText.Label.position(type, (String) label);
+        }
+      }
+    }
+  }
+
+  private void gather(Expr value, Scope scope, Set<ServerType> found, List<Expr> untyped) {
+    switch (value) {
+      case ServerText.Label label -> found.add(label.enumType());
+      case ServerText.InLabelOrder ordered -> found.add(ordered.enumType());
+      case Expr.Slot slot -> found.add(typeOf(scope.sourceOf(slot.index())));
+      case Scalar.Subquery subquery ->
+          found.add(typeOf(subquery.selection().columns().getFirst().source()));
+      case Expr.Argument argument when enumParameters.containsKey(argument.index()) ->
+          found.add(enumParameters.get(argument.index()));
+      case Expr.Argument _, Expr.Constant _ -> untyped.add(value);
+      default -> serverTyped(value).forEach(operand -> gather(operand, scope, found, untyped));
+    }
+  }
+
+  private void note(Expr value, Scope scope) {
+    SqlType scalar = value.type().isArray() ? value.type().element() : value.type();
+    types.add(scalar);
+    hasOwnCollations |= scalar == SqlType.NAME;
+    readsDates |=
+        scalar.isTemporal()
+            && (value instanceof Expr.Constant
+                || (value instanceof Scalar.Cast cast && isTextual(cast.operand().type())));
+    ColumnSource source = value instanceof Expr.Slot slot ? scope.sourceOf(slot.index()) : null;
+    if (source != null) {
+      if (source.type().form() == ServerType.Form.NONE) {
+        throw Refusal.because(
+            "it reads a column of type " + source.type().name() + ", which sites do not hold");
+      }
+      types.add(source.type().printedAs());
+      hasDomains |= source.isDomain();
+      hasOwnCollations |=
+          source.collation() != 0 && source.collation() != Definitions.DEFAULT_COLLATION;
+    }
+  }
+
+  private void check(Expr value, Scope scope) {
+    if (value instanceof Scalar.Subquery) {
+      return;
+    }
+    List<Expr> typed = serverTyped(value);
+    if (typed.stream().anyMatch(each -> each.type() == SqlType.OPAQUE) && !onlyPassesOn(value)) {
+      throw carried(sharedType(typed, scope));
+    }
+    if (typed.size() > 1 && (value instanceof Condition || value.type().standsForMany())) {
+      boolean isList = value instanceof Scalar.ArrayOf;
+      if (!isList
+          || !typed.stream()
+              .allMatch(each -> each.operands().isEmpty() && !each.depends(Expr.ON_ROW))) {
+        sharedType(typed, scope);
+      }
+    }
+    if (value instanceof Condition.Compare || value instanceof Condition.Match) {
+      requireOneCollation(value.operands(), scope);
+    }
+    if (value instanceof Condition.Quantified any && any.comparison().isOrdering()) {
+      Expr operand = any.operand();
+      if (!compilation.collating.ordered(operand, scope).equals(operand)
+          || (hasOwnCollations && operand.type().isText())) {
+        throw Refusal.because("it compares text or an enum by order with ANY or ALL");
+      }
+    }
+  }
+
+  /** PostgreSQL fails if two columns disagree. Whatever is computed is left unchecked. */
+  private void requireOneCollation(List<Expr> operands, Scope scope) {
+    List<Expr> columns =
+        operands.stream()
+            .filter(each -> each instanceof Expr.Slot slot && scope.sourceOf(slot.index()) != null)
+            .toList();
+    compilation.collating.collationId(columns, scope);
+  }
+
+  private static boolean onlyPassesOn(Expr value) {
+    return value instanceof Condition.Is
+        || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
+  }
+
+  private static List<Expr> serverTyped(Expr value) {
+    return value.operands().stream().filter(each -> each.type().standsForMany()).toList();
+  }
+
+  private static boolean isTextual(SqlType type) {
+    return type.isArray() ? isTextual(type.element()) : type.isText() || type.isParameterText();
+  }
+
+  /** A cast to the very type and modifier of a column is no operation to PostgreSQL. */
+  private static boolean leavesAsItIs(Node written, ResultColumn column) {
+    return switch (written) {
+      case Node.Star _, Node.ColumnName _ -> true;
+      case Node.Cast(Node operand, DeclaredType type) ->
+          type.equals(new DeclaredType(column.type(), column.modifier()))
+              && !Objects.requireNonNull(column.source()).isDomain()
+              && leavesAsItIs(operand, column);
+      case Node.NamedCast cast ->
+          !Objects.requireNonNull(column.source()).isDomain()
+              && column.typmod() < 0
+              && leavesAsItIs(cast.operand(), column);
+      default -> false;
+    };
+  }
+
+  private static ServerType typeOf(@Nullable ColumnSource source) {
+    if (source == null) {
+      throw Refusal.because("sites cannot tell the type of one of its values");
+    }
+    return source.type();
+  }
+
+  private static SqlException carried(ServerType type) {
+    return Refusal.because("it computes on type " + type.name() + ", which sites only carry");
+  }
+}

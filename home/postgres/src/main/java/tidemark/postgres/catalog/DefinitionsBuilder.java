@@ -1,0 +1,118 @@
+package tidemark.postgres.catalog;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.ServerCatalog.Btree;
+import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.catalog.Translation.Stored;
+import tidemark.sql.ColumnSource;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Definitions.Entry;
+import tidemark.sql.catalog.Definitions.PassedThrough;
+
+/** Takes from PostgreSQL's catalog what sites need to resolve names and check rights. */
+final class DefinitionsBuilder {
+  private final ServerCatalog server;
+  private final Map<Name, Entry> entries = new HashMap<>();
+
+  private DefinitionsBuilder(ServerCatalog server) {
+    this.server = server;
+  }
+
+  static Definitions build(ServerCatalog server, List<Stored> served) {
+    DefinitionsBuilder builder = new DefinitionsBuilder(server);
+    builder.addRelations(served);
+    return new Definitions(
+        server.database().serverVersion(),
+        server.roles().values().stream()
+            .collect(
+                Collectors.toMap(
+                    ServerCatalog.Role::name, role -> server.rights(role.oid()).forSites())),
+        server.schemas().values().stream()
+            .collect(Collectors.toMap(ServerCatalog.Schema::name, builder::schema)),
+        server.collations(),
+        server.hasUserCasts());
+  }
+
+  private void addRelations(List<Stored> served) {
+    Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
+    server.relations().forEach(name -> entries.put(name, other));
+    for (Verdict verdict : Verdict.on(server)) {
+      entries.put(
+          verdict.table().name(),
+          new PassedThrough(
+              verdict instanceof Verdict.PassedThrough refused
+                  ? refused.reason()
+                  : "it has not been copied yet"));
+    }
+    server.views().forEach(view -> entries.put(view.name(), view(view)));
+    for (Stored stored : served) {
+      Relation table = server.tables().get(stored.source().table().oid());
+      if (table != null && table.name().equals(stored.source().table().name())) {
+        entries.put(table.name(), table(table, stored.source().keyColumns()));
+      }
+    }
+  }
+
+  private Entry table(Relation table, List<Integer> key) {
+    List<Definitions.Policy> policies = new ArrayList<>();
+    for (ServerCatalog.Policy policy : table.policies()) {
+      String condition = server.storedQueries().policies().get(policy.oid());
+      if (condition == null) {
+        return new PassedThrough("its policies could not be read while a table was locked");
+      }
+      policies.add(new Definitions.Policy(policy.roles(), policy.isPermissive(), condition));
+    }
+    Set<Long> exempt = table.forcesRowSecurity() ? Set.of() : Set.of(table.owner());
+    List<Integer> numbers = key.stream().map(at -> table.columns().get(at).number()).toList();
+    return new Definitions.Mirrored(
+        Translation.name(table.name()),
+        table.readers(),
+        sources(table.oid(), table.columns()),
+        table.indexes().stream()
+            .filter(Btree::isPrimary)
+            .anyMatch(index -> numbers.containsAll(index.columns())),
+        table.hasRowSecurity() ? new Definitions.RowSecurity(exempt, policies) : null);
+  }
+
+  private Entry view(ServerCatalog.View view) {
+    String sql = server.storedQueries().views().get(view.oid());
+    ServerCatalog.Role owner = server.roles().get(view.owner());
+    if (sql == null || owner == null) {
+      return new PassedThrough("its query could not be read while a table was locked");
+    }
+    return new Definitions.View(
+        sql.strip().replaceFirst(";$", ""),
+        view.readers(),
+        view.runsAsInvoker() ? "" : owner.name(),
+        view.columns().stream().map(Attribute::name).toList(),
+        sources(view.oid(), view.columns()));
+  }
+
+  private List<ColumnSource> sources(long relation, List<Attribute> columns) {
+    return columns.stream().map(column -> ColumnTypes.source(server, relation, column)).toList();
+  }
+
+  private Definitions.Schema schema(ServerCatalog.Schema schema) {
+    Predicate<Name> isHere = name -> name.schema().equals(schema.name());
+    return new Definitions.Schema(
+        schema.users(),
+        entries.entrySet().stream()
+            .filter(entry -> isHere.test(entry.getKey()))
+            .collect(Collectors.toMap(entry -> entry.getKey().name(), Map.Entry::getValue)),
+        server.routines().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
+        server.typeNames().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
+        server.types().values().stream()
+            .filter(type -> type.kind() == 'e' && isHere.test(type.name()))
+            .collect(
+                Collectors.toMap(
+                    type -> type.name().name(), type -> ColumnTypes.describe(server, type))));
+  }
+}
