@@ -1,12 +1,15 @@
 package tidemark.sql.plan;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.BinaryFormat;
+import tidemark.core.ByteWriter;
+import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.core.opaque.ServerType;
@@ -27,6 +30,11 @@ public final class Served {
   private final List<Integer> parameterOids;
   private final boolean readsMonthFirst;
   private final boolean readsOtherBases;
+
+  /** For a query that calls only the session's own functions, in which no catalog has a say. */
+  public static Served ofSession(Shape shape, Query plan) {
+    return new Served(shape, plan, List.of(), Map.of(), true, true);
+  }
 
   Served(
       Shape shape,
@@ -68,44 +76,56 @@ public final class Served {
     return parameterOids;
   }
 
-  /** The settings whose values in the session follow the client's arguments, as text. */
-  public List<String> settings() {
-    return settings;
+  /** Whether a call needs {@link #withSettings}. */
+  public boolean readsSettings() {
+    return !settings.isEmpty();
   }
 
-  /** Reads a client's value for a parameter. */
-  public Object parse(
-      int index, byte[] bytes, int offset, int length, boolean binary, ZoneId zone) {
-    SqlType type = plan.parameterTypes().get(index);
-    return binary && type != SqlType.ENUM
-        ? BinaryFormat.parse(type, bytes, offset, length)
-        : parse(index, TextFormat.utf8(bytes, offset, length), zone);
-  }
-
-  /** Reads a client's text for a parameter, or a string that was lifted out of the statement. */
-  public Object parse(int index, String text, ZoneId zone) {
-    SqlType type = plan.parameterTypes().get(index);
+  /** Throws if PostgreSQL might refuse a parameter's value, or read it otherwise than sites do. */
+  public void check(int index, byte[] bytes, int offset, int length, boolean isBinary) {
     ServerType enumType = enums[index];
     if (enumType != null) {
-      ServerText.Label.position(enumType, text);
+      ServerText.Label.position(enumType, TextFormat.utf8(bytes, offset, length));
     }
+    if (isBinary || (readsMonthFirst && readsOtherBases)) {
+      return;
+    }
+    SqlType type = plan.parameterTypes().get(index);
     SqlType scalar = type.isArray() ? type.element() : type;
-    if (!readsMonthFirst && scalar.isTemporal() && !ISO_DATE_FIRST.matcher(text).matches()) {
-      throw Refusal.because(
-          "it has a date that does not start with its year, and DateStyle is not MDY");
+    if (!readsMonthFirst
+        && scalar.isTemporal()
+        && !ISO_DATE_FIRST.matcher(TextFormat.utf8(bytes, offset, length)).matches()) {
+      throw Refusal.because("it has a date that starts with no year, and DateStyle is not MDY");
     }
-    if (!readsOtherBases && scalar.isNumber() && hasOtherBase(text)) {
-      throw Refusal.because("it has a number in a form that PostgreSQL reads only from version 16");
-    }
-    return TextFormat.parse(type, text, zone);
-  }
-
-  private static boolean hasOtherBase(String number) {
-    for (int i = 0; i < number.length(); i++) {
-      if (number.charAt(i) > '9' && "_xXoObB".indexOf(number.charAt(i)) >= 0) {
-        return true;
+    for (int i = offset; !readsOtherBases && scalar.isNumber() && i < offset + length; i++) {
+      if (bytes[i] > '9' && "_xXoObB".indexOf(bytes[i]) >= 0) {
+        throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
       }
     }
-    return false;
+  }
+
+  /** The literals that were lifted out of the query, checked and encoded. */
+  public byte[] arguments(Parsed parsed, ZoneId zone) {
+    for (int i = 0; i < parsed.literals().size(); i++) {
+      if (parsed.literals().get(i) instanceof String text
+          && !plan.parameterTypes().get(i).isText()) {
+        byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+        check(i, utf8, 0, utf8.length, false);
+      }
+    }
+    return parsed.arguments(plan, zone);
+  }
+
+  /** Adds the values of the settings that its views and policies read. */
+  public byte[] withSettings(byte[] arguments, Function<String, @Nullable String> session) {
+    ByteWriter all = new ByteWriter().raw(arguments);
+    for (String name : settings) {
+      String value = session.apply(name);
+      if (value == null) {
+        throw Refusal.because("it reads the setting " + name + ", which its session has not set");
+      }
+      Rows.append(all, value);
+    }
+    return all.toBytes();
   }
 }

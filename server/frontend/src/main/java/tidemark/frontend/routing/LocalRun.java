@@ -24,6 +24,7 @@ import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.plan.Parsed;
+import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -172,7 +173,7 @@ final class LocalRun {
         throw because("it has a parameter without a value");
       }
       byte[] arguments =
-          verdict == null ? new byte[0] : planned.parsed.arguments(verdict.query, zone());
+          verdict == null ? new byte[0] : verdict.served.arguments(planned.parsed, zone());
       if (planned.parsed.statement() instanceof Statement.Discard && statements.size() > 1) {
         throw because("DISCARD is not alone");
       }
@@ -275,9 +276,7 @@ final class LocalRun {
     }
     byte[] message = request.message.bytes();
     Fields fields = new Fields(message, request.valuesStart, message.length);
-    List<SqlType> types =
-        planned.verdict == null ? List.of() : planned.verdict.query.parameterTypes();
-    byte[] arguments = arguments(fields, types);
+    byte[] arguments = arguments(fields, planned.verdict);
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(planned.columns.size(), "result columns");
@@ -288,14 +287,16 @@ final class LocalRun {
     steps.add(SIGNALS.get(1));
   }
 
-  private byte[] arguments(Fields fields, List<SqlType> types) {
+  private byte[] arguments(Fields fields, @Nullable Verdict verdict) {
+    List<SqlType> types = verdict == null ? List.of() : verdict.parameterTypes;
     Formats formats = Formats.read(fields);
     formats.require(types.size(), "parameters");
     if (fields.count() != types.size()) {
       throw because("it has the wrong number of values");
     }
     try {
-      return Arguments.read(fields, formats, types, zone());
+      return Arguments.read(
+          fields, formats, types, zone(), verdict == null ? null : verdict.served);
     } catch (SqlException quotesTheValue) {
       throw because("only PostgreSQL can read one of its values");
     }
@@ -395,7 +396,10 @@ final class LocalRun {
     if (!isolation.startsWith("read ") && !(isAlone && isolation.equals("repeatable read"))) {
       throw because("its transaction is " + isolation);
     }
-    return reads.read(verdict, arguments, request, index);
+    Served served = verdict.served;
+    byte[] all =
+        served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
+    return reads.read(verdict, all, request, index);
   }
 
   private void answer(ResultRows rows, RowFormat format, Request request, String tag, long count) {

@@ -7,24 +7,29 @@ import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.Message;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Query;
+import tidemark.sql.plan.Served;
 
 /** That the site answers a query exactly as PostgreSQL would, for one catalog and one view. */
 final class Verdict {
   final Verdicts.View view;
   final long catalogVersion;
+  final Served served;
   final Shape shape;
   final Query query;
   final List<Integer> parameterOids;
+  final List<SqlType> parameterTypes;
 
   /** The {@link Message#resultType} of its rows. */
   final long resultType;
 
-  Verdict(Verdicts.View view, long catalogVersion, Shape shape, Query query, RowFormat format) {
+  Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat format) {
     this.view = view;
     this.catalogVersion = catalogVersion;
-    this.shape = shape;
-    this.query = query;
-    parameterOids = query.parameterTypes().stream().map(SqlType::oid).toList();
+    this.served = served;
+    shape = served.shape();
+    query = served.plan();
+    parameterOids = served.parameterOids();
+    parameterTypes = List.copyOf(query.parameterTypes().subList(0, parameterOids.size()));
     Output description = new Output(256);
     format.describe(description);
     resultType = new Message('T', description.since(0), true, true).resultType();

@@ -17,7 +17,8 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
-import tidemark.sql.plan.Signature;
+import tidemark.sql.plan.Served;
+import tidemark.sql.plan.Viewer;
 
 /** Remembers, for one loop, which queries the site may answer for whom. */
 final class Verdicts {
@@ -53,8 +54,6 @@ final class Verdicts {
       }
     }
   }
-
-  record Viewer(String role, Map<String, String> settings) {}
 
   private record Question(View view, Shape shape) {}
 
@@ -101,35 +100,26 @@ final class Verdicts {
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */
   Verdict onOwn(Shape shape, View view) {
-    return verdict(view, 0, shape, (Query) tableless.plan(shape));
+    return verdict(view, 0, Served.ofSession(shape, (Query) tableless.plan(shape)));
   }
 
   private Answer judge(Question question) {
     try {
-      Query query = (Query) plans.plan(question.shape);
-      if (query.readsTables()) {
-        throw LocalRun.because("the site does not know who may read its tables");
-      }
-      if (query.isVolatile()) {
+      Served served = plans.serve(question.shape, question.view.viewer);
+      if (served.plan().isVolatile()) {
         throw LocalRun.because("it depends on the time, or on chance");
       }
       if (question.view.zone == null) {
         throw LocalRun.because("only PostgreSQL knows the session's time zone");
       }
-      return new Answer(
-          verdict(
-              question.view,
-              plans.catalog().version(),
-              Signature.sign(question.shape, query),
-              query),
-          null);
+      return new Answer(verdict(question.view, plans.catalog().version(), served), null);
     } catch (SqlException reason) {
       return new Answer(null, reason);
     }
   }
 
-  private Verdict verdict(View view, long catalogVersion, Shape shape, Query query) {
-    RowFormat format = formats.of(query.columns(), Formats.TEXT, ZoneOffset.UTC);
-    return new Verdict(view, catalogVersion, shape, query, format);
+  private Verdict verdict(View view, long catalogVersion, Served served) {
+    RowFormat format = formats.of(served.plan().columns(), Formats.TEXT, ZoneOffset.UTC);
+    return new Verdict(view, catalogVersion, served, format);
   }
 }
