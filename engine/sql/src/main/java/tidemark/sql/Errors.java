@@ -50,6 +50,12 @@ public final class Errors {
     }
   }
 
+  public static void checkTextLength(long chars) {
+    if (chars > Limits.TEXT_CHARS) {
+      throw limit("text is longer than " + Limits.TEXT_CHARS + " characters");
+    }
+  }
+
   public static SqlException noColumn(String table, String column) {
     return of("42703", "column \"%s\" of relation \"%s\" does not exist", column, table);
   }

@@ -36,6 +36,26 @@ class DependencyTest {
   }
 
   @Test
+  void conditionsAndJoinKeysNarrowTheRangesOfSubqueries() {
+    String totals = "(SELECT hotel_id, sum(price) total FROM nights GROUP BY hotel_id)";
+    assertEquals(
+        4, rowsInRanges("WITH t AS " + totals + " SELECT total FROM t WHERE hotel_id = 2"));
+    assertEquals(
+        5,
+        rowsInRanges(
+            "SELECT total FROM hotels LEFT JOIN " + totals + " t ON hotel_id = id WHERE id = 2"));
+    assertEquals(
+        5,
+        rowsInRanges(
+            "SELECT * FROM (SELECT id FROM hotels UNION SELECT hotel_id FROM nights) u WHERE id = 2"));
+    assertEquals(
+        4,
+        rowsInRanges(
+            "SELECT * FROM (SELECT hotel_id, rank() OVER (PARTITION BY hotel_id ORDER BY price) FROM nights) r WHERE hotel_id = 2"));
+    assertFalse(hits("SELECT rooms FROM (SELECT * FROM nights) n", reprice(1, "2027-01-03")));
+  }
+
+  @Test
   void anEmptyRangeIsHitByAnInsert() {
     assertTrue(hits("SELECT 1 FROM hotels WHERE city = 99", "INSERT INTO hotels VALUES (9, 99)"));
   }

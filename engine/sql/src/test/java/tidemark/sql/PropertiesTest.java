@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,12 +32,23 @@ class PropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aWriteThatChangesAResultMatchesWhatItsQueryRead(long seed) {
+    writesMatchWhatWasRead(seed, random -> random.query(false), 750);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneThatChangesTheResultOfAComposedQuery(long seed) {
+    writesMatchWhatWasRead(seed, RandomStatements::composedQuery, 600);
+  }
+
+  private static void writesMatchWhatWasRead(
+      long seed, Function<RandomStatements, String> queries, int leastSpared) {
     RandomStatements random = new RandomStatements(seed);
     Hotels database = filled(seed, true);
     int changed = 0;
     int spared = 0;
     for (int i = 0; i < 100; i++) {
-      String query = random.query(false);
+      String query = queries.apply(random);
       Observed before = Observed.of(database, query);
       for (int j = 0; j < 15; j++) {
         String write = random.smallWrite();
@@ -49,7 +62,7 @@ class PropertiesTest {
         before = hit ? after : before;
       }
     }
-    assertTrue(changed > 10 && spared > 750, changed + " changed, " + spared + " spared");
+    assertTrue(changed > 10 && spared > leastSpared, changed + " changed, " + spared + " spared");
   }
 
   @ParameterizedTest
@@ -95,13 +108,29 @@ class PropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void indexesAndLiftedLiteralsChangeNoResult(long seed) {
+    plansAgree(seed, random -> random.query(true), query -> query);
+  }
+
+  /** An {@code OFFSET} keeps the conditions around a subquery out of it. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoConditionsThatArePushedIntoSubqueries(long seed) {
+    plansAgree(
+        seed,
+        RandomStatements::composedQuery,
+        query -> query.replaceAll("\\) ([ab] |SELECT a)", " OFFSET 0) $1"));
+  }
+
+  private static void plansAgree(
+      long seed, Function<RandomStatements, String> queries, UnaryOperator<String> plainly) {
     RandomStatements random = new RandomStatements(seed);
     Hotels indexed = filled(seed, true);
     Hotels plain = filled(seed, false);
     int withRows = 0;
     for (int i = 0; i < 200; i++) {
-      String query = random.query(true);
-      Call unlifted = new Call(new Shape(query, List.of()), new byte[0], plain.timeZone, 0);
+      String query = queries.apply(random);
+      Call unlifted =
+          new Call(new Shape(plainly.apply(query), List.of()), new byte[0], plain.timeZone, 0);
       List<List<Object>> expected = plain.tables.execute(unlifted).decode();
       assertEquals(expected, indexed.tables.execute(indexed.call(query)).decode(), query);
       withRows += expected.isEmpty() ? 0 : 1;

@@ -106,6 +106,58 @@ final class RandomStatements {
             pick("", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1"));
   }
 
+  /** One of the constructs that combine or rank rows, with a total order. */
+  String composedQuery() {
+    String rows = "(" + relation() + ") a";
+    String other = "(" + relation() + ") b";
+    String where = " WHERE " + conditions("a");
+    String body =
+        switch (random.nextInt(8)) {
+          case 0 -> "SELECT a.k, a.x, a.s FROM " + rows + where;
+          case 1 ->
+              "SELECT a.k, a.n, b.y FROM a %s %s ON %s%s"
+                  .formatted(pick("JOIN", "LEFT JOIN", "RIGHT JOIN"), other, on(), where);
+          case 2 ->
+              "WITH w AS (%s) SELECT a.k, b.n, b.s FROM w a JOIN w b ON %s%s"
+                  .formatted(relation(), on(), where);
+          case 3 ->
+              "SELECT a.k, a.n, z.y FROM a %s JOIN LATERAL (SELECT b.y FROM b WHERE %s ORDER BY b.k, b.n LIMIT 2) z ON true%s"
+                  .formatted(pick("", "LEFT"), on(), where);
+          case 4 ->
+              "SELECT a.k, b.n, c.x FROM a LEFT JOIN (b JOIN a c ON c.k = b.x AND %s) ON %s%s"
+                  .formatted(condition("c"), on(), where);
+          case 5 ->
+              "SELECT a.k, count(*) FILTER (WHERE %s), string_agg(a.s, ',' ORDER BY a.s) FROM %s%s GROUP BY a.k"
+                  .formatted(condition("a"), rows, where);
+          case 6 ->
+              "SELECT a.k, a.n, (a.k, a.x) IN (SELECT b.n, b.x FROM b WHERE %s) FROM a%s"
+                  .formatted(condition("b"), where);
+          default ->
+              "WITH RECURSIVE r AS (SELECT k, n, x FROM a%s UNION SELECT b.k, b.n, b.x FROM r JOIN b ON b.k = r.x) SELECT * FROM r"
+                  .formatted(where);
+        };
+    return body + " ORDER BY 1, 2, 3";
+  }
+
+  /** A query with the columns of the tables. */
+  private String relation() {
+    String all = "SELECT k, n, x, y, s, d FROM ";
+    String filtered = all + "b q WHERE " + conditions("q");
+    return switch (random.nextInt(6)) {
+      case 0 -> filtered;
+      case 1 -> filtered + " ORDER BY k, n LIMIT 5";
+      case 2 ->
+          "%sa %s %s"
+              .formatted(all, pick("UNION", "UNION ALL", "EXCEPT", "INTERSECT ALL"), filtered);
+      case 3 -> "SELECT k, count(*) n, max(x) x, sum(y) y, s, min(d) d FROM b GROUP BY k, s";
+      case 4 ->
+          "SELECT DISTINCT ON (k) k, n, x, y, s, d FROM b ORDER BY k, " + pick("n", "x DESC, n");
+      default ->
+          "SELECT k, n, rank() OVER (PARTITION BY k ORDER BY x) x, sum(y) OVER (PARTITION BY %s) y, s, d FROM b"
+              .formatted(pick("k", "s"));
+    };
+  }
+
   private String on() {
     String join = "b.%s %s a.%s".formatted(number(), pick("=", "=", "=", "<"), number());
     return join + pick("", " AND " + condition("b"), " AND " + condition("a"), " AND b.n = a.n");

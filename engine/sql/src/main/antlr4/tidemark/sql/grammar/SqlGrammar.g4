@@ -5,7 +5,9 @@ parser grammar SqlGrammar;
 tokens {
   NAME, QUOTED_NAME, INTEGER, DECIMAL, STRING, PARAMETER,
   OPEN, CLOSE, OPEN_BRACKET, CLOSE_BRACKET, COMMA, DOT, COLONS,
-  PLUS, MINUS, STAR, SLASH, PERCENT, CONCAT, EQUALS, COMPARISON,
+  PLUS, MINUS, STAR, SLASH, PERCENT, CARET, OPERATOR, EQUALS, COMPARISON,
+  // Tokens tells these from a plain parenthesis or name, which would take long lookahead here.
+  OPEN_QUERY, VALUE_LIST, ROW_CALL, EXTRACT_CALL, POSITION_CALL, SUBSTRING_CALL, TRIM_CALL,
   // A function that is written without parentheses, such as current_date.
   NILADIC,
   // A word that PostgreSQL reserves, and an operator, that the subset has no use for.
@@ -15,14 +17,18 @@ tokens {
   CROSS, DEFAULT, DEFERRABLE, DESC, DISTINCT, DO, ELSE, END, FALSE, FETCH, FOR, FROM, GROUP,
   HAVING, ILIKE, IN, INNER, INTO, IS, ISNULL, JOIN, LEFT, LIKE, LIMIT, NOT, NOTNULL, NULL,
   OFFSET, ON, ONLY, OR, ORDER, OUTER, PRIMARY, RETURNING, SELECT, SOME, TABLE, THEN, TO, TRUE,
-  UNIQUE, USING, WHEN, WHERE, WITH, ABORT, ADD, ALTER, ALWAYS, BEGIN, BY, CASCADE, CHARACTER,
+  UNIQUE, USING, WHEN, WHERE, WITH, BOTH, EXCEPT, INTERSECT, LATERAL, LEADING, RIGHT, TRAILING,
+  UNION, WINDOW,
+  ABORT, ADD, ALTER, ALWAYS, BEGIN, BY, CASCADE, CHARACTER,
   CHARACTERISTICS, COMMIT, COMMITTED, CONFLICT, CONTINUE, COPY, CSV, DEALLOCATE, DELETE,
   DELIMITER, DISCARD, DOUBLE, DROP, ESCAPE, EXISTS, EXPLAIN, FIRST, GENERATED, HEADER,
   IDENTITY, IF, INDEX, INSERT, INTERVAL, ISOLATION, KEY, LAST, LEVEL, LOCAL, NEXT, NO,
   NOTHING, NULLS, OF, OVERRIDING, PRECISION, PREPARE, QUOTE, READ, REPEATABLE, RESET, RESTART,
   RESTRICT, ROLLBACK, ROW, ROWS, SERIALIZABLE, SESSION, SET, SHARE, SHOW, START, STDIN,
   STDOUT, SYSTEM, TIME, TRANSACTION, TRUNCATE, UNCOMMITTED, UNKNOWN, UPDATE, VALUE, VALUES,
-  VARYING, WITHOUT, WORK, WRITE, ZONE, YEAR, MONTH, DAY, HOUR, MINUTE, SECOND
+  VARYING, WITHOUT, WORK, WRITE, ZONE, YEAR, MONTH, DAY, HOUR, MINUTE, SECOND,
+  AT, CURRENT, FILTER, FOLLOWING, MATERIALIZED, ORDINALITY, OVER, PARTITION, PRECEDING, RANGE,
+  RECURSIVE, RENAME, UNBOUNDED
 }
 
 root: statement EOF;
@@ -118,7 +124,7 @@ ifNotExists: IF NOT EXISTS;
 
 insert
   : INSERT INTO qualifiedName (AS name)? names? (OVERRIDING SYSTEM VALUE)?
-    (DEFAULT VALUES | VALUES valuesRow (COMMA valuesRow)* | select | subselect)
+    (DEFAULT VALUES | select | subselect)
     onConflict? returning?
   ;
 
@@ -140,14 +146,19 @@ returning: RETURNING selectItems;
 
 // Queries
 
-select
-  : SELECT (ALL | DISTINCT)? selectItems
+select: with? block (setOperator block)* orderBy? (limit | offset | lock)*;
+with: WITH RECURSIVE? commonTable (COMMA commonTable)*;
+commonTable: name names? AS (NOT? MATERIALIZED)? subselect;
+setOperator: (UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)?;
+block
+  : SELECT (ALL | DISTINCT (ON OPEN distinctOn=expressions CLOSE)?)? selectItems
     (FROM fromItem (COMMA fromItem)*)?
     where?
-    (GROUP BY groupBy+=expression (COMMA groupBy+=expression)*)?
+    (GROUP BY groupBy=expressions)?
     (HAVING having=expression)?
-    (ORDER BY sortItem (COMMA sortItem)*)?
-    (limit | offset | lock)*
+    (WINDOW namedWindow (COMMA namedWindow)*)?
+  | VALUE_LIST valuesRow (COMMA valuesRow)*
+  | OPEN_QUERY (select | subselect) CLOSE
   ;
 
 subselect: OPEN (select | subselect) CLOSE;
@@ -160,15 +171,18 @@ fromItem: relation join*;
 
 join
   : CROSS JOIN relation
-  | (INNER | LEFT OUTER?)? JOIN relation (ON expression | USING names)
+  | (INNER | (LEFT | RIGHT) OUTER?)? JOIN relation (ON expression | USING names)
   ;
 
 relation
-  : (qualifiedName (OPEN expressions CLOSE)? | OPEN (select | fromItem) CLOSE) (AS? name names?)?
+  : LATERAL?
+    (qualifiedName (OPEN expressions CLOSE (WITH ORDINALITY)?)? | OPEN (select | fromItem) CLOSE)
+    (AS? name names?)?
   ;
 
 where: WHERE expression;
 
+orderBy: ORDER BY sortItem (COMMA sortItem)*;
 sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
 
 limit: LIMIT (ALL | expression) | FETCH (FIRST | NEXT) value? (ROW | ROWS) ONLY;
@@ -176,6 +190,11 @@ limit: LIMIT (ALL | expression) | FETCH (FIRST | NEXT) value? (ROW | ROWS) ONLY;
 offset: OFFSET expression (ROW | ROWS)?;
 
 lock: FOR ((NO KEY)? UPDATE | KEY? SHARE) (OF name (COMMA name)*)?;
+
+namedWindow: name AS window;
+window: OPEN name? (PARTITION BY expressions)? orderBy? frame? CLOSE;
+frame: (ROWS | RANGE) (BETWEEN frameBound AND frameBound | frameBound);
+frameBound: (UNBOUNDED | value) (PRECEDING | FOLLOWING) | CURRENT ROW;
 
 // Expressions, from the loosest binding to the tightest
 
@@ -207,12 +226,14 @@ membership
   ;
 
 value
-  : primary
+  : primary (OPEN_BRACKET expression CLOSE_BRACKET)?
   | value COLONS type
   | operator=(PLUS | MINUS) value
+  | value operator=AT TIME ZONE value
+  | value operator=CARET value
   | value operator=(STAR | SLASH | PERCENT) value
   | value operator=(PLUS | MINUS) value
-  | value operator=CONCAT value
+  | value operator=OPERATOR value
   ;
 
 primary
@@ -223,13 +244,23 @@ primary
   | INTERVAL STRING intervalField?                                            # interval
   | typeName modifiers? zone? (STRING | PARAMETER)                            # typedLiteral
   | EXISTS subselect                                                          # exists
-  | qualifiedName OPEN (STAR | (DISTINCT | ALL)? expressions)? CLOSE          # call
+  | qualifiedName OPEN (STAR | (DISTINCT | ALL)? expressions orderBy?)? CLOSE
+    (FILTER OPEN where CLOSE)? (OVER (name | window))?                        # call
+  | (LEFT | RIGHT) OPEN expressions CLOSE                                     # sideCall
+  | EXTRACT_CALL OPEN (name | STRING | PARAMETER) FROM expression CLOSE       # extract
+  | POSITION_CALL OPEN value IN value CLOSE                                   # position
+  | SUBSTRING_CALL OPEN expressions
+    (FROM from=expression)? (FOR count=expression)? CLOSE                     # substring
+  | TRIM_CALL OPEN (BOTH | LEADING | TRAILING)? expressions?
+    (FROM expression)? CLOSE                                                  # trim
+  | qualifiedName DOT STAR                                                    # wholeRow
   | qualifiedName                                                             # column
   | CAST OPEN expression AS type CLOSE                                        # cast
   | CASE operand=expression? when+ (ELSE otherwise=expression)? END           # caseExpression
   | ARRAY OPEN_BRACKET expressions? CLOSE_BRACKET                             # array
+  | ARRAY subselect                                                           # arraySubquery
   | OPEN select CLOSE                                                         # subquery
-  | OPEN expressions CLOSE                                                    # parenthesized
+  | ROW_CALL? OPEN expressions CLOSE                                          # parenthesized
   ;
 
 when: WHEN expression THEN expression;
@@ -258,7 +289,7 @@ label
   | FOR | FROM | GROUP | HAVING | ILIKE | IN | INNER | INTO | IS | ISNULL | JOIN | LEFT | LIKE
   | LIMIT | NOT | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER | PRIMARY
   | RETURNING | SELECT | SOME | TABLE | THEN | TO | TRUE | UNIQUE | USING | WHEN | WHERE
-  | WITH
+  | WITH | BOTH | EXCEPT | INTERSECT | LATERAL | LEADING | RIGHT | TRAILING | UNION | WINDOW
   ;
 
 name
@@ -272,4 +303,6 @@ name
   | STDIN | STDOUT | SYSTEM | TIME | TRANSACTION | TRUNCATE | UNCOMMITTED | UNKNOWN | UPDATE
   | VALUE | VALUES | VARYING | WITHOUT | WORK | WRITE | ZONE
   | YEAR | MONTH | DAY | HOUR | MINUTE | SECOND
+  | AT | CURRENT | FILTER | FOLLOWING | MATERIALIZED | ORDINALITY | OVER | PARTITION | PRECEDING
+  | RANGE | RECURSIVE | RENAME | UNBOUNDED
   ;

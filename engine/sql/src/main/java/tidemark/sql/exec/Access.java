@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
@@ -27,6 +28,9 @@ public final class Access {
   private static final double KEPT_BY_BOUND = 0.3;
   private static final byte PAST_ALL = (byte) 0xFF;
 
+  /** Lists on several columns multiply. Past this many ranges, a later list is read as one span. */
+  private static final long MAX_COMBINATIONS = 1000;
+
   /** Takes a range. */
   public interface RangeSink {
     /** False if no more are wanted. */
@@ -43,6 +47,9 @@ public final class Access {
   private final @Nullable Restriction prefix;
   private final boolean hasLists;
 
+  /** The position of the second list, or past the last fixed column if there is none. */
+  private final int secondList;
+
   /** The most that an index can make of these restrictions. */
   public Access(Table table, Index index, List<Restriction> restrictions) {
     this.table = table;
@@ -58,7 +65,10 @@ public final class Access {
     }
     fixed = leading.toArray(Restriction[]::new);
     fixedValues = leading.stream().map(Restriction::value).toArray(Expr[]::new);
-    hasLists = leading.stream().anyMatch(each -> each.kind() == Kind.IN);
+    int[] lists =
+        IntStream.range(0, fixed.length).filter(i -> fixed[i].kind() == Kind.IN).toArray();
+    hasLists = lists.length > 0;
+    secondList = lists.length > 1 ? lists[1] : Integer.MAX_VALUE;
     int next = fixed.length < keyColumns.size() ? keyColumns.get(fixed.length) : -1;
     lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
     upper = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
@@ -78,6 +88,11 @@ public final class Access {
     used.addAll(Arrays.asList(lower, upper, prefix));
     used.removeIf(Objects::isNull);
     return used;
+  }
+
+  /** The restrictions that every row of its ranges meets. */
+  public List<Restriction> settled() {
+    return restrictions().stream().limit(secondList).filter(Restriction::exact).toList();
   }
 
   /** Whether each range is one whole primary key. */
@@ -132,8 +147,28 @@ public final class Access {
 
   /** Gives the ranges in key order or its reverse, leaving out those that can hold no key. */
   public boolean forEachRange(Run run, boolean descending, RangeSink sink) {
-    @Nullable Object[] values = new Object[fixed.length];
-    return forEachRange(run, descending, values, 0, sink);
+    return forEachRange(run, descending, span(run), sink);
+  }
+
+  boolean forEachRange(Run run, boolean descending, @Nullable Span span, RangeSink sink) {
+    return forEachRange(run, descending, span, new Object[fixed.length], 0, sink);
+  }
+
+  /** A list whose values get no ranges of their own, but one from the least to the greatest. */
+  record Span(int position, ValueSet values) {}
+
+  /** Null unless the lists of this call have too many combinations. */
+  @Nullable Span span(Run run) {
+    long combinations = 1;
+    for (int i = 0; secondList < fixed.length && i < fixed.length; i++) {
+      if (fixed[i].kind() == Kind.IN && fixedValues[i].eval(run) instanceof ValueSet set) {
+        if (combinations > 1 && set.size() > 1 && combinations * set.size() > MAX_COMBINATIONS) {
+          return new Span(i, set);
+        }
+        combinations *= set.size();
+      }
+    }
+    return null;
   }
 
   public boolean hasOneRange() {
@@ -146,7 +181,17 @@ public final class Access {
   }
 
   private boolean forEachRange(
-      Run run, boolean descending, @Nullable Object[] values, int position, RangeSink sink) {
+      Run run,
+      boolean descending,
+      @Nullable Span span,
+      @Nullable Object[] values,
+      int position,
+      RangeSink sink) {
+    if (span != null && position == span.position) {
+      run.visitRow();
+      KeyRange range = spanned(span, values, run);
+      return range == null || sink.accept(range);
+    }
     if (position == fixed.length) {
       run.visitRow();
       KeyRange range = range(values, run);
@@ -155,13 +200,37 @@ public final class Access {
     Object value = fixed[position].value().eval(run);
     if (!(value instanceof ValueSet set)) {
       values[position] = value;
-      return forEachRange(run, descending, values, position + 1, sink);
+      return forEachRange(run, descending, span, values, position + 1, sink);
     }
     for (int i = 0; i < set.size(); i++) {
       values[position] = set.get(descending ? set.size() - 1 - i : i);
-      if (!forEachRange(run, descending, values, position + 1, sink)) {
+      if (!forEachRange(run, descending, span, values, position + 1, sink)) {
         return false;
       }
+    }
+    return true;
+  }
+
+  private @Nullable KeyRange spanned(Span span, @Nullable Object[] values, Run run) {
+    ByteWriter key = run.key;
+    if (!startKey(key, values, span.position)) {
+      return null;
+    }
+    int shared = key.size();
+    byte[] from = bound(key, span.values.get(0), false);
+    key.clear();
+    byte[] to = bound(key.raw(from, 0, shared), span.values.get(span.values.size() - 1), true);
+    return new KeyRange(index.id(), from, to);
+  }
+
+  /** Writes the leading columns of a key. False if no key can start so. */
+  private boolean startKey(ByteWriter key, @Nullable Object[] values, int count) {
+    key.clear();
+    for (int i = 0; i < count; i++) {
+      if (values[i] == null && fixed[i].kind() != Kind.IS_NULL) {
+        return false;
+      }
+      Keys.append(key, values[i]);
     }
     return true;
   }
@@ -177,12 +246,8 @@ public final class Access {
       return null;
     }
     ByteWriter key = run.key;
-    key.clear();
-    for (int i = 0; i < values.length; i++) {
-      if (values[i] == null && fixed[i].kind() != Kind.IS_NULL) {
-        return null;
-      }
-      Keys.append(key, values[i]);
+    if (!startKey(key, values, values.length)) {
+      return null;
     }
     if (pattern instanceof Like like) {
       Keys.appendTextPrefix(key, like.prefix());

@@ -1,6 +1,7 @@
 package tidemark.sql.exec;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,9 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
     SUM,
     AVG,
     MIN,
-    MAX;
+    MAX,
+    /** Its argument is a {@link Collected}. */
+    COLLECT;
 
     public static @Nullable Kind named(String function) {
       return switch (function) {
@@ -40,6 +43,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
           boolean small = argument == SqlType.SMALLINT || argument == SqlType.INTEGER;
           yield this == SUM && small ? SqlType.BIGINT : SqlType.NUMERIC;
         }
+        case COLLECT -> argument;
         case MIN, MAX -> argument.isText() ? SqlType.TEXT : argument;
       };
     }
@@ -79,7 +83,9 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
 
     private @Nullable Object value;
 
-    private Accumulator(Aggregate aggregate) {
+    private @Nullable List<Collected.Input> inputs;
+
+    Accumulator(Aggregate aggregate) {
       this.aggregate = aggregate;
       this.seen = aggregate.distinct ? new HashSet<>() : null;
     }
@@ -102,6 +108,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       count++;
       switch (aggregate.kind) {
         case COUNT -> {}
+        case COLLECT -> collect((Collected.Input) next, memory);
         case SUM, AVG -> addToSum(next);
         case MIN -> value = value == null || Comparisons.compare(next, value) <= 0 ? next : value;
         case MAX -> value = value == null || Comparisons.compare(next, value) >= 0 ? next : value;
@@ -116,6 +123,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       scale = 0;
       spread = 0;
       value = null;
+      inputs = null;
       if (seen != null) {
         seen.clear();
       }
@@ -129,6 +137,14 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       }
       digits = sum;
       scale = theirScale;
+    }
+
+    private void collect(Collected.Input input, Run.Memory memory) {
+      memory.hold(input.bytes());
+      if (inputs == null) {
+        inputs = new ArrayList<>();
+      }
+      inputs.add(input);
     }
 
     private void addToSum(Object next) {
@@ -155,7 +171,10 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       value = after;
     }
 
-    private @Nullable Object result() {
+    @Nullable Object result() {
+      if (inputs != null) {
+        return ((Collected) aggregate.argument).finish(inputs);
+      }
       if (aggregate.kind == Kind.COUNT) {
         return count;
       }

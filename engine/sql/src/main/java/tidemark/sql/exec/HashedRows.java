@@ -27,23 +27,31 @@ public record HashedRows(
   @Override
   public Source forRepeatedUse(Run.Memory memory) {
     return new Source() {
-      private @Nullable Map<Object, List<@Nullable Object[]>> table;
+      private @Nullable Source filled;
 
       @Override
       public boolean forEach(Run run, Sink sink) {
-        if (table == null) {
-          table = build(run, memory);
+        if (filled == null) {
+          filled = filled(run, memory);
         }
-        for (@Nullable Object[] row :
-            table.getOrDefault(HashKeys.ofNonNull(probes, run), List.of())) {
-          run.visitRow();
-          carried.restore(row, run);
-          if (Expr.allHold(conditions, run) && !sink.accept()) {
-            return false;
-          }
-        }
-        return true;
+        return filled.forEach(run, sink);
       }
+    };
+  }
+
+  /** Reads the rows now. */
+  Source filled(Run run, Run.Memory memory) {
+    Map<Object, List<@Nullable Object[]>> table = build(run, memory);
+    return (_, sink) -> {
+      for (@Nullable Object[] row :
+          table.getOrDefault(HashKeys.ofNonNull(probes, run), List.of())) {
+        run.visitRow();
+        carried.restore(row, run);
+        if (Expr.allHold(conditions, run) && !sink.accept()) {
+          return false;
+        }
+      }
+      return true;
     };
   }
 

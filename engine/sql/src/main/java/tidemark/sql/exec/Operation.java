@@ -9,7 +9,6 @@ import tidemark.core.Comparisons;
 import tidemark.core.Like;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
-import tidemark.sql.Limits;
 
 /** The operators and functions that give null whenever an operand is null. */
 public final class Operation {
@@ -107,9 +106,7 @@ public final class Operation {
     }
 
     private static String concatenate(String a, String b) {
-      if (a.length() + b.length() > Limits.TEXT_CHARS) {
-        throw Errors.limit("text is longer than " + Limits.TEXT_CHARS + " characters");
-      }
+      Errors.checkTextLength((long) a.length() + b.length());
       return a.concat(b);
     }
   }

@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
@@ -148,7 +150,19 @@ public final class Run {
   }
 
   public Memory memory() {
-    return new Memory();
+    return memory(Limits.WORKING_BYTES);
+  }
+
+  Memory memory(long maxBytes) {
+    return new Memory(maxBytes);
+  }
+
+  /** What an operator keeps in a slot from one of its calls to the next. */
+  <T> T state(int slot, Class<T> type, Supplier<T> initial) {
+    if (slots[slot] == null) {
+      slots[slot] = initial.get();
+    }
+    return type.cast(Objects.requireNonNull(slots[slot]));
   }
 
   private static KeyRange hull(KeyRange a, KeyRange b) {
@@ -163,7 +177,12 @@ public final class Run {
     private static final int ROW_BYTES = 64;
     private static final long VALUE_BYTES = 32;
 
+    private final long maxBytes;
     private long heldBytes;
+
+    private Memory(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
 
     public void hold(@Nullable Object[] values) {
       hold(sizeOf(values));
@@ -176,7 +195,7 @@ public final class Run {
         reportedBytes = workingBytes;
         source.onWorkingBytes(workingBytes);
       }
-      if (workingBytes > Limits.WORKING_BYTES) {
+      if (workingBytes > Limits.WORKING_BYTES || heldBytes > maxBytes) {
         throw Errors.limit(
             "statement needs more than %d MB to sort, group or join"
                 .formatted(Limits.WORKING_BYTES >> 20));

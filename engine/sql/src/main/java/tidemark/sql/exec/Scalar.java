@@ -209,7 +209,7 @@ public interface Scalar extends Expr {
             return values.add(row[0]);
           });
       memory.release();
-      if (use == Node.Subquery.Use.ROWS) {
+      if (use != Node.Subquery.Use.SCALAR) {
         return values;
       }
       return values.isEmpty() ? null : values.getFirst();

@@ -127,9 +127,9 @@ public final class Selection {
     return skipped + Math.min(wanted, Long.MAX_VALUE - skipped);
   }
 
-  /** Its rows as those of a relation with slots of its own. */
-  public Relation asRelation(int firstSlot, String alias) {
-    return new Relation(alias, firstSlot, columns, null, new Derived(this, firstSlot));
+  /** Its rows, with their columns in consecutive slots. */
+  public Source into(int firstSlot) {
+    return new Derived(this, firstSlot);
   }
 
   /** One that has a row just when this has, and computes as little as it can. */
@@ -138,22 +138,6 @@ public final class Selection {
     return distinct && !skipsNone
         ? this
         : new Selection(List.of(), source, List.of(), false, List.of(), limit, offset);
-  }
-
-  /** The same with nulls in the other columns, so that a value which nothing reads cannot fail. */
-  Selection needing(BitSet positions) {
-    if (distinct) {
-      return this;
-    }
-    List<Expr> kept = new ArrayList<>(List.of(values));
-    for (int i = 0; i < kept.size(); i++) {
-      int position = i;
-      boolean sorted = Arrays.stream(sortKeys).anyMatch(key -> key.position() == position);
-      if (!positions.get(i) && !sorted && !values[i].depends(Expr.ON_CHANCE)) {
-        kept.set(i, new Expr.Constant(null, values[i].type()));
-      }
-    }
-    return new Selection(columns, source, kept, false, List.of(sortKeys), limit, offset);
   }
 
   /** False if the sink stopped it. */
@@ -189,14 +173,16 @@ public final class Selection {
     return !window.stopped;
   }
 
-  /** Computes the deciding values, and tells whether DISTINCT lets the row pass. */
+  /** Computes the deciding values, and tells whether DISTINCT of the columns lets the row pass. */
   private boolean isNew(
       @Nullable Object[] row, @Nullable Set<Object> seen, Run run, Run.Memory memory) {
     compute(deciding, row, run);
     if (seen == null) {
       return true;
     }
-    boolean added = seen.add(HashKeys.of(row));
+    boolean added =
+        seen.add(
+            HashKeys.of(row.length == columns.size() ? row : Arrays.copyOf(row, columns.size())));
     if (added) {
       memory.hold(row);
     }
@@ -228,12 +214,6 @@ public final class Selection {
             System.arraycopy(row, 0, run.slots, firstSlot, selection.columns.size());
             return sink.accept();
           });
-    }
-
-    @Override
-    public Source needing(BitSet slots) {
-      BitSet positions = slots.get(firstSlot, firstSlot + selection.columns.size());
-      return new Derived(selection.needing(positions), firstSlot);
     }
   }
 

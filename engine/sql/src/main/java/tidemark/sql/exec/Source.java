@@ -1,7 +1,6 @@
 package tidemark.sql.exec;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -25,9 +24,62 @@ public interface Source {
     return this;
   }
 
-  /** The same rows, in which any slot but these may be left null. */
-  default Source needing(BitSet slots) {
-    return this;
+  /** These rows, with some values of each put in consecutive slots. */
+  default Source computing(List<Expr> values, int firstSlot) {
+    Expr[] computed = values.toArray(Expr[]::new);
+    return (run, sink) ->
+        forEach(
+            run,
+            () -> {
+              for (int i = 0; i < computed.length; i++) {
+                run.slots[firstSlot + i] = computed[i].eval(run);
+              }
+              return sink.accept();
+            });
+  }
+
+  /** The rows of each source in turn. */
+  static Source concatenated(List<Source> sources) {
+    return (run, sink) -> {
+      for (Source source : sources) {
+        run.visitRow();
+        if (!source.forEach(run, sink)) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+
+  /** These rows, counted from 1 in a slot. */
+  default Source numbered(int slot) {
+    return (run, sink) -> {
+      long[] count = {0};
+      return forEach(
+          run,
+          () -> {
+            run.slots[slot] = ++count[0];
+            return sink.accept();
+          });
+    };
+  }
+
+  /**
+   * A row for each element of a list. With several columns, an element is a list of their values.
+   */
+  static Source elements(Expr list, int firstSlot, int width) {
+    return (run, sink) -> {
+      for (Object element : list.eval(run) instanceof List<?> elements ? elements : List.of()) {
+        run.visitRow();
+        for (int i = 0; i < width; i++) {
+          run.slots[firstSlot + i] = width == 1 ? element : ((List<?>) element).get(i);
+        }
+        if (!sink.accept()) {
+          return false;
+        }
+      }
+      return true;
+    };
   }
 
   default Source filtered(List<Expr> conditions) {
@@ -59,9 +111,9 @@ public interface Source {
     };
   }
 
-  /** These rows or, if there are none, one in which all of the relation's columns are null. */
-  default Source orNulls(Relation relation) {
-    record OrNulls(Source rows, Relation relation) implements Source {
+  /** These rows or, if there are none, one in which all of the relations' columns are null. */
+  default Source orNulls(List<Relation> relations) {
+    record OrNulls(Source rows, List<Relation> relations) implements Source {
       @Override
       public boolean forEach(Run run, Sink sink) {
         boolean[] matched = {false};
@@ -74,16 +126,18 @@ public interface Source {
         if (matched[0]) {
           return finished;
         }
-        Arrays.fill(run.slots, relation.firstSlot(), relation.cursorSlot(), null);
+        for (int i = 0; i < relations.size(); i++) {
+          Arrays.fill(run.slots, relations.get(i).firstSlot(), relations.get(i).cursorSlot(), null);
+        }
         return sink.accept();
       }
 
       @Override
       public Source forRepeatedUse(Run.Memory memory) {
-        return new OrNulls(rows.forRepeatedUse(memory), relation);
+        return new OrNulls(rows.forRepeatedUse(memory), relations);
       }
     }
-    return new OrNulls(this, relation);
+    return new OrNulls(this, relations);
   }
 
   /** The integers of {@code generate_series}, from its start, stop and step. */

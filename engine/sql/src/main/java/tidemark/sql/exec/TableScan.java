@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.RowCursor;
+import tidemark.sql.RowSource;
 import tidemark.sql.catalog.Table;
 
 /** Reads a table's rows through an index, and records the ranges that it read. */
@@ -60,10 +61,11 @@ public final class TableScan implements Source {
   @Override
   public boolean forEach(Run run, Sink sink) {
     if (!access.hasOneRange()) {
-      return access.forEachRange(run, descending, range -> read(range, run, sink));
+      Access.Span span = access.span(run);
+      return access.forEachRange(run, descending, span, range -> read(range, span, run, sink));
     }
     KeyRange range = access.onlyRange(run);
-    return range == null || read(range, run, sink);
+    return range == null || read(range, null, run, sink);
   }
 
   /** The first of its ranges, or null. Its bounds must depend on the call alone. */
@@ -88,7 +90,10 @@ public final class TableScan implements Source {
 
   /** The key, in its index, of the row that it has just passed on. */
   public byte[] currentKey(Run run) {
-    RowCursor row = (RowCursor) Objects.requireNonNull(run.slots[cursorSlot]);
+    return keyOf((RowCursor) Objects.requireNonNull(run.slots[cursorSlot]));
+  }
+
+  private byte[] keyOf(RowCursor row) {
     byte[] key = row.key();
     return key != null ? key : table.key(access.index(), row.array(), row.offset(), row.length());
   }
@@ -106,10 +111,16 @@ public final class TableScan implements Source {
     };
   }
 
-  private boolean read(KeyRange range, Run run, Sink sink) {
+  private RowCursor open(KeyRange range, Access.@Nullable Span span, RowSource source) {
+    if (span != null) {
+      return new SkippingCursor(source, this::keyOf, span, range, descending);
+    }
+    return isLookUp ? source.lookUp(range) : source.scan(range, descending);
+  }
+
+  private boolean read(KeyRange range, Access.@Nullable Span span, Run run, Sink sink) {
     int recorded = run.record(number, range);
-    try (RowCursor rows =
-        isLookUp ? run.source.lookUp(range) : run.source.scan(range, descending)) {
+    try (RowCursor rows = open(range, span, run.source)) {
       boolean finished = pass(rows, run, sink);
       if (!finished && !isLookUp) {
         byte[] last = table.key(access.index(), rows.array(), rows.offset(), rows.length());

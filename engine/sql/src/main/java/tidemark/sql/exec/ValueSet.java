@@ -35,8 +35,13 @@ final class ValueSet {
     return sorted[index];
   }
 
+  /** As {@link Arrays#binarySearch}. */
+  int search(Object value) {
+    return Arrays.binarySearch(sorted, value, Comparisons::compare);
+  }
+
   @Nullable Boolean contains(@Nullable Object value) {
-    if (value != null && Arrays.binarySearch(sorted, value, Comparisons::compare) >= 0) {
+    if (value != null && search(value) >= 0) {
       return true;
     }
     return leavesUnknown(value) ? null : Boolean.FALSE;

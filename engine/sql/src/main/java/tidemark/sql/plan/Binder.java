@@ -3,8 +3,10 @@ package tidemark.sql.plan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
 import tidemark.core.SqlException;
@@ -18,41 +20,61 @@ import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
+import tidemark.sql.exec.Ordering;
+import tidemark.sql.exec.Remembered;
+import tidemark.sql.exec.RowIn;
+import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.Selection;
+import tidemark.sql.exec.SortKey;
+import tidemark.sql.exec.Source;
+import tidemark.sql.exec.WindowCall;
+import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Literals;
 import tidemark.sql.syntax.Node;
 import tidemark.sql.syntax.Node.Subquery.Use;
 
 /** Resolves the names and types of the expressions of one clause. */
 final class Binder {
+  static final Expr TRUE = new Expr.Constant(true, SqlType.BOOLEAN);
+
   private final Compilation compilation;
   private final Coercion coercion;
   private final Scope scope;
   private final String clause;
   private final @Nullable List<Aggregate> aggregates;
+  private final @Nullable Map<WindowCall, Expr.Slot> windows;
 
   /**
    * Makes a binder.
    *
    * @param aggregates takes the aggregates that are met; null if the clause may have none
+   * @param windows the same for the calls over windows
    */
   Binder(
-      Compilation compilation, Scope scope, String clause, @Nullable List<Aggregate> aggregates) {
+      Compilation compilation,
+      Scope scope,
+      String clause,
+      @Nullable List<Aggregate> aggregates,
+      @Nullable Map<WindowCall, Expr.Slot> windows) {
     this.compilation = compilation;
     this.coercion = compilation.coercion;
     this.scope = scope;
     this.clause = clause;
     this.aggregates = aggregates;
+    this.windows = windows;
   }
 
   Binder(Compilation compilation, Scope scope, String clause) {
-    this(compilation, scope, clause, null);
+    this(compilation, scope, clause, null, null);
   }
 
   Expr bind(Node node) {
     compilation.countExpression();
-    return compilation.vetting.vet(compilation.hoist(resolve(node)), scope);
+    compilation.descend(1);
+    Expr value = resolve(node);
+    compilation.descend(-1);
+    return compilation.vetting.vet(compilation.hoist(value), scope);
   }
 
   Vetting vetting() {
@@ -78,6 +100,19 @@ final class Binder {
 
   Expr condition(Node node, String construct) {
     return coercion.argument(bind(node), SqlType.BOOLEAN, construct);
+  }
+
+  /** Binds the terms of an order within the query. */
+  Ordering ordering(List<Command.Sort> sorts) {
+    List<Expr> values = new ArrayList<>();
+    List<SortKey> keys = new ArrayList<>();
+    for (Command.Sort sort : sorts) {
+      keys.add(new SortKey(values.size(), sort.descending(), sort.nullsFirst()));
+      values.add(
+          Coercion.requireComparable(
+              compilation.collating.ordered(coercion.resolved(bind(sort.node())), scope)));
+    }
+    return new Ordering(values, keys);
   }
 
   Expr compare(Comparison comparison, Expr left, Expr right) {
@@ -159,6 +194,9 @@ final class Binder {
       case Node.Cast node -> cast(node);
       case Node.NamedCast node -> NamedCasts.bind(node, bind(node.operand()), compilation, scope);
       case Node.FunctionCall node -> call(node);
+      case Node.AggregateCall node -> aggregate(node);
+      case Node.RowIn node -> rowIn(node);
+      case Node.Subscript _ -> throw Errors.unsupported("an array subscript");
       case Node.Case node -> choice(node);
       case Node.ArrayOf node -> array(bindAll(node.elements()));
       case Node.Interval _ ->
@@ -313,45 +351,87 @@ final class Binder {
     if (known != null) {
       return known;
     }
-    Aggregate.Kind kind = Aggregate.Kind.named(node.name());
-    if (kind == null) {
-      Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve(scope);
-      if (node.distinct()) {
-        throw Errors.of("42809", "DISTINCT specified, but %s is not an aggregate", node.name());
-      }
-      return call;
+    if (AggregateBinder.knows(node.name()) || WindowBinder.kindOf(node.name()) != null) {
+      return aggregate(new Node.AggregateCall(node, List.of(), null, null));
     }
-    boolean countsRows =
-        kind == Aggregate.Kind.COUNT && node.arguments().equals(List.of(new Node.Star(null)));
-    List<Expr> arguments =
-        new Binder(compilation, scope, "another aggregate's argument")
-            .bindAll(countsRows ? List.of(new Node.Literal(true)) : node.arguments());
-    BitSet slots = Expr.slotsOf(arguments);
+    Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve(scope);
+    if (node.distinct()) {
+      throw Errors.of("42809", "DISTINCT specified, but %s is not an aggregate", node.name());
+    }
+    return call;
+  }
+
+  private Expr aggregate(Node.AggregateCall node) {
+    String name = node.call().name();
+    if (node.over() != null) {
+      if (windows == null) {
+        throw Errors.of("42P20", "window functions are not allowed in %s", clause);
+      }
+      Binder inner =
+          new Binder(compilation, scope, "a window or its function's argument", aggregates, null);
+      return new WindowBinder(compilation, scope, inner, windows).bind(node, node.over());
+    }
+    if (!AggregateBinder.knows(name)) {
+      throw Errors.unsupported("function " + name + " as an aggregate");
+    }
+    Binder inner = new Binder(compilation, scope, "another aggregate's argument");
+    Aggregate wanted = new AggregateBinder(compilation, scope, inner, node).bind();
+    BitSet slots = Expr.slotsOf(List.of(wanted.argument()));
     if (!slots.isEmpty() && slots.stream().allMatch(slot -> scope.ownerOf(slot) == null)) {
       throw Errors.unsupported("an aggregate of an enclosing query's columns");
     }
     if (aggregates == null) {
       throw Errors.of("42803", "aggregate functions are not allowed in %s", clause);
     }
-    Expr argument = new Functions(compilation, node.name(), arguments).aggregated(kind);
-    argument = compilation.vetting.aggregated(kind, node.distinct(), argument, scope);
     for (Aggregate earlier : aggregates) {
-      if (earlier.kind() == kind
-          && earlier.distinct() == node.distinct()
-          && earlier.argument().equals(argument)) {
-        return compilation.collating.plain(earlier.result(), argument);
+      if (earlier.kind() == wanted.kind()
+          && earlier.distinct() == wanted.distinct()
+          && earlier.argument().equals(wanted.argument())) {
+        return compilation.collating.plain(earlier.result(), wanted.argument());
       }
     }
-    Expr.Slot result = new Expr.Slot(compilation.newSlots(1), kind.resultType(argument.type()));
-    aggregates.add(new Aggregate(kind, node.distinct(), argument, result));
+    Expr.Slot result = new Expr.Slot(compilation.newSlots(1), wanted.result().type());
+    aggregates.add(new Aggregate(wanted.kind(), wanted.distinct(), wanted.argument(), result));
     Errors.checkListLength(aggregates.size());
-    return compilation.collating.plain(result, argument);
+    return compilation.collating.plain(result, wanted.argument());
+  }
+
+  private Expr rowIn(Node.RowIn node) {
+    int openRelations = compilation.openRelations;
+    Scope inner = new Scope(scope);
+    DerivedQuery query =
+        new DerivedQuery(
+            compilation, new SelectPlanner(compilation, inner, node.select()).bind(List.of()), "");
+    compilation.openRelations = openRelations;
+    if (query.width() != node.fields().size()) {
+      throw Errors.syntax("subquery has too many or too few columns");
+    }
+    List<Expr> fields = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    for (Node field : node.fields()) {
+      List<Expr> sides =
+          compare(Comparison.EQUAL, bind(field), query.value(fields.size())).operands();
+      if (sides.getFirst().type().standsForMany()) {
+        throw Errors.unsupported(
+            "a row with a field of type " + sides.getFirst().type().sqlName() + " in IN");
+      }
+      fields.add(sides.getFirst());
+      values.add(sides.getLast());
+    }
+    int first = compilation.newSlots(values.size());
+    Source rows = query.build(List.of(), Expr.slotsOf(values)).computing(values, first);
+    SavedSlots columns = new SavedSlots(IntStream.range(first, first + values.size()).toArray());
+    return new RowIn(
+        fields, compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences())));
   }
 
   private Expr subquery(Node.Subquery node) {
     int openRelations = compilation.openRelations;
+    int chances = compilation.chances;
     Scope inner = new Scope(scope);
-    Selection selection = new SelectPlanner(compilation, inner, node.select()).plan(List.of());
+    SelectPlanner planner = new SelectPlanner(compilation, inner, node.select()).bind(List.of());
+    Selection selection =
+        node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet()) : planner.build();
     compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
     if (node.use() == Use.EXISTS) {
@@ -361,8 +441,12 @@ final class Binder {
         throw Errors.syntax("subquery must return only one column");
       }
       SqlType column = selection.columns().getFirst().type();
-      type = node.use() == Use.ROWS ? column.array() : column;
+      type = node.use() == Use.SCALAR ? column : column.array();
     }
-    return new Scalar.Subquery(selection, node.use(), type, inner.outerReferences());
+    Expr subquery = new Scalar.Subquery(selection, node.use(), type, inner.outerReferences());
+    boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
+    return repeats && node.use() != Use.ROWS
+        ? new Remembered(compilation.newSlots(1), subquery)
+        : subquery;
   }
 }

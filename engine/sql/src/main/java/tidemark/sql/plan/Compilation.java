@@ -17,8 +17,6 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Scalar;
-import tidemark.sql.exec.Selection;
 import tidemark.sql.exec.TableScan;
 
 /** What is gathered while one statement is planned: its parameters, slots, scans and traits. */
@@ -26,7 +24,10 @@ public final class Compilation {
   /** A construct such as {@code BETWEEN} repeats its operand, so nesting can multiply the work. */
   private static final int MAX_EXPRESSIONS = 2 * Limits.STATEMENT_TOKENS;
 
+  private static final int MAX_QUERIES = 20_000;
+
   final Catalog catalog;
+  final WithQueries withQueries = new WithQueries(this);
   final Coercion coercion = new Coercion(this);
   final Lookup lookup;
   final Collating collating;
@@ -38,6 +39,9 @@ public final class Compilation {
   /** The relations whose scans may be open around the expression that is being bound. */
   int openRelations;
 
+  /** How many calls have been bound that give another value each time. */
+  int chances;
+
   private final List<SqlType> parameterTypes;
   private final BitSet usedParameters = new BitSet();
   private final Map<Expr, Expr> hoisted = new HashMap<>();
@@ -45,6 +49,7 @@ public final class Compilation {
   private final List<TableScan> scans = new ArrayList<>();
   private int slotCount;
   private int expressionCount;
+  private int depth;
 
   Compilation(Catalog catalog, List<SqlType> declaredTypes) {
     this(catalog, new Shape("", declaredTypes));
@@ -81,7 +86,7 @@ public final class Compilation {
 
   Relation relation(Table table, String alias) {
     List<ResultColumn> columns = table.columns().stream().map(Column::asResult).toList();
-    return new Relation(alias, newSlots(columns.size() + 1), columns, table, null);
+    return new Relation(alias, newSlots(columns.size() + 1), columns, table);
   }
 
   /** Numbers a scan. */
@@ -99,15 +104,41 @@ public final class Compilation {
     return scans;
   }
 
+  /** Checks a value by which rows are grouped or told apart. */
+  Expr equatable(Expr value, Scope scope) {
+    vetting.requireEquality(value, scope);
+    return Coercion.requireComparable(value);
+  }
+
   void countExpression() {
-    if (++expressionCount > MAX_EXPRESSIONS) {
+    count(1);
+  }
+
+  /**
+   * A query of {@code WITH} is planned for each use, and a subquery's cost guessed for each place.
+   */
+  void countQuery() {
+    count(MAX_EXPRESSIONS / MAX_QUERIES);
+  }
+
+  /** Enters a part of the statement. {@code WITH} nests parts more deeply than the text shows. */
+  void descend(int levels) {
+    depth += levels;
+    if (depth > 3 * Limits.EXPRESSION_DEPTH) {
+      throw Errors.tooDeep();
+    }
+  }
+
+  private void count(int expressions) {
+    expressionCount += expressions;
+    if (expressionCount > MAX_EXPRESSIONS) {
       throw new SqlException("54001", "statement is too complex");
     }
   }
 
   /** Arranges that an expression which is the same for every row is evaluated once. */
   Expr hoist(Expr expression) {
-    boolean isLeaf = expression.operands().isEmpty() && !(expression instanceof Scalar.Subquery);
+    boolean isLeaf = expression.operands().isEmpty() && !expression.depends(Expr.ON_TABLES);
     if (isLeaf
         || expression instanceof Expr.Once
         || expression.depends(Expr.ON_ROW | Expr.ON_CHANCE)) {
@@ -128,7 +159,8 @@ public final class Compilation {
     return new Program(List.copyOf(parameterTypes), slotCount, List.copyOf(dependencies));
   }
 
-  Relation relation(Selection selection, String alias) {
-    return selection.asRelation(newSlots(selection.columns().size()), alias);
+  /** A relation whose rows are computed. */
+  Relation relation(List<ResultColumn> columns, String alias) {
+    return new Relation(alias, newSlots(columns.size()), columns, null);
   }
 }

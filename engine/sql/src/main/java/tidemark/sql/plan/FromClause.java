@@ -2,9 +2,7 @@ package tidemark.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import tidemark.core.SqlException;
-import tidemark.core.SqlType;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.Comparison;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
@@ -13,7 +11,6 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Source;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Command.From;
 import tidemark.sql.syntax.Command.Join;
@@ -24,16 +21,24 @@ import tidemark.sql.syntax.Parser;
 final class FromClause {
   final List<JoinOrder.Input> inputs = new ArrayList<>();
 
-  /** Joins nest only to the left, so an inner join's condition can be treated as part of WHERE. */
+  /** An inner join's condition can be treated as part of WHERE. */
   final List<Expr> innerConditions = new ArrayList<>();
 
   private final Compilation compilation;
   private final Scope scope;
 
+  /** The relations of the clause around this one, if it is a join in parentheses. */
+  private final Scope earlier;
+
   /** Adds the relations to the scope. */
   FromClause(Compilation compilation, Scope scope, List<From> from) {
+    this(compilation, scope, scope.sibling(), from);
+  }
+
+  private FromClause(Compilation compilation, Scope scope, Scope earlier, List<From> from) {
     this.compilation = compilation;
     this.scope = scope;
+    this.earlier = earlier;
     if (from.size() > Limits.RELATIONS_PER_SELECT) {
       throw Errors.limit("a SELECT can join at most " + Limits.RELATIONS_PER_SELECT + " tables");
     }
@@ -42,22 +47,61 @@ final class FromClause {
       throw Errors.tooDeep();
     }
     Scope joined = scope.sibling();
+    int inputsBefore = 0;
+    int conditionsBefore = 0;
     for (From item : from) {
       if (item.join() == Join.NONE) {
         scope.addAll(joined);
         joined = scope.sibling();
+        inputsBefore = inputs.size();
+        conditionsBefore = innerConditions.size();
       }
-      Relation relation = relation(item, joined);
-      List<Expr> on = join(joined, relation, item);
-      inputs.add(new JoinOrder.Input(relation, item.join() == Join.LEFT ? on : null));
-      if (item.join() != Join.LEFT) {
-        innerConditions.addAll(on);
+      Scope added = scope.sibling();
+      JoinOrder.Input input = input(item, joined, added);
+      List<Expr> on = join(joined, added, item);
+      switch (item.join()) {
+        case NONE, INNER -> {
+          inputs.add(input);
+          innerConditions.addAll(on);
+        }
+        case LEFT -> inputs.add(input.leftJoined(on));
+        case RIGHT -> joinRight(input, on, inputsBefore, conditionsBefore);
       }
     }
     scope.addAll(joined);
   }
 
-  private List<Expr> join(Scope joined, Relation relation, From item) {
+  /** Gives its first columns other names. */
+  static Relation renamed(Relation relation, List<String> aliases) {
+    List<ResultColumn> columns = new ArrayList<>(relation.columns());
+    for (int i = 0; i < aliases.size(); i++) {
+      if (i == columns.size() || columns.get(i).name().equals(Scope.PRESENCE)) {
+        throw Errors.of("42P10", "table \"%s\" has fewer columns than are named", relation.alias());
+      }
+      columns.set(i, columns.get(i).named(aliases.get(i)));
+    }
+    return new Relation(relation.alias(), relation.firstSlot(), columns, relation.table());
+  }
+
+  /** A right join is a left join of all that has been joined since the last comma. */
+  private void joinRight(
+      JoinOrder.Input right, List<Expr> on, int inputsBefore, int conditionsBefore) {
+    if (!right.lateral().isEmpty()) {
+      throw Errors.unsupported("a lateral reference in a right join");
+    }
+    List<JoinOrder.Input> left = inputs.subList(inputsBefore, inputs.size());
+    List<Expr> conditions = innerConditions.subList(conditionsBefore, innerConditions.size());
+    JoinOrder.Input nullable =
+        left.size() == 1
+            ? left.getFirst()
+            : new NestedJoin(compilation, List.copyOf(left), List.copyOf(conditions)).asInput();
+    left.clear();
+    conditions.clear();
+    inputs.add(right);
+    inputs.add(nullable.leftJoined(on));
+  }
+
+  private List<Expr> join(Scope joined, Scope added, From item) {
     Binder binder = new Binder(compilation, joined, "JOIN/ON");
     List<Expr> equalities = new ArrayList<>();
     List<Scope.Field> merged = new ArrayList<>();
@@ -65,7 +109,7 @@ final class FromClause {
       if (item.using().indexOf(name) != item.using().lastIndexOf(name)) {
         throw Errors.repeatedColumn(name);
       }
-      List<Expr> sides = List.of(shared(joined, name), shared(Scope.of(relation), name));
+      List<Expr> sides = List.of(shared(joined, name), shared(added, name));
       DeclaredType type = DeclaredType.of(Coercion.resultType(sides, "JOIN/USING"));
       equalities.add(
           compilation.vetting.vet(
@@ -73,10 +117,12 @@ final class FromClause {
       // Equal values can be written differently. An inner join shows a side that needs no cast.
       boolean showsRight = item.join() == Join.INNER && sides.getFirst().type() != type.type();
       Expr shown =
-          showsRight && sides.getLast().type() == type.type() ? sides.getLast() : sides.getFirst();
+          item.join() == Join.RIGHT || (showsRight && sides.getLast().type() == type.type())
+              ? sides.getLast()
+              : sides.getFirst();
       merged.add(new Scope.Field(name, compilation.coercion.explicit(shown, type)));
     }
-    joined.add(relation);
+    joined.addAll(added);
     joined.merge(merged);
     return item.on() == null ? equalities : binder.conjuncts(item.on());
   }
@@ -88,59 +134,77 @@ final class FromClause {
     return side.resolve(new Node.ColumnName(null, name));
   }
 
-  private Relation relation(From item, Scope joined) {
-    Relation relation =
+  /** Binds a relation, and makes its columns those of {@code added}. */
+  private JoinOrder.Input input(From item, Scope joined, Scope added) {
+    String alias = item.alias();
+    JoinOrder.Input input =
         switch (item.origin()) {
-          case Command.NamedTable named ->
-              compilation.lookup.relation(named, item.alias(), sql -> stored(sql, item.alias()));
-          case Command.DerivedTable(Command.Select select) -> derived(select, item.alias());
-          case Command.GenerateSeries(List<Node> arguments) ->
-              series(arguments, item.alias(), joined);
+          case Command.NamedTable named -> namedTable(named, alias);
+          case Command.DerivedTable(Command.Select select, boolean lateral) ->
+              derived(select, alias, lateral ? before(joined) : null);
+          case Command.CommonTable table -> compilation.withQueries.use(table, alias, scope);
+          case Command.Recursion recursion -> compilation.withQueries.recursion(recursion, scope);
+          case Command.WorkingTable _ -> compilation.withQueries.workingTable(alias);
+          case Command.Combination combination -> {
+            CombinedQueries combined = new CombinedQueries(compilation, scope, combination);
+            yield new JoinOrder.Input(combined.relation, combined, List.of());
+          }
+          case Command.ValueList values ->
+              new ComputedTables(compilation, scope.sibling()).values(values);
+          case Command.TableFunction function ->
+              new ComputedTables(compilation, before(joined)).function(function, alias);
+          case Command.NestedJoin(List<From> from) -> {
+            FromClause nested = new FromClause(compilation, added, before(joined), from);
+            yield new NestedJoin(compilation, nested.inputs, nested.innerConditions).asInput();
+          }
         };
-    List<ResultColumn> columns = new ArrayList<>(relation.columns());
-    List<String> aliases = item.columnAliases();
-    if (aliases.size() > columns.size()) {
-      throw Errors.of("42P10", "table \"%s\" has fewer columns than are named", item.alias());
+    if (item.origin() instanceof Command.NestedJoin) {
+      return input;
     }
-    for (int i = 0; i < aliases.size(); i++) {
-      columns.set(i, columns.get(i).named(aliases.get(i)));
-    }
-    return new Relation(
-        item.alias(), relation.firstSlot(), columns, relation.table(), relation.source());
+    Relation relation = renamed(input.relation(), item.columnAliases());
+    added.add(relation);
+    return new JoinOrder.Input(relation, input.derivation(), input.lateral());
+  }
+
+  private JoinOrder.Input namedTable(Command.NamedTable named, String alias) {
+    List<JoinOrder.Input> query = new ArrayList<>(1);
+    Relation relation =
+        compilation.lookup.relation(
+            named,
+            alias,
+            sql -> {
+              query.add(stored(sql, alias));
+              return query.getFirst().relation();
+            });
+    return new JoinOrder.Input(
+        relation, query.isEmpty() ? null : query.getFirst().derivation(), List.of());
   }
 
   /** A query from the catalog. */
-  private Relation stored(String sql, String alias) {
+  private JoinOrder.Input stored(String sql, String alias) {
     Command query = Parser.parse(new Shape(sql, List.of())).command();
     if (!(query instanceof Command.Select select) || select.locking()) {
       throw Errors.unsupported("a view that is not a plain query");
     }
-    return derived(select, alias);
+    return derived(select, alias, null);
   }
 
-  private Relation derived(Command.Select select, String alias) {
-    return compilation.relation(
-        new SelectPlanner(compilation, scope.sibling(), select).plan(List.of()), alias);
+  /** A lateral subquery also sees the relations {@code before} it. */
+  private JoinOrder.Input derived(Command.Select select, String alias, @Nullable Scope before) {
+    Scope inner = before == null ? scope.sibling() : new Scope(before);
+    DerivedQuery query =
+        new DerivedQuery(
+            compilation, new SelectPlanner(compilation, inner, select).bind(List.of()), alias);
+    return new JoinOrder.Input(
+        query.relation, query, before == null ? List.of() : inner.outerReferences());
   }
 
-  private Relation series(List<Node> arguments, String alias, Scope joined) {
-    // A function sees the relations before it, and their columns hide those of enclosing queries.
+  /** The relations before this one. Their columns hide those of enclosing queries. */
+  private Scope before(Scope joined) {
     Scope before = scope.sibling();
+    before.addAll(earlier);
     before.addAll(scope);
     before.addAll(joined);
-    List<Expr> given = new Binder(compilation, before, "FROM").bindAll(arguments);
-    if (Expr.slotsOf(given).stream().anyMatch(slot -> before.ownerOf(slot) != null)) {
-      throw Errors.unsupported("a function in FROM that uses an earlier table's columns");
-    }
-    if (given.size() > 1
-        && given.stream()
-            .map(Expr::type)
-            .allMatch(Set.of(SqlType.UNKNOWN, SqlType.SMALLINT)::contains)) {
-      throw new SqlException("42725", "function generate_series is not unique for these types");
-    }
-    List<Expr> bounds = new Functions(compilation, "generate_series", given).series();
-    int slot = compilation.newSlots(1);
-    List<ResultColumn> columns = List.of(new ResultColumn(alias, bounds.getFirst().type()));
-    return new Relation(alias, slot, columns, null, Source.series(bounds, slot));
+    return before;
   }
 }

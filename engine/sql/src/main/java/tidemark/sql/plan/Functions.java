@@ -63,6 +63,7 @@ final class Functions {
       case "gen_random_uuid" -> {
         taking();
         compilation.isVolatile = true;
+        compilation.chances++;
         yield new Scalar.RandomUuid();
       }
       case "current_setting" ->
@@ -173,6 +174,7 @@ final class Functions {
 
   private Expr session(Name function, List<Expr> typed) {
     compilation.usesSession = true;
+    compilation.chances++;
     compilation.isVolatile = true;
     SqlType type =
         switch (function) {
@@ -194,7 +196,7 @@ final class Functions {
     return arguments.isEmpty() ? UNKNOWN : arguments.getFirst().type();
   }
 
-  private Expr only(SqlType type) {
+  Expr only(SqlType type) {
     return taking(type).getFirst();
   }
 

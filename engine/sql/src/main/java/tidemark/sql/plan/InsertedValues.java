@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
@@ -63,11 +62,11 @@ final class InsertedValues {
   Source bindQuery(Command.Select query, List<Expr[]> rows) {
     List<SqlType> expected = positions.stream().map(i -> columns.get(i).type()).toList();
     Selection selection = new SelectPlanner(compilation, new Scope(null), query).plan(expected);
-    Relation relation = compilation.relation(selection, "");
+    Relation relation = compilation.relation(selection.columns(), "");
     List<@Nullable Expr> values = new ArrayList<>();
     IntStream.range(0, relation.columns().size()).forEach(i -> values.add(relation.slot(i)));
     rows.add(wholeRow(values));
-    return Objects.requireNonNull(relation.source());
+    return selection.into(relation.firstSlot());
   }
 
   /** Null stands for {@code DEFAULT}. */

@@ -26,7 +26,7 @@ import tidemark.sql.exec.SortKey;
  */
 final class JoinOrder {
   private static final int DRIVERS_TRIED = 6;
-  private static final double UNINDEXED_ROWS = 100;
+
   private static final double ROWS_PER_HASH_KEY = 10;
   private static final double KEPT_BY_CONDITION = 0.5;
 
@@ -39,9 +39,34 @@ final class JoinOrder {
   /**
    * A relation of the query.
    *
+   * @param derivation null for a table
+   * @param lateral the columns of other relations that its rows are made from
    * @param leftOn the conditions of its {@code LEFT JOIN}, or null if its join is an inner one
    */
-  record Input(Relation relation, @Nullable List<Expr> leftOn) {}
+  record Input(
+      Relation relation,
+      @Nullable Derivation derivation,
+      List<Expr> lateral,
+      @Nullable List<Expr> leftOn) {
+    Input(Relation table) {
+      this(table, null, List.of());
+    }
+
+    Input(Relation relation, @Nullable Derivation derivation, List<Expr> lateral) {
+      this(relation, derivation, lateral, null);
+    }
+
+    Input leftJoined(List<Expr> on) {
+      return new Input(relation, derivation, lateral, on);
+    }
+
+    /** The relations that have its columns. */
+    List<Relation> members() {
+      return derivation instanceof NestedJoin nested
+          ? nested.inputs().stream().flatMap(each -> each.members().stream()).toList()
+          : List.of(relation);
+    }
+  }
 
   /** A term of the {@code ORDER BY}. */
   record Term(Expr value, SortKey key) {}
@@ -86,7 +111,10 @@ final class JoinOrder {
     this.stopsEarly = stopsEarly;
     for (Input input : inputs) {
       List<Restriction> found = new ArrayList<>();
-      for (Expr condition : Objects.requireNonNullElse(input.leftOn, where)) {
+      for (Expr condition :
+          input.derivation != null
+              ? List.<Expr>of()
+              : Objects.requireNonNullElse(input.leftOn, where)) {
         found.addAll(Restriction.of(condition, input.relation));
       }
       restrictions.add(found);
@@ -98,7 +126,7 @@ final class JoinOrder {
     double bestCost = 0;
     List<Integer> drivers =
         IntStream.range(0, inputs.size())
-            .filter(i -> inputs.get(i).leftOn == null)
+            .filter(i -> inputs.get(i).leftOn == null && isReady(i, 0))
             .boxed()
             .sorted(Comparator.comparingDouble(i -> step(i, 0, 1).cost))
             .limit(DRIVERS_TRIED)
@@ -112,6 +140,13 @@ final class JoinOrder {
       }
     }
     return best;
+  }
+
+  Derivation.Estimate estimate() {
+    List<Step> steps = choose();
+    double share = steps.getFirst().ordered && stopsEarly ? READ_BEFORE_LIMIT : 1;
+    return new Derivation.Estimate(
+        share * steps.stream().mapToDouble(Step::cost).sum(), steps.getLast().rowsOut);
   }
 
   /** The inputs whose columns an expression uses, a bit each. */
@@ -137,6 +172,23 @@ final class JoinOrder {
       for (List<Expr> sides : List.of(compare.operands(), compare.operands().reversed())) {
         long other = inputsOf(sides.getLast());
         if (inputsOf(sides.getFirst()) == own && other != 0 && (other & own) == 0) {
+          return sides;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** The two sides of an equality with an enclosing query's row, the input's first; else none. */
+  List<Expr> correlatedSides(Expr condition, Input input) {
+    if (condition instanceof Condition.Compare compare
+        && compare.comparison() == Comparison.EQUAL
+        && !condition.depends(Expr.ON_CHANCE | Expr.ON_TABLES)) {
+      for (List<Expr> sides : List.of(compare.operands(), compare.operands().reversed())) {
+        if (inputsOf(sides.getFirst()) != 0
+            && input.relation.covers(sides.getFirst())
+            && inputsOf(sides.getLast()) == 0
+            && sides.getLast().depends(Expr.ON_ROW)) {
           return sides;
         }
       }
@@ -174,10 +226,11 @@ final class JoinOrder {
     return steps;
   }
 
-  /** A left join must follow all that its condition uses. */
+  /** A relation must follow all that it is made from, and that its left join's condition uses. */
   private boolean isReady(int input, long placed) {
     List<Expr> on = inputs.get(input).leftOn;
-    return on == null || on.stream().allMatch(each -> isCovered(each, placed | 1L << input));
+    return inputs.get(input).lateral.stream().allMatch(each -> isCovered(each, placed))
+        && (on == null || on.stream().allMatch(each -> isCovered(each, placed | 1L << input)));
   }
 
   private boolean isCovered(Expr expression, long available) {
@@ -193,15 +246,15 @@ final class JoinOrder {
             .toList();
     List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
     List<Expr> afterNulls = input.leftOn == null ? List.of() : newlyCovered;
+    if (input.derivation != null) {
+      return derivedStep(input, input.derivation, conditions, afterNulls, placed == 0, rowsIn);
+    }
     List<ColumnOrder> wanted = placed == 0 ? columnOrder(input.relation) : List.of();
     Access access = bestAccess(position, placed, wanted);
-    double rows = access == null ? UNINDEXED_ROWS : access.rows();
-    List<Restriction> used = access == null ? List.of() : access.restrictions();
+    double rows = access.rows();
+    List<Restriction> used = access.restrictions();
     boolean hashed = placed != 0 && used.stream().allMatch(each -> inputsOf(each.value()) == 0);
-    double matches = rows;
-    if (hashed && conditions.stream().anyMatch(each -> !hashSides(each, input).isEmpty())) {
-      matches = Math.min(rows, ROWS_PER_HASH_KEY);
-    }
+    double matches = hashed ? matches(input, conditions, rows) : rows;
     double cost = (hashed ? rows : 0) + rowsIn * matches;
     double kept = conditions.size() > used.size() ? KEPT_BY_CONDITION : 1;
     boolean forwards = gives(access, wanted, false);
@@ -218,11 +271,56 @@ final class JoinOrder {
         Math.max(1, rowsIn * matches * kept));
   }
 
-  private @Nullable Access bestAccess(int position, long placed, List<ColumnOrder> wanted) {
-    Table table = inputs.get(position).relation.table();
-    if (table == null) {
-      return null;
+  /**
+   * It is computed again for each row before it if it must be, or if an index makes that cheaper.
+   */
+  private Step derivedStep(
+      Input input,
+      Derivation derivation,
+      List<Expr> conditions,
+      List<Expr> afterNulls,
+      boolean drives,
+      double rowsIn) {
+    Derivation.Estimate each = derivation.estimate(conditions);
+    if (!drives && input.lateral.stream().allMatch(column -> inputsOf(column) == 0)) {
+      Derivation.Estimate once =
+          derivation.estimate(
+              conditions.stream().filter(condition -> isLocal(condition, input)).toList());
+      double rowsOut = Math.max(1, rowsIn * matches(input, conditions, once.rows()));
+      if (once.cost() <= 2 * rowsIn * each.cost()) {
+        return new Step(
+            input,
+            conditions,
+            afterNulls,
+            null,
+            true,
+            false,
+            false,
+            once.cost() + rowsOut,
+            rowsOut);
+      }
     }
+    return new Step(
+        input,
+        conditions,
+        afterNulls,
+        null,
+        false,
+        false,
+        false,
+        rowsIn * each.cost(),
+        Math.max(1, rowsIn * each.rows()));
+  }
+
+  /** How many of so many hashed rows are joined to each row before them. */
+  private double matches(Input input, List<Expr> conditions, double rows) {
+    return conditions.stream().anyMatch(each -> !hashSides(each, input).isEmpty())
+        ? Math.min(rows, ROWS_PER_HASH_KEY)
+        : rows;
+  }
+
+  private Access bestAccess(int position, long placed, List<ColumnOrder> wanted) {
+    Table table = inputs.get(position).relation.requireTable();
     List<Restriction> usable =
         restrictions.get(position).stream()
             .filter(each -> isCovered(each.condition(), placed | 1L << position))
@@ -238,7 +336,7 @@ final class JoinOrder {
         bestCost = cost;
       }
     }
-    return best;
+    return Objects.requireNonNull(best);
   }
 
   private double share(boolean ordered) {
@@ -248,9 +346,8 @@ final class JoinOrder {
     return stopsEarly ? READ_BEFORE_LIMIT : WITHOUT_SORT;
   }
 
-  private static boolean gives(
-      @Nullable Access access, List<ColumnOrder> wanted, boolean descending) {
-    return access != null && !wanted.isEmpty() && access.gives(wanted, descending);
+  private static boolean gives(Access access, List<ColumnOrder> wanted, boolean descending) {
+    return !wanted.isEmpty() && access.gives(wanted, descending);
   }
 
   /** The wanted order as columns of one relation, or nothing if it is not just that. */

@@ -2,10 +2,13 @@ package tidemark.sql.plan;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Access;
@@ -13,9 +16,11 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.HashedRows;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Restriction;
+import tidemark.sql.exec.RepeatedScan;
+import tidemark.sql.exec.RowIn;
 import tidemark.sql.exec.RowLoader;
 import tidemark.sql.exec.SavedSlots;
+import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.Source;
 import tidemark.sql.exec.TableScan;
 import tidemark.sql.plan.JoinOrder.Step;
@@ -48,11 +53,12 @@ final class JoinPlan {
     for (Step step : steps) {
       BitSet tested = Expr.slotsOf(step.conditions());
       used.or(tested);
-      if (!step.hashed()) {
+      if (!step.hashed() && !isRepeated(step)) {
         tested.andNot(step.input().relation().slots());
       }
       needed.or(tested);
       needed.or(Expr.slotsOf(step.afterNulls()));
+      needed.or(Expr.slotsOf(step.input().lateral()));
     }
     summed.stream().filter(slot -> underCursor(slot) == null).forEach(needed::set);
     used.or(summed);
@@ -73,6 +79,7 @@ final class JoinPlan {
       if (step.input().relation().hasSlot(slot)
           && step.access() != null
           && !step.hashed()
+          && !isRepeated(step)
           && step.input().leftOn() == null) {
         return step.input().relation();
       }
@@ -115,25 +122,50 @@ final class JoinPlan {
   }
 
   private Source build(Step step, @Nullable Access next) {
-    Source source = step.hashed() ? hashed(step) : read(step, step.conditions(), next);
-    if (step.input().leftOn() != null) {
-      source = source.orNulls(step.input().relation());
+    Source source =
+        step.hashed()
+            ? hashed(
+                step,
+                each -> order.hashSides(each, step.input()),
+                each -> order.isLocal(each, step.input()))
+            : read(step, step.conditions(), next);
+    if (isRepeated(step)) {
+      HashedRows once =
+          hashed(
+              step,
+              each -> order.correlatedSides(each, step.input()),
+              each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
+      source = new RepeatedScan(source, once, compilation.newSlots(1));
     }
-    return source.filtered(step.afterNulls());
+    if (step.input().leftOn() != null) {
+      source = source.orNulls(step.input().members());
+    }
+    return source.filtered(cheapFirst(step.afterNulls()));
   }
 
-  private Source hashed(Step step) {
+  /** Whether a subquery starts by reading the same ranges for every row of the enclosing query. */
+  private boolean isRepeated(Step step) {
+    return step.equals(steps.getFirst())
+        && step.access() != null
+        && step.access().restrictions().stream()
+            .noneMatch(each -> each.value().depends(Expr.ON_ROW))
+        && step.conditions().stream()
+            .anyMatch(each -> !order.correlatedSides(each, step.input()).isEmpty());
+  }
+
+  private HashedRows hashed(
+      Step step, Function<Expr, List<Expr>> sidesOf, Predicate<Expr> isLocal) {
     List<Expr> local = new ArrayList<>();
     List<Expr> keys = new ArrayList<>();
     List<Expr> probes = new ArrayList<>();
     List<Expr> rest = new ArrayList<>();
-    for (Expr condition : step.conditions()) {
-      List<Expr> sides = order.hashSides(condition, step.input());
+    for (Expr condition : cheapFirst(step.conditions())) {
+      List<Expr> sides = sidesOf.apply(condition);
       if (!sides.isEmpty()) {
         keys.add(sides.getFirst());
         probes.add(sides.getLast());
       } else {
-        (order.isLocal(condition, step.input()) ? local : rest).add(condition);
+        (isLocal.test(condition) ? local : rest).add(condition);
       }
     }
     BitSet carried = step.input().relation().slots();
@@ -150,12 +182,12 @@ final class JoinPlan {
     Relation relation = step.input().relation();
     Access access = step.access();
     if (access == null) {
-      return Objects.requireNonNull(relation.source()).needing(used).filtered(conditions);
+      return Objects.requireNonNull(step.input().derivation())
+          .build(conditions, used)
+          .filtered(cheapFirst(conditions));
     }
-    List<Expr> unsettled = new ArrayList<>(rangesFirst(conditions, access));
-    access.restrictions().stream()
-        .filter(Restriction::exact)
-        .forEach(settled -> unsettled.remove(settled.condition()));
+    List<Expr> unsettled = new ArrayList<>(cheapFirst(rangesFirst(conditions, access)));
+    access.settled().forEach(settled -> unsettled.remove(settled.condition()));
     int number = compilation.addDependency(dependency(relation, access, conditions));
     TableScan scan =
         new TableScan(number, relation, access, step.descending(), unsettled, needed, next);
@@ -172,6 +204,18 @@ final class JoinPlan {
     access.restrictions().forEach(restriction -> ordered.add(restriction.condition()));
     ordered.addAll(conditions);
     return List.copyOf(ordered);
+  }
+
+  /** A subquery that runs for each row comes after the conditions that may spare it the run. */
+  private static List<Expr> cheapFirst(List<Expr> conditions) {
+    return conditions.stream().sorted(Comparator.comparing(JoinPlan::runsSubquery)).toList();
+  }
+
+  private static boolean runsSubquery(Expr value) {
+    return value instanceof Scalar.Subquery
+        || value instanceof RowIn.Gathered
+        || (!(value instanceof Expr.Once)
+            && value.operands().stream().anyMatch(JoinPlan::runsSubquery));
   }
 
   private Program.Dependency dependency(Relation relation, Access access, List<Expr> conditions) {

@@ -274,18 +274,19 @@ final class Lookup {
     for (int i = 0; i < mirrored.columns().size(); i++) {
       columns.set(i, columns.get(i).from(mirrored.columns().get(i)));
     }
-    return new Relation(alias, plain.firstSlot(), columns, table, null);
+    return new Relation(alias, plain.firstSlot(), columns, table);
   }
 
   private static Relation described(Relation query, View view) {
     List<ResultColumn> columns = new ArrayList<>();
-    for (ResultColumn column : query.columns()) {
+    for (ResultColumn column : query.columns().subList(0, view.columns().size())) {
       ColumnSource source = view.columns().get(columns.size());
       if (column.oid() != source.type().oid()) {
         throw Refusal.because("sites cannot compute the view's column " + column.name());
       }
       columns.add(column.named(view.names().get(columns.size())).from(source));
     }
-    return new Relation(query.alias(), query.firstSlot(), columns, null, query.source());
+    columns.add(query.columns().getLast());
+    return new Relation(query.alias(), query.firstSlot(), columns, null);
   }
 }

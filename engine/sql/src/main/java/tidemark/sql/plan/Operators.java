@@ -46,7 +46,8 @@ final class Operators {
           case "-" -> Binary.SUBTRACT;
           case "*" -> Binary.MULTIPLY;
           case "/" -> Binary.DIVIDE;
-          default -> Binary.MODULO;
+          case "%" -> Binary.MODULO;
+          default -> throw Errors.unsupported("operator " + operator);
         };
     if (function == Binary.ADD && right.type().isTemporal() && !left.type().isTemporal()) {
       return temporal(right, operator, left);

@@ -33,11 +33,10 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
           item.node() instanceof Node.Star star ? scope.expand(star) : List.of(field(item, binder));
       for (Scope.Field field : fields) {
         Expr value = field.value();
-        if (value.type() == SqlType.UNKNOWN) {
-          int position = values.size();
-          value =
-              coercion.implicit(
-                  value, position < expected.size() ? expected.get(position) : SqlType.TEXT);
+        SqlType wanted =
+            values.size() < expected.size() ? expected.get(values.size()) : SqlType.TEXT;
+        if (value.type() == SqlType.UNKNOWN && wanted != SqlType.UNKNOWN) {
+          value = coercion.implicit(value, wanted);
         }
         values.add(value);
         // A plus sign, or a cast that only drops a modifier, leaves no trace once it is bound.
@@ -81,10 +80,16 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
       case Node.FunctionCall call -> call.name().substring(call.name().lastIndexOf('.') + 1);
       case Node.Cast cast -> ownName(cast.operand(), whole);
       case Node.NamedCast cast -> ownName(cast.operand(), whole);
+      case Node.AggregateCall call -> call.call().name();
+      case Node.Subscript element -> ownName(element.array(), whole);
       case Node.Case choice -> ownName(choice.otherwise(), whole);
       case Node.ArrayOf _ -> "array";
       case Node.Subquery(_, Node.Subquery.Use use) ->
-          use == Node.Subquery.Use.EXISTS ? "exists" : subqueryName(whole);
+          switch (use) {
+            case EXISTS -> "exists";
+            case ARRAY -> "array";
+            case SCALAR, ROWS -> subqueryName(whole);
+          };
       case null, default -> null;
     };
   }

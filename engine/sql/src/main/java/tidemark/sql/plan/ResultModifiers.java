@@ -5,6 +5,7 @@ import java.util.List;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.syntax.Node;
 
@@ -16,6 +17,7 @@ record ResultModifiers(Scope scope) {
   TypeModifier of(Expr value) {
     return switch (value) {
       case Expr.Once once -> of(once.operand());
+      case Remembered remembered -> of(remembered.subquery());
       case Expr.Slot slot -> scope.modifierOf(slot.index());
       case Scalar.Cast cast -> cast.modifier();
       case Scalar.Case choice -> shared(results(choice), choice.type());
@@ -28,7 +30,7 @@ record ResultModifiers(Scope scope) {
     };
   }
 
-  private TypeModifier shared(List<Expr> values, SqlType type) {
+  TypeModifier shared(List<Expr> values, SqlType type) {
     List<TypeModifier> modifiers =
         values.stream()
             .map(value -> value.type() == type ? of(value) : TypeModifier.NONE)

@@ -3,6 +3,7 @@ package tidemark.sql.plan;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ import tidemark.sql.syntax.Node;
 final class Scope {
   /** A column under the name by which it can be used alone. */
   record Field(String name, Expr value) {}
+
+  /** The name of a hidden column that is null only where an outer join found no row. */
+  static final String PRESENCE = "";
 
   static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
@@ -63,6 +67,23 @@ final class Scope {
   /** An empty scope of the same query, which sees the enclosing queries but not this scope. */
   Scope sibling() {
     return new Scope(outer, outerReferences);
+  }
+
+  /** A sibling that keeps its own list of the enclosing queries' columns that it uses. */
+  Scope detached() {
+    return new Scope(outer);
+  }
+
+  boolean isSiblingOf(Scope other) {
+    return Objects.equals(outer, other.outer);
+  }
+
+  /** Notes columns that are used here, and that belong to the queries around an enclosing one. */
+  void useThrough(Scope enclosing, List<Expr> columns) {
+    outerReferences.addAll(columns);
+    if (outer != null && !isSiblingOf(enclosing)) {
+      outer.useThrough(enclosing, columns);
+    }
   }
 
   void add(Relation relation) {
@@ -206,6 +227,7 @@ final class Scope {
     for (ResultColumn column : relation.columns()) {
       own.add(new Field(column.name(), relation.slot(own.size())));
     }
+    own.removeIf(field -> field.name.equals(PRESENCE));
     return own;
   }
 

@@ -2,9 +2,15 @@ package tidemark.sql.plan;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -14,14 +20,18 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Grouping;
+import tidemark.sql.exec.Ordering;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Selection;
+import tidemark.sql.exec.SetOperations;
 import tidemark.sql.exec.SortKey;
 import tidemark.sql.exec.Source;
 import tidemark.sql.exec.StoredNumber;
 import tidemark.sql.exec.TableScan;
+import tidemark.sql.exec.WindowCall;
+import tidemark.sql.exec.Windows;
 import tidemark.sql.patch.Ranker;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Literals;
@@ -29,6 +39,13 @@ import tidemark.sql.syntax.Node;
 
 /** Plans one {@code SELECT}, be it a statement or a subquery. */
 final class SelectPlanner {
+  private static final Expr NO_COUNT = new Expr.Constant(null, SqlType.BIGINT);
+
+  /** A query takes about as much stack as this many levels of an expression. */
+  private static final int LEVELS = 8;
+
+  private static final double ROWS_UNDER_LIMIT = 100;
+
   private final Compilation compilation;
   private final Coercion coercion;
   private final Scope scope;
@@ -40,6 +57,15 @@ final class SelectPlanner {
   /** The values of the columns, then those that are only sorted by. */
   private final List<Expr> values = new ArrayList<>();
 
+  private final Map<WindowCall, Expr.Slot> windows = new LinkedHashMap<>();
+  private final List<Expr> sortedValues = new ArrayList<>();
+  private final List<Expr> distinctOn = new ArrayList<>();
+  private final List<Expr> where = new ArrayList<>();
+  private List<JoinOrder.Input> inputs = List.of();
+  private List<Expr> having = List.of();
+  private Expr offset = NO_COUNT;
+  private Expr limit = NO_COUNT;
+  private boolean isVolatile;
   private List<ResultColumn> columns = List.of();
   private Function<Program, @Nullable Ranker> ranker = _ -> null;
 
@@ -51,57 +77,172 @@ final class SelectPlanner {
     this.select = select;
   }
 
+  Selection plan(List<SqlType> expected) {
+    return bind(expected).build();
+  }
+
   /**
    * Binds the clauses in PostgreSQL's order, on which the types of parameters depend.
    *
    * @param expected the types that untyped columns take, by position
    */
-  Selection plan(List<SqlType> expected) {
+  SelectPlanner bind(List<SqlType> expected) {
+    compilation.countQuery();
+    compilation.descend(LEVELS);
+    int chances = compilation.chances;
+    compilation.withQueries.define(select.with(), scope);
     FromClause from = new FromClause(compilation, scope, select.from());
-    Binder aggregating = new Binder(compilation, scope, "HAVING", aggregates);
-    Outputs outputs = Outputs.bind(select.items(), aggregating, scope, coercion, expected);
-    columns = outputs.columns();
+    inputs = from.inputs;
+    Binder windowing = new Binder(compilation, scope, "HAVING", aggregates, windows);
+    Outputs outputs = Outputs.bind(select.items(), windowing, scope, coercion, expected);
+    columns = new ArrayList<>(outputs.columns());
     values.addAll(outputs.values());
-    List<Expr> where = new ArrayList<>(from.innerConditions);
+    where.addAll(from.innerConditions);
     where.addAll(new Binder(compilation, scope, "WHERE").conjuncts(select.where()));
-    List<Expr> having = aggregating.conjuncts(select.having());
-    select.orderBy().forEach(sort -> addSort(sort, aggregating));
+    having = new Binder(compilation, scope, "HAVING", aggregates, null).conjuncts(select.having());
+    select.orderBy().forEach(sort -> addSort(sort, windowing));
     select.groupBy().forEach(this::addGroupKey);
-    Expr offset = count(select.offset(), "OFFSET");
-    Expr limit = count(select.limit(), "LIMIT");
-
-    boolean grouped = !aggregates.isEmpty() || !groupKeys.isEmpty() || !having.isEmpty();
+    select
+        .distinctOn()
+        .forEach(key -> distinctOn.add(values.get(position(key, "DISTINCT ON", windowing))));
+    sortByDistinctKeys();
+    offset = count(select.offset(), "OFFSET");
+    limit = count(select.limit(), "LIMIT");
     if (select.distinct()) {
-      values.forEach(Coercion::requireComparable);
-      values.forEach(value -> compilation.vetting.requireEquality(value, scope));
+      IntStream.range(0, values.size()).forEach(i -> compilation.equatable(typed(i), scope));
     }
-    if (select.locking() && (grouped || select.distinct())) {
-      throw Errors.unsupported("FOR UPDATE with DISTINCT, GROUP BY or aggregates");
+    if (select.locking() && (isGrouped() || select.distinct() || holdsRows())) {
+      throw Errors.unsupported("FOR UPDATE with DISTINCT, GROUP BY, aggregates or windows");
     }
-    List<Expr> results = new ArrayList<>(values);
-    results.addAll(having);
-    if (grouped) {
-      results.forEach(result -> checkGrouped(result, result));
+    if (isGrouped()) {
+      results().forEach(result -> checkGrouped(result, result));
     }
-    JoinPlan join = from.inputs.isEmpty() ? null : join(from, where, results, grouped);
+    compilation.withQueries.checkUnused(select.with(), scope);
+    isVolatile = compilation.chances > chances;
+    compilation.descend(-LEVELS);
+    return this;
+  }
+
+  List<ResultColumn> columns() {
+    return columns;
+  }
+
+  Expr value(int column) {
+    return values.get(column);
+  }
+
+  boolean isGrouped() {
+    return !aggregates.isEmpty() || !groupKeys.isEmpty() || !having.isEmpty();
+  }
+
+  /**
+   * The input column behind an output, if a condition on either leaves the same rows; else null.
+   */
+  @Nullable Expr filterable(int column) {
+    Expr value = values.get(column);
+    boolean commutes =
+        value instanceof Expr.Slot
+            && !isVolatile
+            && select.limit() == null
+            && select.offset() == null
+            && (!isGrouped() || groupKeys.contains(value))
+            && (distinctOn.isEmpty() || distinctOn.contains(value))
+            && windows.keySet().stream().allMatch(call -> call.partitionBy().contains(value));
+    return commutes ? value : null;
+  }
+
+  /** With further conditions on {@link #filterable} values. */
+  Derivation.Estimate estimate(List<Expr> conditions) {
+    compilation.countQuery();
+    Derivation.Estimate join =
+        inputs.isEmpty() ? new Derivation.Estimate(1, 1) : joinOrder(conditions).estimate();
+    double most =
+        isGrouped() && groupKeys.isEmpty()
+            ? 1
+            : select.limit() != null ? ROWS_UNDER_LIMIT : join.rows();
+    return new Derivation.Estimate(join.cost(), Math.min(join.rows(), most));
+  }
+
+  Selection build() {
+    BitSet all = new BitSet();
+    all.set(0, columns.size());
+    return build(List.of(), all);
+  }
+
+  /**
+   * Plans the bound query, once.
+   *
+   * @param conditions further ones, on {@link #filterable} values
+   * @param wanted the columns that are read. The others are null, so that they cannot fail
+   */
+  Selection build(List<Expr> conditions, BitSet wanted) {
+    for (int i = 0; i < columns.size() && !select.distinct(); i++) {
+      int position = i;
+      if (!wanted.get(i)
+          && !values.get(i).depends(Expr.ON_CHANCE)
+          && order.stream().noneMatch(term -> term.key().position() == position)) {
+        values.set(i, new Expr.Constant(null, values.get(i).type()));
+      }
+    }
+    List<Expr> results = results();
+    JoinPlan join = inputs.isEmpty() ? null : join(joinOrder(conditions), results);
     Source rows = join == null ? Source.UNIT.filtered(where) : join.joined();
-    Source source = grouped ? group(rows, join, results).filtered(having) : rows;
-    List<SortKey> sortKeys =
-        join != null && join.isOrdered()
-            ? List.of()
-            : order.stream().map(JoinOrder.Term::key).toList();
+    Source source = isGrouped() ? group(rows, join, results).filtered(having) : rows;
+    boolean ordered = join != null && join.isOrdered();
+    List<SortKey> sortKeys = ordered ? List.of() : order.stream().map(JoinOrder.Term::key).toList();
+    if (!windows.isEmpty()) {
+      source = new Windows(source, windows, SavedSlots.of(Expr.slotsOf(results)));
+    }
+    if (!distinctOn.isEmpty()) {
+      source =
+          ordered
+              ? SetOperations.distinct(source, distinctOn)
+              : SetOperations.firstOfEach(
+                  source, distinctOn, ordering(), SavedSlots.of(Expr.slotsOf(values)));
+    }
     Selection selection =
         new Selection(columns, source, values, select.distinct(), sortKeys, limit, offset);
-    if (join != null && suitsRanker(join, grouped, !sortKeys.isEmpty())) {
+    if (join != null && !holdsRows() && suitsRanker(join, isGrouped(), !sortKeys.isEmpty())) {
       TableScan driver = (TableScan) join.sources().getFirst();
       UnaryOperator<Source> rest =
           driving ->
-              grouped ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
+              isGrouped() ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
       boolean joins = join.sources().size() > 1;
       ranker =
           program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
     }
     return selection;
+  }
+
+  /** Whether one row's outcome depends on other rows or groups. */
+  private boolean holdsRows() {
+    return !windows.isEmpty() || !distinctOn.isEmpty();
+  }
+
+  /** All that is computed from a joined row, or from a group. */
+  private List<Expr> results() {
+    List<Expr> results = new ArrayList<>(values);
+    results.addAll(having);
+    results.addAll(distinctOn);
+    windows.keySet().forEach(call -> results.addAll(call.operands()));
+    return results;
+  }
+
+  private Ordering ordering() {
+    List<Expr> sorted = new ArrayList<>();
+    List<SortKey> keys = new ArrayList<>();
+    for (JoinOrder.Term term : order) {
+      keys.add(new SortKey(keys.size(), term.key().descending(), term.key().nullsFirst()));
+      sorted.add(values.get(term.key().position()));
+    }
+    return new Ordering(sorted, keys);
+  }
+
+  private JoinOrder joinOrder(List<Expr> conditions) {
+    boolean streams = !isGrouped() || scope.relations().stream().anyMatch(this::groupsByRowOf);
+    List<Expr> all = Stream.concat(where.stream(), conditions.stream()).toList();
+    return new JoinOrder(
+        inputs, all, windows.isEmpty() ? order : List.of(), select.limit() != null && streams);
   }
 
   /** For a whole statement that has been planned; null unless its results are worth patching. */
@@ -127,13 +268,11 @@ final class SelectPlanner {
     return Grouping.perDriverRow(driving, sources.subList(1, sources.size()), aggregates);
   }
 
-  private JoinPlan join(FromClause from, List<Expr> where, List<Expr> results, boolean grouped) {
+  private JoinPlan join(JoinOrder problem, List<Expr> results) {
     BitSet read = Expr.slotsOf(results);
     read.or(Expr.slotsOf(groupKeys));
     BitSet summed = new BitSet();
     aggregates.forEach(each -> each.argument().addSlots(each.summedSlot() < 0 ? read : summed));
-    boolean streams = !grouped || scope.relations().stream().anyMatch(this::groupsByRowOf);
-    JoinOrder problem = new JoinOrder(from.inputs, where, order, select.limit() != null && streams);
     JoinPlan join = new JoinPlan(compilation, problem, read, summed);
     aggregates.replaceAll(each -> readingStoredRows(each, join));
     return join;
@@ -206,10 +345,58 @@ final class SelectPlanner {
     }
   }
 
+  /**
+   * The keys of {@code DISTINCT ON} must lead the order, and are added to it if it is too short.
+   */
+  private void sortByDistinctKeys() {
+    Set<Expr> unsorted = new LinkedHashSet<>(distinctOn);
+    for (Expr value : sortedValues) {
+      if (!unsorted.remove(value) && !unsorted.isEmpty() && !distinctOn.contains(value)) {
+        unsorted.forEach(key -> refuseToMatchSubqueries(key, value));
+        throw new SqlException(
+            "42P10", "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+    }
+    for (Expr key : distinctOn) {
+      if (compilation.equatable(key, scope).depends(Expr.ON_CHANCE)) {
+        throw Errors.unsupported("DISTINCT ON a volatile value");
+      }
+    }
+    unsorted.forEach(key -> addSort(values.indexOf(key), false, false));
+  }
+
+  /** A value that is compared cannot wait for a set operation to give it a type. */
+  private Expr typed(int position) {
+    if (values.get(position).type() == SqlType.UNKNOWN) {
+      values.set(position, coercion.resolved(values.get(position)));
+      columns.set(position, new ResultColumn(columns.get(position).name(), SqlType.TEXT));
+    }
+    return values.get(position);
+  }
+
   private void addSort(Command.Sort sort, Binder binder) {
-    int position = outputPosition(sort.node(), "ORDER BY");
+    addSort(position(sort.node(), "ORDER BY", binder), sort.descending(), sort.nullsFirst());
+  }
+
+  private void addSort(int position, boolean descending, boolean nullsFirst) {
+    sortedValues.add(values.get(position));
+    Expr ordered = compilation.collating.ordered(values.get(position), scope);
+    if (Collating.isOrdered(ordered)) {
+      position = values.size();
+      values.add(ordered);
+    }
+    SortKey key = new SortKey(position, descending, nullsFirst);
+    order.add(new JoinOrder.Term(Coercion.requireComparable(ordered), key));
+  }
+
+  /** Where a value is among those that are computed, to which it is added if need be. */
+  private int position(Node node, String clause, Binder binder) {
+    int position = outputPosition(node, clause);
     if (position < 0) {
-      Expr value = coercion.resolved(binder.bind(sort.node()));
+      if (select.from().stream().anyMatch(from -> from.origin() instanceof Command.Combination)) {
+        throw Errors.unsupported("sorting a set operation by anything but its columns");
+      }
+      Expr value = coercion.resolved(binder.bind(node));
       position = values.indexOf(value);
       if (position < 0) {
         if (select.distinct()) {
@@ -221,13 +408,8 @@ final class SelectPlanner {
         values.add(value);
       }
     }
-    Expr ordered = compilation.collating.ordered(values.get(position), scope);
-    if (Collating.isOrdered(ordered)) {
-      position = values.size();
-      values.add(ordered);
-    }
-    SortKey key = new SortKey(position, sort.descending(), sort.nullsFirst());
-    order.add(new JoinOrder.Term(Coercion.requireComparable(values.get(position)), key));
+    typed(position);
+    return position;
   }
 
   /** Unlike in ORDER BY, an input column wins over an output column of the same name. */
@@ -236,14 +418,16 @@ final class SelectPlanner {
     int position = isInput ? -1 : outputPosition(node, "GROUP BY");
     Expr key =
         position >= 0
-            ? values.get(position)
+            ? typed(position)
             : coercion.resolved(new Binder(compilation, scope, "GROUP BY").bind(node));
     BitSet slots = Expr.slotsOf(List.of(key));
     if (aggregates.stream().anyMatch(aggregate -> slots.get(aggregate.result().index()))) {
       throw new SqlException("42803", "aggregate functions are not allowed in GROUP BY");
     }
-    compilation.vetting.requireEquality(key, scope);
-    groupKeys.add(Coercion.requireComparable(key));
+    if (windows.values().stream().anyMatch(result -> slots.get(result.index()))) {
+      throw new SqlException("42P20", "window functions are not allowed in GROUP BY");
+    }
+    groupKeys.add(compilation.equatable(key, scope));
   }
 
   /** The output column that a number or a bare name stands for, or -1. */
@@ -283,7 +467,7 @@ final class SelectPlanner {
 
   private Expr count(@Nullable Node node, String clause) {
     if (node == null) {
-      return new Expr.Constant(null, SqlType.BIGINT);
+      return NO_COUNT;
     }
     Expr count = new Binder(compilation, scope, clause).bind(node);
     if (Expr.slotsOf(List.of(count)).stream().anyMatch(slot -> scope.ownerOf(slot) != null)) {

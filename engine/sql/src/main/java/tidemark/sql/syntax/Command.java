@@ -6,8 +6,11 @@ import tidemark.sql.catalog.Column;
 
 /** A statement that is planned, as it was written. */
 public sealed interface Command {
+  /** A set operation or a {@code VALUES} list is a query that takes all from one such relation. */
   record Select(
+      List<CommonTable> with,
       boolean distinct,
+      List<Node> distinctOn,
       List<Item> items,
       List<From> from,
       @Nullable Node where,
@@ -29,10 +32,11 @@ public sealed interface Command {
     /** It is the first, or follows a comma. */
     NONE,
     INNER,
-    LEFT
+    LEFT,
+    RIGHT
   }
 
-  /** A relation of a {@code FROM} clause. Joins nest only to the left, so they make a list. */
+  /** A relation of a {@code FROM} clause. Joins that nest to the left make a list. */
   record From(
       Origin origin,
       String alias,
@@ -46,9 +50,31 @@ public sealed interface Command {
 
   record NamedTable(@Nullable String schema, String name) implements Origin {}
 
-  record DerivedTable(Select select) implements Origin {}
+  record DerivedTable(Select select, boolean lateral) implements Origin {}
 
-  record GenerateSeries(List<Node> arguments) implements Origin {}
+  /** Joins in parentheses, on the right of another. */
+  record NestedJoin(List<From> from) implements Origin {}
+
+  record ValueList(List<List<Node>> rows) implements Origin {}
+
+  enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
+
+  /** Only a {@code UNION} has more than two branches. */
+  record Combination(SetOperator operator, boolean all, List<Select> branches) implements Origin {}
+
+  /** A query of a {@code WITH} clause. Each use of it is this very object. */
+  record CommonTable(List<String> columns, Select select) implements Origin {}
+
+  /** A {@code UNION} whose step reads the rows that were last added, as a {@link WorkingTable}. */
+  record Recursion(List<String> columns, boolean all, Select seed, Select step) implements Origin {}
+
+  record WorkingTable() implements Origin {}
+
+  record TableFunction(String name, List<Node> arguments, boolean ordinality) implements Origin {}
 
   /** It has either rows or a query. {@code DEFAULT VALUES} is one empty row. */
   record Insert(

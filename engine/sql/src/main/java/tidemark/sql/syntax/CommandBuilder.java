@@ -94,23 +94,19 @@ final class CommandBuilder {
   }
 
   private Command insert(InsertContext tree) {
-    List<List<Node>> rows = new ArrayList<>();
-    tree.valuesRow().forEach(row -> rows.add(nodes.expressions(row.expression())));
-    if (tree.DEFAULT() != null) {
-      if (tree.names() != null) {
-        throw Errors.syntaxNear("syntax error", tree.DEFAULT().getText());
-      }
-      rows.add(List.of());
+    SelectContext query = tree.subselect() != null ? Trees.select(tree.subselect()) : tree.select();
+    List<List<Node>> rows = query == null ? List.of(List.of()) : selects.bareValues(query);
+    if (tree.DEFAULT() != null && tree.names() != null) {
+      throw Errors.syntaxNear("syntax error", tree.DEFAULT().getText());
     }
     String table = Trees.tableName(tree.qualifiedName());
-    SelectContext query = tree.subselect() != null ? Trees.select(tree.subselect()) : tree.select();
     return new Command.Insert(
         table,
         Objects.requireNonNullElse(Trees.optionalName(tree.name()), table),
         Trees.names(tree.names()),
         tree.OVERRIDING() != null,
         rows,
-        query == null ? null : selects.select(query),
+        query == null || !rows.isEmpty() ? null : selects.select(query),
         tree.onConflict() == null ? null : onConflict(tree.onConflict()),
         returning(tree.returning()));
   }

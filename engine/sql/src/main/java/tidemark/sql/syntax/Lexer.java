@@ -121,6 +121,11 @@ public final class Lexer {
       end++;
       return quoted('\'', true, Kind.STRING);
     }
+    if ((first | ' ') == 'u' && peek(0) == '&' && (peek(1) == '\'' || peek(1) == '"')) {
+      // One symbol, so that the grammar does not take it for a name and an operator.
+      end += 2;
+      return quoted(peek(-1), false, Kind.SYMBOL);
+    }
     if (isWordStart(first)) {
       while (isWordPart(peek(0))) {
         end++;

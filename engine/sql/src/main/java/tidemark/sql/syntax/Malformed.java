@@ -6,7 +6,6 @@ import static tidemark.sql.grammar.SqlGrammar.AS;
 import static tidemark.sql.grammar.SqlGrammar.CLOSE;
 import static tidemark.sql.grammar.SqlGrammar.COMMA;
 import static tidemark.sql.grammar.SqlGrammar.COMPARISON;
-import static tidemark.sql.grammar.SqlGrammar.CONCAT;
 import static tidemark.sql.grammar.SqlGrammar.DECIMAL;
 import static tidemark.sql.grammar.SqlGrammar.DISTINCT;
 import static tidemark.sql.grammar.SqlGrammar.DOT;
@@ -21,6 +20,7 @@ import static tidemark.sql.grammar.SqlGrammar.NAME;
 import static tidemark.sql.grammar.SqlGrammar.NILADIC;
 import static tidemark.sql.grammar.SqlGrammar.OFFSET;
 import static tidemark.sql.grammar.SqlGrammar.OPEN;
+import static tidemark.sql.grammar.SqlGrammar.OPEN_QUERY;
 import static tidemark.sql.grammar.SqlGrammar.OR;
 import static tidemark.sql.grammar.SqlGrammar.ORDER;
 import static tidemark.sql.grammar.SqlGrammar.PERCENT;
@@ -43,7 +43,7 @@ import org.antlr.v4.runtime.Token;
 final class Malformed {
   private static final Set<Integer> NUMBERS = Set.of(INTEGER, DECIMAL);
   private static final Set<Integer> OPERATORS =
-      Set.of(PLUS, MINUS, SLASH, PERCENT, CONCAT, EQUALS, COMPARISON);
+      Set.of(PLUS, MINUS, SLASH, PERCENT, EQUALS, COMPARISON);
 
   /** What ends an expression, and so cannot begin one. */
   private static final Set<Integer> CLOSERS =
@@ -94,7 +94,10 @@ final class Malformed {
     int before = type(at - 1);
     int here = type(at);
     boolean wantsValue =
-        before == COMMA || OPERATORS.contains(before) || isKeyword(at - 1, OPENERS);
+        before == COMMA
+            || OPERATORS.contains(before)
+            || (at > 0 && tokens.get(at - 1).getText().equals("||"))
+            || isKeyword(at - 1, OPENERS);
     boolean isPlaceholder =
         tokens.get(at).getText().equals("?")
             && (at + 1 == tokens.size() || CLOSERS.contains(type(at + 1)));
@@ -117,7 +120,7 @@ final class Malformed {
   }
 
   private int nesting(int index) {
-    return type(index) == OPEN ? 1 : type(index) == CLOSE ? -1 : 0;
+    return type(index) == OPEN || type(index) == OPEN_QUERY ? 1 : type(index) == CLOSE ? -1 : 0;
   }
 
   private int type(int index) {

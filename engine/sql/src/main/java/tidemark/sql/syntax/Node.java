@@ -23,7 +23,7 @@ public sealed interface Node {
 
   record Signed(boolean negative, Node operand) implements Node {}
 
-  /** Arithmetic, or {@code ||}. */
+  /** An operator that is not a comparison. */
   record Infix(String operator, Node left, Node right) implements Node {}
 
   record Compare(Comparison comparison, Node left, Node right) implements Node {}
@@ -61,6 +61,28 @@ public sealed interface Node {
       @Nullable Node operand, List<Node> conditions, List<Node> results, @Nullable Node otherwise)
       implements Node {}
 
+  /** A call with a clause that only an aggregate or a window function can have. */
+  record AggregateCall(
+      FunctionCall call, List<Command.Sort> order, @Nullable Node filter, @Nullable Window over)
+      implements Node {}
+
+  /** The frame is counted in rows, or else in groups of rows that tie. */
+  record Window(
+      List<Node> partitionBy, List<Command.Sort> orderBy, boolean rows, Bound start, Bound end) {}
+
+  /**
+   * An end of a window's frame.
+   *
+   * @param direction -1 before the current row, 0 at it and 1 after it
+   * @param offset null for the current row and for the partition's ends
+   */
+  record Bound(int direction, @Nullable Node offset) {}
+
+  /** {@code (a, b) IN (SELECT ...)}. */
+  record RowIn(List<Node> fields, Command.Select select) implements Node {}
+
+  record Subscript(Node array, Node index) implements Node {}
+
   record ArrayOf(List<Node> elements) implements Node {}
 
   /** An interval literal, perhaps with the name of the field at which it is cut off. */
@@ -71,7 +93,9 @@ public sealed interface Node {
     public enum Use {
       SCALAR,
       EXISTS,
-      ROWS
+      ROWS,
+      /** {@code ARRAY(SELECT ...)}. */
+      ARRAY
     }
   }
 }

@@ -2,14 +2,17 @@ package tidemark.sql.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Comparison;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.grammar.SqlGrammar;
 import tidemark.sql.grammar.SqlGrammar.ArrayContext;
+import tidemark.sql.grammar.SqlGrammar.ArraySubqueryContext;
 import tidemark.sql.grammar.SqlGrammar.CallContext;
 import tidemark.sql.grammar.SqlGrammar.CaseExpressionContext;
 import tidemark.sql.grammar.SqlGrammar.CastContext;
@@ -20,6 +23,7 @@ import tidemark.sql.grammar.SqlGrammar.DefaultValueContext;
 import tidemark.sql.grammar.SqlGrammar.ExistsContext;
 import tidemark.sql.grammar.SqlGrammar.ExpressionContext;
 import tidemark.sql.grammar.SqlGrammar.ExpressionsContext;
+import tidemark.sql.grammar.SqlGrammar.ExtractContext;
 import tidemark.sql.grammar.SqlGrammar.IntervalContext;
 import tidemark.sql.grammar.SqlGrammar.LiteralContext;
 import tidemark.sql.grammar.SqlGrammar.MembershipContext;
@@ -27,12 +31,17 @@ import tidemark.sql.grammar.SqlGrammar.NegationContext;
 import tidemark.sql.grammar.SqlGrammar.NiladicContext;
 import tidemark.sql.grammar.SqlGrammar.ParameterContext;
 import tidemark.sql.grammar.SqlGrammar.ParenthesizedContext;
+import tidemark.sql.grammar.SqlGrammar.PositionContext;
 import tidemark.sql.grammar.SqlGrammar.PrimaryContext;
 import tidemark.sql.grammar.SqlGrammar.SelectContext;
+import tidemark.sql.grammar.SqlGrammar.SideCallContext;
 import tidemark.sql.grammar.SqlGrammar.SubqueryContext;
+import tidemark.sql.grammar.SqlGrammar.SubstringContext;
 import tidemark.sql.grammar.SqlGrammar.TestContext;
+import tidemark.sql.grammar.SqlGrammar.TrimContext;
 import tidemark.sql.grammar.SqlGrammar.TypedLiteralContext;
 import tidemark.sql.grammar.SqlGrammar.ValueContext;
+import tidemark.sql.grammar.SqlGrammar.WholeRowContext;
 import tidemark.sql.syntax.Node.Subquery.Use;
 
 /** Turns the grammar's tree for an expression into a {@link Node}. */
@@ -129,12 +138,42 @@ final class NodeBuilder {
 
   /** The fields of {@code (a, b)}, or null if the tree is something else. */
   private @Nullable List<Node> row(MembershipContext tree) {
-    if (tree.getChildCount() == 1
-        && tree.value(0).primary() instanceof ParenthesizedContext parenthesized
-        && !parenthesized.expressions().COMMA().isEmpty()) {
-      return expressions(parenthesized.expressions().expression());
+    return tree.getChildCount() == 1 ? row(tree.value(0)) : null;
+  }
+
+  private @Nullable List<Node> row(@Nullable ValueContext tree) {
+    return tree != null
+            && tree.getChildCount() == 1
+            && tree.primary() instanceof ParenthesizedContext inner
+            && isRow(inner)
+        ? arguments(inner.expressions())
+        : null;
+  }
+
+  private static boolean isRow(ParenthesizedContext tree) {
+    return tree.ROW_CALL() != null || !tree.expressions().COMMA().isEmpty();
+  }
+
+  /** A list of rows is spelled out, with a list for each field that an index can use. */
+  private Node rowIn(List<Node> fields, MembershipContext tree) {
+    if (tree.select() != null) {
+      return new Node.RowIn(fields, selects.select(tree.select()));
     }
-    return null;
+    List<List<Node>> rows = new ArrayList<>();
+    List<Node> matches = new ArrayList<>();
+    for (ExpressionContext item : tree.expressions().expression()) {
+      List<Node> row = row(Trees.loneValue(item));
+      matches.add(compareRows(Comparison.EQUAL, fields, row));
+      rows.add(Objects.requireNonNull(row));
+    }
+    List<Node> conditions = new ArrayList<>(List.of(junction(false, matches)));
+    for (int i = 0; i < fields.size(); i++) {
+      int field = i;
+      if (fields.get(i) instanceof Node.ColumnName) {
+        conditions.add(new Node.InList(fields.get(i), map(rows, row -> row.get(field))));
+      }
+    }
+    return junction(true, conditions);
   }
 
   /** Spells out a comparison of rows, with a bound on the first field that an index can use. */
@@ -169,6 +208,10 @@ final class NodeBuilder {
   }
 
   private Node membership(MembershipContext tree) {
+    List<Node> fields = tree.IN() == null ? null : row(tree.value(0));
+    if (fields != null) {
+      return negatedIf(tree.NOT() != null, rowIn(fields, tree));
+    }
     Node operand = value(tree.value(0));
     if (tree.getChildCount() == 1) {
       return operand;
@@ -198,7 +241,10 @@ final class NodeBuilder {
 
   private Node operation(ValueContext tree) {
     if (tree.primary() != null) {
-      return primary(tree.primary());
+      return tree.expression() == null ? primary(tree.primary()) : subscript(tree);
+    }
+    if (tree.AT() != null) {
+      return function("timezone", List.of(value(tree.value(1)), value(tree.value(0))));
     }
     if (tree.type() != null) {
       return Trees.cast(value(tree.value(0)), tree.type());
@@ -222,8 +268,9 @@ final class NodeBuilder {
       if (tree.getChildCount() == 2 && tree.MINUS() != null) {
         negative = !negative;
         tree = tree.value(0);
-      } else if (tree.primary() instanceof ParenthesizedContext inner
-          && inner.expressions().COMMA().isEmpty()) {
+      } else if (tree.expression() != null) {
+        return null;
+      } else if (tree.primary() instanceof ParenthesizedContext inner && !isRow(inner)) {
         tree = Trees.loneValue(inner.expressions().expression(0));
       } else {
         return tree.primary() instanceof LiteralContext literal
@@ -251,6 +298,21 @@ final class NodeBuilder {
               Trees.type(typed.typeName(), typed.modifiers(), typed.zone(), false));
       case ExistsContext exists -> subquery(Trees.select(exists.subselect()), Use.EXISTS);
       case CallContext call -> call(call);
+      case SideCallContext call ->
+          function(Literals.name(call.getStart().getText()), arguments(call.expressions()));
+      case ExtractContext call -> {
+        Node field =
+            call.name() != null
+                ? new Node.Literal(Trees.name(call.name()))
+                : atom(call.getChild(TerminalNode.class, 2).getSymbol());
+        yield function("extract", List.of(field, expression(call.expression())));
+      }
+      case PositionContext call ->
+          function("position", List.of(value(call.value(1)), value(call.value(0))));
+      case SubstringContext call -> substring(call);
+      case TrimContext call -> trim(call);
+      case WholeRowContext row -> new Node.Star(Trees.tableName(row.qualifiedName()));
+      case ArraySubqueryContext array -> subquery(Trees.select(array.subselect()), Use.ARRAY);
       case ColumnContext column -> column(Trees.parts(column.qualifiedName()));
       case CastContext cast -> Trees.cast(expression(cast.expression()), cast.type());
       case CaseExpressionContext choice ->
@@ -261,7 +323,7 @@ final class NodeBuilder {
               optional(choice.otherwise));
       case ArrayContext array -> new Node.ArrayOf(arguments(array.expressions()));
       case SubqueryContext subquery -> subquery(subquery.select(), Use.SCALAR);
-      case ParenthesizedContext inner when inner.expressions().COMMA().isEmpty() ->
+      case ParenthesizedContext inner when !isRow(inner) ->
           expression(inner.expressions().expression(0));
       default -> throw Errors.unsupported("a row value outside a comparison");
     };
@@ -271,10 +333,53 @@ final class NodeBuilder {
     List<Node> arguments =
         call.STAR() != null ? List.of(new Node.Star(null)) : arguments(call.expressions());
     String name = Trees.builtInName(call.qualifiedName());
-    return new Node.FunctionCall(name, arguments, call.DISTINCT() != null);
+    Node.FunctionCall plain = new Node.FunctionCall(name, arguments, call.DISTINCT() != null);
+    if (call.orderBy() == null && call.FILTER() == null && call.OVER() == null) {
+      return plain;
+    }
+    return new Node.AggregateCall(
+        plain,
+        selects.sorts(call.orderBy()),
+        selects.where(call.where()),
+        call.OVER() == null ? null : selects.over(call));
   }
 
-  private List<Node> arguments(@Nullable ExpressionsContext tree) {
+  private Node subscript(ValueContext tree) {
+    return switch (tree.primary()) {
+      case ColumnContext _, ParenthesizedContext _ ->
+          new Node.Subscript(primary(tree.primary()), expression(tree.expression()));
+      default -> throw Errors.unsupportedNear("[");
+    };
+  }
+
+  private Node substring(SubstringContext call) {
+    List<Node> arguments = new ArrayList<>(arguments(call.expressions()));
+    if (call.from != null || call.count != null) {
+      if (arguments.size() > 1) {
+        throw Errors.unsupportedNear(call.getStart().getText());
+      }
+      arguments.add(call.from == null ? new Node.Literal(1L) : expression(call.from));
+    }
+    if (call.count != null) {
+      arguments.add(expression(call.count));
+    }
+    return function("substring", arguments);
+  }
+
+  private Node trim(TrimContext call) {
+    List<Node> arguments = new ArrayList<>(arguments(call.expressions()));
+    if (call.FROM() != null) {
+      arguments.addFirst(expression(call.expression()));
+    }
+    return function(
+        call.LEADING() != null ? "ltrim" : call.TRAILING() != null ? "rtrim" : "btrim", arguments);
+  }
+
+  private static Node function(String name, List<Node> arguments) {
+    return new Node.FunctionCall(name, arguments, false);
+  }
+
+  List<Node> arguments(@Nullable ExpressionsContext tree) {
     return tree == null ? List.of() : expressions(tree.expression());
   }
 

@@ -50,15 +50,12 @@ final class Rejections {
   private static final Set<Integer> ENDS_OF_VALUES =
       Set.of(SqlGrammar.NAME, SqlGrammar.QUOTED_NAME, SqlGrammar.STRING, SqlGrammar.CLOSE);
 
-  private static final Set<String> KEYWORD_FUNCTIONS =
-      words("EXTRACT OVERLAY POSITION SUBSTRING TRIM");
-
   private static final Set<String> CLAUSES =
       words(
           "ANALYZE ASYMMETRIC AUTHORIZATION BINARY COLLATE CONCURRENTLY CONSTRAINTS DEFERRABLE"
-              + " EXCEPT FORCE FREEZE INCLUDE INHERITS INITIALLY INTERSECT LATERAL NOWAIT"
-              + " OVERLAPS PARTITION PROGRAM SNAPSHOT SYMMETRIC TABLESAMPLE TABLESPACE UNION"
-              + " VARIADIC VERBOSE WINDOW");
+              + " FORCE FREEZE INCLUDE INHERITS INITIALLY NOWAIT"
+              + " OVERLAPS PARTITION PROGRAM SNAPSHOT SYMMETRIC TABLESAMPLE TABLESPACE"
+              + " VARIADIC VERBOSE");
 
   /** By the words that end at the token or just before it, or by the two that begin at it. */
   private static final Map<String, String> PHRASES =
@@ -66,8 +63,6 @@ final class Rejections {
           Map.entry("ALWAYS AS (", "a generated column"),
           Map.entry("AND CHAIN", "AND CHAIN"),
           Map.entry("AND NO", "AND NO CHAIN"),
-          Map.entry("ARRAY (", "ARRAY of a subquery"),
-          Map.entry("AT TIME", "AT TIME ZONE"),
           Map.entry("BIT VARYING", "type bit varying"),
           Map.entry("COMMIT PREPARED", "a prepared transaction"),
           Map.entry("COPY ( DELETE", "COPY of a write"),
@@ -75,11 +70,8 @@ final class Rejections {
           Map.entry("COPY ( UPDATE", "COPY of a write"),
           Map.entry("CURRENT OF", "WHERE CURRENT OF"),
           Map.entry("CURRENT_TIMESTAMP (", "current_timestamp with a precision"),
-          Map.entry("DISTINCT ON", "DISTINCT ON"),
           Map.entry("EXCLUDE USING", "an exclusion constraint"),
           Map.entry("EXPLAIN (", "EXPLAIN with options"),
-          Map.entry("EXPLAIN WITH", "WITH"),
-          Map.entry("FILTER (", "FILTER"),
           Map.entry("FOREIGN", "a foreign key"),
           Map.entry("FROM ONLY", "ONLY"),
           Map.entry("FULL", "FULL JOIN"),
@@ -96,11 +88,8 @@ final class Rejections {
           Map.entry("NATURAL", "NATURAL JOIN"),
           Map.entry("NOT VALID", "NOT VALID"),
           Map.entry("OPERATOR (", "OPERATOR()"),
-          Map.entry("OVER", "a window function"),
           Map.entry("OVERRIDING USER", "OVERRIDING USER VALUE"),
           Map.entry("REFERENCES", "a foreign key"),
-          Map.entry("RIGHT", "RIGHT JOIN or right()"),
-          Map.entry("LEFT (", "left()"),
           Map.entry("ROLLBACK TO", "SAVEPOINT"),
           Map.entry("SET (", "assignment to a list of columns"),
           Map.entry("SET NAMES", "SET NAMES"),
@@ -112,14 +101,12 @@ final class Rejections {
           Map.entry("UNIQUE NULLS", "NULLS DISTINCT"),
           Map.entry("UPDATE ONLY", "ONLY"),
           Map.entry("USING INDEX", "USING INDEX"),
-          Map.entry("WITH ORDINALITY", "WITH ORDINALITY"),
           Map.entry("WITHIN GROUP", "WITHIN GROUP"),
           Map.entry("ZONE INTERVAL", "an interval as a time zone"),
           Map.entry(": =", "a named argument"),
           Map.entry("=>", "a named argument"),
           Map.entry(") .", "a field of a composite value"),
           Map.entry("( LIKE", "CREATE TABLE LIKE"),
-          Map.entry("( WITH", "WITH"),
           Map.entry("ROW WITH", "WITH TIES"),
           Map.entry("ROWS WITH", "WITH TIES"),
           Map.entry("SELECT FROM", "an empty select list"));
@@ -133,7 +120,6 @@ final class Rejections {
           "CREATE WITH", "a storage parameter",
           "DELETE USING", "DELETE with USING",
           "INSERT WHERE", "a conflict target with WHERE",
-          "INSERT WITH", "WITH",
           "SELECT INTO", "SELECT INTO",
           "SELECT USING", "ORDER BY with USING",
           "UPDATE FROM", "UPDATE with FROM");
@@ -171,7 +157,7 @@ final class Rejections {
     String first = word(0);
     String here = word(at);
     if (at == 0) {
-      return first.equals("(") ? "a statement in parentheses" : namedIf(COMMANDS, first, first);
+      return first.equals("(") ? "this statement in parentheses" : namedIf(COMMANDS, first, first);
     }
     if (at == 1 && DEFINING.contains(first)) {
       return otherObject();
@@ -179,12 +165,17 @@ final class Rejections {
     if (first.equals("ALTER") && (ALTERATIONS.contains(here) || word(at - 1).equals("DROP"))) {
       return "ALTER TABLE " + (ALTERATIONS.contains(here) ? here : "DROP COLUMN");
     }
+    if (here.startsWith("U&")) {
+      return "U& quoting";
+    }
     int type = tokens.get(at).getType();
     if (type == SqlGrammar.OPEN_BRACKET) {
-      return word(at - 1).equals("[") ? "an array of arrays" : "an array subscript";
+      return "an array of arrays";
     }
-    if (type == SqlGrammar.OTHER_SYMBOL && isOperator(here)) {
-      return here.equals("&") && word(at - 1).equals("U") ? "U& quoting" : "operator " + here;
+    if ((type == SqlGrammar.OTHER_SYMBOL || type == SqlGrammar.OPERATOR)
+        && !here.equals("||")
+        && isOperator(here)) {
+      return "operator " + here;
     }
     for (int last = at; last >= at - 1; last--) {
       String phrase = phraseEndingAt(last);
@@ -197,17 +188,14 @@ final class Rejections {
       return phraseAhead;
     }
     String function = enclosingFunction();
-    if (KEYWORD_FUNCTIONS.contains(function)) {
+    if (function.equals("OVERLAY")) {
       return function;
-    }
-    if (here.equals("ORDER") && word(at + 1).equals("BY") && !function.isEmpty()) {
-      return "ORDER BY in an aggregate";
     }
     if (here.equals("(") && function.equals("CONFLICT")) {
       return "a conflict target with an expression";
     }
-    if (followsValuesAsTable()) {
-      return "VALUES as a table";
+    if (first.equals("WITH") && Set.of("INSERT", "UPDATE", "DELETE").contains(here)) {
+      return "WITH in a statement that writes";
     }
     String inDefinition = first.equals("CREATE") || first.equals("ALTER") ? inDefinition() : null;
     return inDefinition != null ? inDefinition : WITHIN_COMMAND.get(first + " " + here);
@@ -229,13 +217,6 @@ final class Rejections {
     return symbol.startsWith("?")
         ? ENDS_OF_VALUES.contains(tokens.get(at - 1).getType())
         : "~!@#^&|<>-".indexOf(symbol.charAt(0)) >= 0;
-  }
-
-  /** The grammar reads {@code (VALUES (1))} as a call of a function, and stops some way on. */
-  private boolean followsValuesAsTable() {
-    return IntStream.range(0, at - 1)
-        .anyMatch(
-            i -> word(i).equals("(") && word(i + 1).equals("VALUES") && word(i + 2).equals("("));
   }
 
   private @Nullable String inDefinition() {

@@ -18,7 +18,9 @@ import tidemark.sql.Shape;
 import tidemark.sql.grammar.SqlGrammar;
 import tidemark.sql.grammar.SqlGrammar.CallContext;
 import tidemark.sql.grammar.SqlGrammar.ColumnContext;
+import tidemark.sql.grammar.SqlGrammar.CommonTableContext;
 import tidemark.sql.grammar.SqlGrammar.DeleteContext;
+import tidemark.sql.grammar.SqlGrammar.ExtractContext;
 import tidemark.sql.grammar.SqlGrammar.InsertContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
 import tidemark.sql.grammar.SqlGrammar.MembershipContext;
@@ -34,6 +36,7 @@ import tidemark.sql.grammar.SqlGrammar.TypeNameContext;
 import tidemark.sql.grammar.SqlGrammar.TypedLiteralContext;
 import tidemark.sql.grammar.SqlGrammar.UpdateContext;
 import tidemark.sql.grammar.SqlGrammar.ValueContext;
+import tidemark.sql.grammar.SqlGrammar.WholeRowContext;
 import tidemark.sql.grammar.SqlGrammar.ZoneContext;
 
 /**
@@ -135,6 +138,13 @@ public final class Spelling {
       case NiladicContext tree
           when tree.OPEN() != null && !word(tree.getStart()).equals("current_schema") ->
           throw near(tree.OPEN().getSymbol());
+      case WholeRowContext tree when !tree.qualifiedName().label().isEmpty() ->
+          throw Errors.unsupported("a whole row with a schema");
+      case ExtractContext tree
+          when tree.PARAMETER() != null
+              && liftedType(tree.PARAMETER().getSymbol()) != SqlType.UNKNOWN ->
+          throw near(tree.PARAMETER().getSymbol());
+      case CommonTableContext tree -> noteAlias(tree.name());
       case ColumnContext tree -> checkColumn(tree.qualifiedName());
       case CallContext tree -> checkCall(tree);
       case TypeContext tree -> checkType(tree.typeName(), tree.zone());
@@ -258,6 +268,9 @@ public final class Spelling {
     if (KEYWORD_FUNCTIONS.contains(Trees.builtInName(name))) {
       if (!isBare(name)) {
         throw Errors.unsupported("function " + name.getText());
+      }
+      if (call.orderBy() != null || call.FILTER() != null || call.OVER() != null) {
+        throw Errors.unsupportedNear(name.getText());
       }
       if (call.ALL() != null || call.DISTINCT() != null) {
         throw near((call.ALL() != null ? call.ALL() : call.DISTINCT()).getSymbol());

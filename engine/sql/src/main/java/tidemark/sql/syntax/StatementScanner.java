@@ -3,6 +3,7 @@ package tidemark.sql.syntax;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,10 @@ public final class StatementScanner {
   private final List<Literal> literals = new ArrayList<>();
   private final Deque<Clause> enclosing = new ArrayDeque<>(4);
   private Clause clause = Clause.OTHER;
+
+  /** By depth of parentheses, whether they hold a query, in which FROM begins a clause. */
+  private final BitSet inQuery = new BitSet();
+
   private Clause nextParenthesis = Clause.OTHER;
   private boolean afterInterval;
   private boolean afterDistinct;
@@ -155,6 +160,8 @@ public final class StatementScanner {
     isSet = lexer.isWord("set");
     isData =
         lexer.isWord("select")
+            || lexer.isWord("with")
+            || lexer.isSymbol('(')
             || lexer.isWord("insert")
             || lexer.isWord("update")
             || lexer.isWord("delete");
@@ -176,6 +183,7 @@ public final class StatementScanner {
       case SYMBOL -> {
         if (lexer.isSymbol('(')) {
           enclosing.push(clause);
+          inQuery.clear(enclosing.size());
           clause = nextParenthesis;
         } else if (lexer.isSymbol(')') && !enclosing.isEmpty()) {
           clause = enclosing.pop();
@@ -198,14 +206,17 @@ public final class StatementScanner {
     }
     if (lexer.isWord("select")) {
       clause = Clause.SELECT_LIST;
+      inQuery.set(enclosing.size());
     } else if (lexer.isWord("from")) {
-      // IS DISTINCT FROM does not end a clause.
-      clause = afterDistinct ? clause : Clause.OTHER;
+      // IS DISTINCT FROM and extract(day FROM d) do not end a clause.
+      clause = afterDistinct || !inQuery.get(enclosing.size()) ? clause : Clause.OTHER;
     } else if (lexer.isWord("group")) {
       clause = Clause.GROUP_BY;
       matchesExpressions = true;
     } else if (lexer.isWord("having")) {
       clause = Clause.HAVING;
+    } else if (lexer.isWord("window")) {
+      clause = Clause.SELECT_LIST;
     } else if (lexer.isWord("order")) {
       clause = Clause.ORDER_BY;
     } else if (lexer.isWord("limit") || lexer.isWord("offset") || lexer.isWord("fetch")) {

@@ -32,17 +32,14 @@ final class Tokens {
 
   /** If these could be names, an unsupported clause would be read as an alias. */
   private static final String RESERVED =
-      "analyse analyze asymmetric authorization binary both collate collation concurrently except"
-          + " foreign freeze full grant initially intersect lateral leading natural overlaps"
-          + " placing references right similar symmetric tablesample trailing union variadic"
-          + " verbose window";
+      "analyse analyze asymmetric authorization binary collate collation concurrently foreign freeze full grant initially natural overlaps placing references similar symmetric tablesample variadic verbose";
 
   private static final Map<String, Integer> WORDS = words();
 
   private Tokens() {}
 
   static List<Token> of(String sql) {
-    List<Token> tokens = new ArrayList<>();
+    List<CommonToken> tokens = new ArrayList<>();
     Lexer lexer = new Lexer(sql);
     int depth = 0;
     for (Lexer.Kind kind = lexer.next(); kind != Lexer.Kind.END; kind = lexer.next()) {
@@ -59,7 +56,8 @@ final class Tokens {
         throw tooMany();
       }
     }
-    return tokens;
+    Lookaround.refine(tokens);
+    return List.copyOf(tokens);
   }
 
   /** The words, in lower case, that must be quoted to be names. */
@@ -100,7 +98,25 @@ final class Tokens {
       case "*" -> SqlGrammar.STAR;
       case "/" -> SqlGrammar.SLASH;
       case "%" -> SqlGrammar.PERCENT;
-      case "||" -> SqlGrammar.CONCAT;
+      case "^" -> SqlGrammar.CARET;
+      case "||",
+          "->",
+          "->>",
+          "#>",
+          "#>>",
+          "@>",
+          "<@",
+          "&&",
+          "?",
+          "?|",
+          "?&",
+          "~",
+          "~*",
+          "!~",
+          "!~*",
+          "&",
+          "|" ->
+          SqlGrammar.OPERATOR;
       case "=" -> SqlGrammar.EQUALS;
       case "<>", "!=", "<", "<=", ">", ">=" -> SqlGrammar.COMPARISON;
       default -> SqlGrammar.OTHER_SYMBOL;

@@ -94,19 +94,8 @@ class StatementsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT 1 UNION SELECT 2 | UNION
-          WITH a AS (SELECT 1) SELECT * FROM a | WITH
-          SELECT sum(a) OVER (ORDER BY b) FROM t | a window function
-          SELECT count(*) FILTER (WHERE a) FROM t | FILTER
-          SELECT DISTINCT ON (a) b FROM t | DISTINCT ON
-          SELECT * FROM a RIGHT JOIN b ON true | RIGHT JOIN
           SELECT * FROM a FULL JOIN b ON true | FULL JOIN
-          SELECT * FROM a LEFT JOIN LATERAL (SELECT 1) b ON true | LATERAL
           SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
-          SELECT a AT TIME ZONE 'UTC' FROM t | AT TIME ZONE
-          SELECT extract(year FROM a) FROM t | EXTRACT
-          SELECT a ->> 'b' FROM t | operator ->>
-          SELECT a::jsonb FROM t | type jsonb
           SELECT a FROM t ORDER BY a COLLATE "C" | COLLATE
           UPDATE a SET x = 1 FROM b | UPDATE with FROM
           DELETE FROM a USING b | DELETE with USING
@@ -121,12 +110,8 @@ class StatementsTest {
           ALTER TABLE t DROP COLUMN a | ALTER TABLE DROP
           EXPLAIN ANALYZE SELECT 1 | ANALYZE
           COPY t TO STDOUT (FORMAT binary) | BINARY
-          SELECT a ? 'b' FROM t | operator ?
           SELECT a IS NOT JSON FROM t | IS JSON
           SELECT ARRAY[[1], [2]] | an array of arrays
-          SELECT * FROM unnest(a) WITH ORDINALITY | WITH ORDINALITY
-          SELECT * FROM (VALUES (1)) x | VALUES as a table
-          SELECT * FROM (VALUES (1), (2)) AS x (a) | VALUES as a table
           SELECT 1 FROM t GROUP BY () | an empty grouping set
           SELECT make_interval(days => 1) | a named argument
           SELECT make_interval(days := 1) | a named argument
@@ -155,7 +140,6 @@ class StatementsTest {
           SET NAMES 'UTF8' | SET NAMES
           SET SCHEMA 'public' | SET SCHEMA
           SET TIME ZONE INTERVAL '+01:00' HOUR TO MINUTE | an interval as a time zone
-          EXPLAIN WITH a AS (SELECT 1) SELECT 1 | WITH
           COPY (DELETE FROM t RETURNING a) TO STDOUT | COPY of a write
           """)
   void sqlOutsideTheSubsetIsRefusedByName(String sql, String construct) {

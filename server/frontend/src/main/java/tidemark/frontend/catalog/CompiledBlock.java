@@ -204,8 +204,8 @@ final class CompiledBlock {
     Term term = Functions.cast(term(cast.operand()), cast.type());
     // Tools also name system tables that are lacking here, in conditions that no row reaches.
     if (cast.operand() instanceof Literal(String name)
-        && cast.type().equals("regclass")
-        && !name.startsWith("pg_")) {
+        && (cast.type().equals("regtype")
+            || (cast.type().equals("regclass") && !name.startsWith("pg_")))) {
       compiler.checkFirst(term);
     }
     return term;

@@ -112,6 +112,7 @@ class SystemQueriesTest {
           0A000; select relfrozenxid from pg_class
           0A000; select pg_get_viewdef(oid) from pg_class
           0A000; select 1 from pg_type where oid = 'int4'::regtype
+          0A000; select count(*) from pg_enum where enumtypid = 'rainbow'::regtype
           0A000; select rolname from pg_roles
           0A000; select 1 from pg_class join t on true
           0A000; select 1 from pg_class full join pg_type on true

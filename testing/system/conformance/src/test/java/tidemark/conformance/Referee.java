@@ -49,7 +49,8 @@ final class Referee {
 
   /** Joins and groups give ties in an order of their own, whichever way the rows are stored. */
   private static final Pattern REORDERS =
-      Pattern.compile("(?is)\\b(join|group|distinct|generate_series)|from.*(,|select).*order");
+      Pattern.compile(
+          "(?is)\\b(join|group|distinct|generate_series|union|intersect|except|over)|from.*(,|select).*order");
 
   private static final Pattern LIMITS = Pattern.compile("(?i)\\b(limit|offset|fetch)\\b");
 
@@ -124,7 +125,10 @@ final class Referee {
     if (ours.state().equals(theirs.state())) {
       return Verdict.SAME_ERROR;
     }
-    return ours.state().equals(SqlState.INTERNAL_ERROR) || ours.message().startsWith("syntax error")
+    // PostgreSQL's parser refuses a bad frame before it comes to a later slip.
+    boolean blamesSyntax =
+        ours.message().startsWith("syntax error") && !theirs.state().equals("42P20");
+    return ours.state().equals(SqlState.INTERNAL_ERROR) || blamesSyntax
         ? Verdict.WRONG
         : Verdict.OTHER_ERROR;
   }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ class SpellingTest {
   private static Referee referee;
   private static List<String> keywords;
   private static List<String> corpus;
+  private static List<String> constructs;
 
   @BeforeAll
   static void startServer() throws Exception {
@@ -47,10 +50,37 @@ class SpellingTest {
     keywords =
         ((Outcome.Success) forwards.run(Step.of(KEYWORDS)))
             .rows().stream().map(List::getFirst).toList();
-    try (InputStream file = SpellingTest.class.getResourceAsStream("/spellings.sql")) {
+    corpus = statementsIn("/spellings.sql");
+    constructs = statementsIn("/constructs.sql");
+  }
+
+  private static List<String> statementsIn(String resource) throws IOException {
+    try (InputStream file = SpellingTest.class.getResourceAsStream(resource)) {
       String text = new String(file.readAllBytes(), StandardCharsets.UTF_8);
-      corpus = text.lines().filter(line -> !line.startsWith("--")).toList();
+      return text.lines().filter(line -> !line.startsWith("--")).toList();
     }
+  }
+
+  @Test
+  void eachConstructGivesTheSameRowsInTheSameOrder() {
+    assertAll(
+        constructs.stream()
+            .map(
+                sql ->
+                    () -> {
+                      Ruling ruling = referee.judge(sql);
+                      assertTrue(
+                          ruling.verdict() == Verdict.SAME_ERROR
+                              || ruling.expected().equals(ruling.actual()),
+                          () -> describe(sql, ruling));
+                    }));
+  }
+
+  @Test
+  void mutatedConstructsNeverMeanSomethingElse() {
+    // A recursive query that is changed may never end.
+    List<String> finite = constructs.stream().filter(sql -> !sql.contains("recursive")).toList();
+    judgeRandom(dice -> altered(dice.pick(finite), true, dice));
   }
 
   @Test
@@ -64,7 +94,6 @@ class SpellingTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "select (select count(*) from u, generate_series(1, a)) from t where id = 1",
         "select count(*) from (select 1)",
         "select count(t.*) from t",
         "select count(*) from (t join u using (id)) j",
@@ -95,13 +124,17 @@ class SpellingTest {
 
   @Test
   void respelledAndMutatedStatementsNeverMeanSomethingElse() {
+    judgeRandom(SpellingTest::statement);
+  }
+
+  private static void judgeRandom(Function<Dice, String> statements) {
     Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
     List<String> wrong = new ArrayList<>();
     long[] seeds = Scenario.seeds(6);
     for (long seed : seeds) {
       Dice dice = new Dice(seed);
       for (int i = 0; i < STATEMENTS_PER_SEED; i++) {
-        String sql = statement(dice);
+        String sql = statements.apply(dice);
         Ruling ruling = referee.judge(sql);
         counts.merge(ruling.verdict(), 1, Integer::sum);
         if (ruling.verdict() == Verdict.WRONG) {
@@ -119,8 +152,11 @@ class SpellingTest {
 
   private static String statement(Dice dice) {
     boolean fromCorpus = dice.percent(65);
-    Respelling text =
-        new Respelling(fromCorpus ? dice.pick(corpus) : new Shadows(dice).query(), keywords, dice);
+    return altered(fromCorpus ? dice.pick(corpus) : new Shadows(dice).query(), fromCorpus, dice);
+  }
+
+  private static String altered(String sql, boolean fromCorpus, Dice dice) {
+    Respelling text = new Respelling(sql, keywords, dice);
     for (int left = dice.between(0, fromCorpus ? 2 : 1); left > 0; left--) {
       text.respell();
     }

@@ -55,6 +55,6 @@ record Step(String text, Set<Leeway> leeway) {
   }
 
   boolean isQuery() {
-    return text.regionMatches(true, 0, "select", 0, 6);
+    return text.matches("(?is)[(\\s]*(select|with|values).*");
   }
 }

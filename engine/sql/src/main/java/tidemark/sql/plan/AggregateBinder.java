@@ -1,0 +1,106 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import tidemark.core.Casts;
+import tidemark.core.SqlType;
+import tidemark.sql.Errors;
+import tidemark.sql.exec.Aggregate;
+import tidemark.sql.exec.Collected;
+import tidemark.sql.exec.Collector;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Scalar;
+import tidemark.sql.syntax.Command;
+import tidemark.sql.syntax.Node;
+
+/** Binds one call of an aggregate. */
+record AggregateBinder(
+    Compilation compilation, Scope scope, Binder binder, Node.AggregateCall node) {
+  private static final Set<String> ON_BOOLEANS = Set.of("bool_and", "every", "bool_or");
+
+  static boolean knows(String name) {
+    return Aggregate.Kind.named(name) != null
+        || ON_BOOLEANS.contains(name)
+        || Collector.named(name) != null;
+  }
+
+  /** The aggregate, whose result has a type but no slot yet. */
+  Aggregate bind() {
+    Node.FunctionCall call = node.call();
+    Collector collector = Collector.named(call.name());
+    if (collector != null) {
+      return unplaced(Aggregate.Kind.COLLECT, false, collected(collector));
+    }
+    if (!node.order().isEmpty()) {
+      throw Errors.unsupported("ORDER BY in " + call.name());
+    }
+    Aggregate.Kind kind = Aggregate.Kind.named(call.name());
+    boolean countsRows =
+        kind == Aggregate.Kind.COUNT && call.arguments().equals(List.of(new Node.Star(null)));
+    Functions functions =
+        new Functions(
+            compilation,
+            call.name(),
+            countsRows ? List.of(Binder.TRUE) : binder.bindAll(call.arguments()));
+    Expr argument =
+        kind == null
+            ? filtered(functions.only(SqlType.BOOLEAN))
+            : compilation.vetting.aggregated(
+                kind, call.distinct(), filtered(functions.aggregated(kind)), scope);
+    Aggregate.Kind ofBooleans =
+        call.name().equals("bool_or") ? Aggregate.Kind.MAX : Aggregate.Kind.MIN;
+    return unplaced(kind == null ? ofBooleans : kind, call.distinct(), argument);
+  }
+
+  private Expr collected(Collector collector) {
+    Node.FunctionCall call = node.call();
+    List<Expr> given = binder.bindAll(call.arguments());
+    List<Expr> arguments =
+        switch (collector) {
+          case ARRAY_AGG -> {
+            if (given.size() != 1
+                || given.getFirst().type() == SqlType.UNKNOWN
+                || given.getFirst().type().standsForMany()) {
+              throw Errors.unsupported("array_agg of these arguments");
+            }
+            yield given;
+          }
+          case STRING_AGG -> {
+            if (given.size() != 2
+                || !given.stream().allMatch(each -> Casts.isImplicit(each.type(), SqlType.TEXT))) {
+              throw Errors.unsupported("string_agg of these arguments");
+            }
+            yield compilation.coercion.implicit(given, SqlType.TEXT);
+          }
+        };
+    SqlType type =
+        collector == Collector.ARRAY_AGG ? given.getFirst().type().array() : SqlType.TEXT;
+    List<Command.Sort> sorts = new ArrayList<>(node.order());
+    if (call.distinct()) {
+      if (!sorts.stream().allMatch(sort -> call.arguments().contains(sort.node()))) {
+        throw Errors.unsupported("an aggregate with DISTINCT that is not sorted by its arguments");
+      }
+      call.arguments().forEach(argument -> sorts.add(new Command.Sort(argument, false, false)));
+    }
+    return new Collected(
+        collector, type, arguments, binder.ordering(sorts), call.distinct(), filter());
+  }
+
+  /** For an aggregate that passes over nulls. */
+  private Expr filtered(Expr argument) {
+    return node.filter() == null
+        ? argument
+        : new Scalar.Case(
+            argument.type(), List.of(filter(), argument, new Expr.Constant(null, argument.type())));
+  }
+
+  private Expr filter() {
+    return node.filter() == null ? Binder.TRUE : binder.condition(node.filter(), "FILTER");
+  }
+
+  private static Aggregate unplaced(Aggregate.Kind kind, boolean distinct, Expr argument) {
+    return new Aggregate(
+        kind, distinct, argument, new Expr.Slot(-1, kind.resultType(argument.type())));
+  }
+}

@@ -1,0 +1,92 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.sql.Errors;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.Source;
+import tidemark.sql.syntax.Command;
+
+/** Binds the relations whose rows are written out or come from a function. */
+record ComputedTables(Compilation compilation, Scope scope) {
+  private static final double ROWS_OF_FUNCTION = 100;
+
+  JoinOrder.Input values(Command.ValueList list) {
+    Binder binder = new Binder(compilation, scope, "VALUES");
+    List<List<Expr>> rows = list.rows().stream().map(binder::bindAll).toList();
+    int width = rows.getFirst().size();
+    Errors.checkListLength(width);
+    if (rows.stream().anyMatch(row -> row.size() != width)) {
+      throw Errors.syntax("VALUES lists must all be the same length");
+    }
+    List<ResultColumn> columns = new ArrayList<>();
+    for (int i = 0; i < width; i++) {
+      int column = i;
+      List<Expr> values = rows.stream().map(row -> row.get(column)).toList();
+      SqlType type = Coercion.resultType(values, "VALUES");
+      columns.add(
+          new ResultColumn(
+              "column" + (i + 1), type, new ResultModifiers(scope).shared(values, type)));
+    }
+    Relation relation = compilation.relation(columns, "");
+    List<Source> sources = new ArrayList<>();
+    for (List<Expr> row : rows) {
+      List<Expr> typed =
+          IntStream.range(0, width)
+              .mapToObj(i -> compilation.coercion.implicit(row.get(i), columns.get(i).type()))
+              .toList();
+      sources.add(Source.UNIT.computing(typed, relation.firstSlot()));
+    }
+    return new JoinOrder.Input(
+        relation, Derivation.of(Source.concatenated(sources), rows.size()), List.of());
+  }
+
+  JoinOrder.Input function(Command.TableFunction function, String alias) {
+    List<Expr> given = new Binder(compilation, scope, "FROM").bindAll(function.arguments());
+    List<ResultColumn> columns = new ArrayList<>();
+    IntFunction<Source> rows;
+    if (function.name().equals("generate_series")) {
+      List<Expr> bounds = series(given);
+      columns.add(new ResultColumn(alias, bounds.getFirst().type()));
+      rows = slot -> Source.series(bounds, slot);
+    } else if (function.name().equals("unnest")
+        && given.size() == 1
+        && given.getFirst().type().isArray()
+        && !given.getFirst().type().standsForMany()) {
+      columns.add(new ResultColumn(alias, given.getFirst().type().element()));
+      rows = slot -> Source.elements(given.getFirst(), slot, 1);
+    } else {
+      throw Errors.unsupported("function " + function.name() + " in FROM");
+    }
+    if (function.ordinality()) {
+      columns.add(new ResultColumn("ordinality", SqlType.BIGINT));
+    }
+    Relation relation = compilation.relation(columns, alias);
+    Source source = rows.apply(relation.firstSlot());
+    if (function.ordinality()) {
+      source = source.numbered(relation.cursorSlot() - 1);
+    }
+    List<Expr> lateral =
+        Expr.slotsOf(given).stream()
+            .<Expr>mapToObj(slot -> new Expr.Slot(slot, SqlType.UNKNOWN))
+            .toList();
+    return new JoinOrder.Input(relation, Derivation.of(source, ROWS_OF_FUNCTION), lateral);
+  }
+
+  private List<Expr> series(List<Expr> given) {
+    if (given.size() > 1
+        && given.stream()
+            .map(Expr::type)
+            .allMatch(Set.of(SqlType.UNKNOWN, SqlType.SMALLINT)::contains)) {
+      throw new SqlException("42725", "function generate_series is not unique for these types");
+    }
+    return new Functions(compilation, "generate_series", given).series();
+  }
+}

@@ -1,0 +1,56 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.SqlType;
+import tidemark.sql.ResultColumn;
+import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.Source;
+
+/** A subquery as a relation. After its own columns comes a nameless one that is never null. */
+final class DerivedQuery implements Derivation {
+  final Relation relation;
+
+  private final SelectPlanner planner;
+  private final Pushdown pushdown;
+  private final Map<List<Expr>, Estimate> estimates = new HashMap<>();
+
+  /** Takes a query that is bound and not yet built. */
+  DerivedQuery(Compilation compilation, SelectPlanner planner, String alias) {
+    this.planner = planner;
+    List<ResultColumn> columns = new ArrayList<>(planner.columns());
+    columns.add(new ResultColumn(Scope.PRESENCE, SqlType.BOOLEAN));
+    relation = compilation.relation(columns, alias);
+    pushdown =
+        new Pushdown(relation, column -> column < width() ? planner.filterable(column) : null);
+  }
+
+  int width() {
+    return planner.columns().size();
+  }
+
+  /** A column's value in a row of the relation, or its literal if that has no type yet. */
+  Expr value(int column) {
+    return relation.slot(column).type() == SqlType.UNKNOWN
+        ? planner.value(column)
+        : relation.slot(column);
+  }
+
+  @Override
+  public Estimate estimate(List<Expr> conditions) {
+    return estimates.computeIfAbsent(pushdown.of(conditions), planner::estimate);
+  }
+
+  @Override
+  public Source build(List<Expr> conditions, BitSet used) {
+    BitSet columns = relation.columnsAmong(used);
+    Source rows = planner.build(pushdown.of(conditions), columns).into(relation.firstSlot());
+    return columns.get(width())
+        ? rows.computing(List.of(Binder.TRUE), relation.firstSlot() + width())
+        : rows;
+  }
+}
