@@ -114,12 +114,16 @@ final class FeedCodec {
     if (plain.length < MIN_COMPRESSED_BYTES) {
       return plain;
     }
-    byte[] packed = COMPRESSOR.get().compress(plain);
+    byte[] packed = compress(plain);
     return new ByteWriter(packed.length + 24)
         .int8(COMPRESSED)
         .varLong(plain.length)
         .raw(packed)
         .toBytes();
+  }
+
+  static byte[] compress(byte[] plain) {
+    return COMPRESSOR.get().compress(plain);
   }
 
   static FeedMessage decode(byte[] bytes) {

@@ -7,8 +7,21 @@ package tidemark.feed;
  * @param siteBacklogBytes recent frames at a cache; its neighbours ask home for older ones
  * @param earlyBytes frames held back at a cache behind a gap; the furthest are dropped
  * @param pieceBytes about the most that one fetch brings
+ * @param omittedBytes the least that an update must leave alone to be sent as a patch. A smaller
+ *     saving is not worth what results lose in precision.
+ * @param leastBytesPerSecond the smallest budget of log. A site that cannot keep up with this has
+ *     some other trouble.
  */
 public record FeedLimits(
-    long homeBacklogBytes, long siteBacklogBytes, long earlyBytes, int pieceBytes) {
+    long homeBacklogBytes,
+    long siteBacklogBytes,
+    long earlyBytes,
+    int pieceBytes,
+    int omittedBytes,
+    int leastBytesPerSecond) {
   public static final FeedLimits DEFAULT = new FeedLimits(64 << 20, 16 << 20, 48 << 20, 2 << 20);
+
+  public FeedLimits(long homeBacklogBytes, long siteBacklogBytes, long earlyBytes, int pieceBytes) {
+    this(homeBacklogBytes, siteBacklogBytes, earlyBytes, pieceBytes, 1 << 10, 16 << 10);
+  }
 }

@@ -18,6 +18,7 @@ import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
 import tidemark.feed.FeedMessage.Probe;
 import tidemark.log.Frame;
+import tidemark.net.Departures;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Database;
@@ -31,12 +32,14 @@ import tidemark.origin.History;
 public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
+  private static final long DEPARTURES_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
   private final Database database;
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
   private final Leases leases;
+  private final LogShaper shaper;
   private final LiveStream live;
   private final LogServer log;
   private int proofsUnderWay;
@@ -51,8 +54,22 @@ public final class FeedServer {
     this.database = database;
     outbox = new Outbox(network);
     leases = new Leases(scheduler);
-    live = new LiveStream(scheduler, network.self().site(), outbox, leases, this::fault, metrics);
-    log = new LogServer(scheduler, database, outbox, this::fault, metrics, limits);
+    shaper = new LogShaper(scheduler, network, database, metrics, limits);
+    Departures<LogServer.Sent> departures =
+        new Departures<>(scheduler, network, DEPARTURES_PERIOD_NANOS, _ -> {});
+    live =
+        new LiveStream(
+            scheduler,
+            network.self().site(),
+            outbox,
+            leases,
+            shaper,
+            departures,
+            this::fault,
+            metrics);
+    log =
+        new LogServer(
+            scheduler, database, outbox, shaper, departures, this::fault, metrics, limits);
     metrics.gauge(
         "tidemark_log_relays",
         "Relays to which this replica streams the log.",
@@ -85,8 +102,9 @@ public final class FeedServer {
   private void onFrame(Frame frame) {
     History history = database.history();
     if (history != null && frame.closedTs() > frame.afterTs()) {
-      log.remember(history.id(), frame);
-      live.add(history.id(), frame);
+      Frame trimmed = shaper.admit(frame);
+      log.remember(history.id(), trimmed);
+      live.add(history.id(), trimmed);
     }
   }
 
@@ -137,6 +155,11 @@ public final class FeedServer {
       if (history.equals(probe.history())) {
         log.pushIfSmall(relay, history, probe.positionTs());
       }
+    }
+    if (history.equals(probe.history())
+        && !fault(relay.site()).stalled()
+        && shaper.onProgress(relay, probe.positionTs())) {
+      log.reshapeQueued(relay.site());
     }
     live.hurry(relay.site());
     outbox.sendLive(

@@ -9,8 +9,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.Piece;
 import tidemark.log.Frame;
+import tidemark.net.Departures;
 import tidemark.net.Peer;
 
 /**
@@ -31,6 +33,8 @@ final class LiveStream {
   private final String homeSite;
   private final Outbox outbox;
   private final Leases leases;
+  private final LogShaper shaper;
+  private final Departures<LogServer.Sent> departures;
   private final Function<String, FeedFault> faults;
   private final LongAdder sentBytes;
   private final Map<String, SiteStream> streams = new LinkedHashMap<>();
@@ -40,12 +44,16 @@ final class LiveStream {
       String homeSite,
       Outbox outbox,
       Leases leases,
+      LogShaper shaper,
+      Departures<LogServer.Sent> departures,
       Function<String, FeedFault> faults,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.homeSite = homeSite;
     this.outbox = outbox;
     this.leases = leases;
+    this.shaper = shaper;
+    this.departures = departures;
     this.faults = faults;
     sentBytes = LogServer.sentBytes(metrics, "live");
   }
@@ -85,7 +93,8 @@ final class LiveStream {
       sentNanos = scheduler.nowNanos() - intervalNanos;
     }
 
-    void add(UUID frameHistory, Frame frame) {
+    void add(UUID frameHistory, Frame whole) {
+      Frame frame = whole.encoded().length > MAX_FRAME_BYTES ? shaper.shaped(site, whole) : whole;
       int bytes = frame.encoded().length;
       if (!waiting.isEmpty()
           && (!frameHistory.equals(history)
@@ -134,10 +143,20 @@ final class LiveStream {
                     history,
                     FeedMessage.WHOLE_LOG,
                     FeedMessage.PUSHED,
-                    frame.withholding(fault.withheld())));
+                    shaper.shaped(site, frame).withholding(fault.withheld())));
+        Fetch stretch =
+            new Fetch(
+                history,
+                FeedMessage.WHOLE_LOG,
+                FeedMessage.PUSHED,
+                frame.afterTs(),
+                frame.closedTs());
         for (Peer relay : relays) {
           sentBytes.add(message.length);
           outbox.sendLive(relay, message);
+          if (!site.equals(homeSite)) {
+            departures.add(new LogServer.Sent(relay, stretch), message);
+          }
         }
       }
     }

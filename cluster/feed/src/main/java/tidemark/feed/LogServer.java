@@ -20,6 +20,7 @@ import tidemark.feed.FeedMessage.Piece;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
+import tidemark.net.Departures;
 import tidemark.net.Peer;
 import tidemark.origin.Database;
 
@@ -36,10 +37,15 @@ final class LogServer {
    */
   private static final double SITE_BYTES_PER_SECOND = 32 << 20;
 
+  /** A piece of the log on its way to a cache. One that was pushed has a made-up fetch. */
+  record Sent(Peer to, Fetch fetch) {}
+
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final Scheduler scheduler;
   private final Database database;
   private final Outbox outbox;
+  private final LogShaper shaper;
+  private final Departures<Sent> departures;
   private final Function<String, FeedFault> faults;
   private final int pieceBytes;
   private final Backlog backlog;
@@ -52,12 +58,16 @@ final class LogServer {
       Scheduler scheduler,
       Database database,
       Outbox outbox,
+      LogShaper shaper,
+      Departures<Sent> departures,
       Function<String, FeedFault> faults,
       Metrics metrics,
       FeedLimits limits) {
     this.scheduler = scheduler;
     this.database = database;
     this.outbox = outbox;
+    this.shaper = shaper;
+    this.departures = departures;
     this.faults = faults;
     pieceBytes = limits.pieceBytes();
     backlog = new Backlog(limits.homeBacklogBytes());
@@ -108,6 +118,13 @@ final class LogServer {
     }
   }
 
+  /** Takes back the pieces that wait for a site's link, and sends them as they are shaped now. */
+  void reshapeQueued(String site) {
+    for (Sent piece : departures.withdraw(sent -> sent.to.site().equals(site))) {
+      serve(piece.to, piece.fetch, backlogHistory);
+    }
+  }
+
   private @Nullable Frame recent(UUID history, long afterTs, long throughTs, int maxBytes) {
     return history.equals(backlogHistory) ? backlog.read(afterTs, throughTs, maxBytes) : null;
   }
@@ -120,9 +137,10 @@ final class LogServer {
         fetch.afterTs(),
         maxBytes,
         Reply.of(
-            frame -> {
+            stored -> {
               readsUnderWay--;
-              allowance.take(frame.encoded().length - maxBytes);
+              allowance.take(stored.encoded().length - maxBytes);
+              Frame frame = shaper.trimmed(stored);
               // The cache is asking for what follows in another fetch.
               send(to, fetch, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
             },
@@ -138,13 +156,16 @@ final class LogServer {
     boolean wholeLog = fetch.partition() == WHOLE_LOG;
     Frame shaped =
         wholeLog
-            ? frame.withholding(faults.apply(to.site()).withheld())
+            ? shaper.shaped(to.site(), frame).withholding(faults.apply(to.site()).withheld())
             : cut(frame.only(1L << fetch.partition()), fetch);
     byte[] message =
         FeedCodec.encodeCompressed(
             new Piece(fetch.history(), fetch.partition(), fetch.requestId(), shaped));
     (wholeLog ? catchUpBytes : repairBytes).add(message.length);
     outbox.sendReliably(to, message);
+    if (wholeLog) {
+      departures.add(new Sent(to, fetch), message);
+    }
   }
 
   /** Drops the records after the end of a fetch. The frame still closes all up to the first one. */

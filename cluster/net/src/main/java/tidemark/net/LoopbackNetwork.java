@@ -43,6 +43,11 @@ public final class LoopbackNetwork implements Network {
   }
 
   @Override
+  public void withdraw(byte[] message) {
+    network.withdraw(message);
+  }
+
+  @Override
   public boolean isFull(String site) {
     return network.isFull(site);
   }

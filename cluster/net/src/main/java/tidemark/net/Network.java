@@ -63,6 +63,9 @@ public interface Network {
     return false;
   }
 
+  /** Drops such a message, unless it has begun to leave. */
+  default void withdraw(byte[] message) {}
+
   /** Whether the link to another site has had more to carry than it can in the last seconds. */
   default boolean isFull(String site) {
     return false;

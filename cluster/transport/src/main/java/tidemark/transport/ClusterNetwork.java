@@ -152,6 +152,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void withdraw(byte[] message) {
+    farSites.withdraw(message);
+  }
+
+  @Override
   public boolean isFull(String site) {
     return farSites.isFull(site);
   }

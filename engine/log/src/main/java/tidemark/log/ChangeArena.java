@@ -6,6 +6,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 
 /**
@@ -28,7 +30,8 @@ final class ChangeArena {
   private static final int KEY_LENGTH = 52;
   private static final int BEFORE_LENGTH = 56;
   private static final int AFTER_LENGTH = 60;
-  private static final int HEADER_BYTES = 64;
+  private static final int PATCH_LENGTH = 64;
+  private static final int HEADER_BYTES = 68;
   private static final int LENGTH_OF_ABSENT = -1;
   private static final int LENGTH_OF_UNKNOWN = -2;
   private static final int CHUNKS = 256;
@@ -57,7 +60,9 @@ final class ChangeArena {
   /** Stores a change at the head of both its chains. */
   void append(KeyChange change, ChainHeads groups, int group, ChainHeads index) {
     byte[] key = change.key();
-    int size = HEADER_BYTES + key.length + change.before().length + change.after().length;
+    byte[] patch = encode(change.patch());
+    int size =
+        HEADER_BYTES + key.length + change.before().length + change.after().length + patch.length;
     byte[] chunk = chunkWithRoom(size);
     int at = used;
     used += size;
@@ -68,7 +73,8 @@ final class ChangeArena {
     INTS.set(chunk, at + INDEX_ID, change.indexId());
     int next = put(key, chunk, at + KEY_LENGTH, at + HEADER_BYTES);
     next = put(change.before(), chunk, at + BEFORE_LENGTH, next);
-    put(change.after(), chunk, at + AFTER_LENGTH, next);
+    next = put(change.after(), chunk, at + AFTER_LENGTH, next);
+    put(patch, chunk, at + PATCH_LENGTH, next);
     long position = lastChunk << 32 | at;
     groups.advance(group, change.commitTs(), position);
     index.advance(0, change.commitTs(), position);
@@ -112,13 +118,28 @@ final class ChangeArena {
     byte[] key = get(chunk, at + KEY_LENGTH, at + HEADER_BYTES);
     byte[] before = get(chunk, at + BEFORE_LENGTH, at + HEADER_BYTES + key.length);
     byte[] after = get(chunk, at + AFTER_LENGTH, at + HEADER_BYTES + key.length + before.length);
+    byte[] patch =
+        get(
+            chunk,
+            at + PATCH_LENGTH,
+            at + HEADER_BYTES + key.length + before.length + after.length);
     return new KeyChange(
         (long) LONGS.get(chunk, at),
         (int) INTS.get(chunk, at + INDEX_ID),
         key,
         (long) LONGS.get(chunk, at + COLUMNS),
         before,
-        after);
+        after,
+        KeyChange.isAbsent(patch) ? null : RowPatch.readFrom(new ByteReader(patch)));
+  }
+
+  private static byte[] encode(@Nullable RowPatch patch) {
+    if (patch == null) {
+      return KeyChange.ABSENT;
+    }
+    ByteWriter out = new ByteWriter();
+    patch.writeTo(out);
+    return out.toBytes();
   }
 
   private static int slot(long chunkNumber) {

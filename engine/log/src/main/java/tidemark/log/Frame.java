@@ -45,6 +45,11 @@ public record Frame(long afterTs, long closedTs, long withheld, byte[] encoded) 
     return records;
   }
 
+  /** The same stretch of the log, told by other records. */
+  public Frame with(List<? extends LogRecord> records) {
+    return new Frame(afterTs, closedTs, withheld, RecordCodec.encode(records));
+  }
+
   /** The part after a timestamp, which must be below {@code closedTs}. */
   public Frame after(long ts) {
     if (ts <= afterTs) {

@@ -3,6 +3,7 @@ package tidemark.log;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.log.RowChange.IndexKeys;
 import tidemark.sql.ScanFilters;
 
@@ -12,15 +13,27 @@ import tidemark.sql.ScanFilters;
  *
  * @param before the row, {@link #ABSENT} or {@link #UNKNOWN}
  * @param after likewise
+ * @param patch what is known of the row where that is {@link #UNKNOWN}, if anything
  */
 public record KeyChange(
-    long commitTs, int indexId, byte[] key, long changedColumns, byte[] before, byte[] after) {
+    long commitTs,
+    int indexId,
+    byte[] key,
+    long changedColumns,
+    byte[] before,
+    byte[] after,
+    @Nullable RowPatch patch) {
 
   /** No row has the key. */
   public static final byte[] ABSENT = new byte[0];
 
-  /** A row has the key, but only a summary of the change has arrived. */
+  /** A row has the key, but only a summary or a patch of the change has arrived. */
   public static final byte[] UNKNOWN = new byte[0];
+
+  public KeyChange(
+      long commitTs, int indexId, byte[] key, long changedColumns, byte[] before, byte[] after) {
+    this(commitTs, indexId, key, changedColumns, before, after, null);
+  }
 
   @SuppressWarnings("ReferenceEquality")
   public static boolean isAbsent(byte[] row) {
@@ -38,20 +51,26 @@ public record KeyChange(
     long columns = change.changedColumns();
     byte[] before = Objects.requireNonNullElse(change.oldRow(), UNKNOWN);
     byte[] after = Objects.requireNonNullElse(change.newRow(), UNKNOWN);
+    RowPatch patch = change.patch();
     for (IndexKeys keys : change.keys()) {
       byte[] oldKey = keys.oldKey();
       byte[] newKey = keys.newKey();
       if (oldKey != null && Arrays.equals(oldKey, newKey)) {
-        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, after));
+        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, after, patch));
         continue;
       }
       if (oldKey != null) {
-        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, ABSENT));
+        action.accept(new KeyChange(ts, keys.indexId(), oldKey, columns, before, ABSENT, patch));
       }
       if (newKey != null) {
-        action.accept(new KeyChange(ts, keys.indexId(), newKey, columns, ABSENT, after));
+        action.accept(new KeyChange(ts, keys.indexId(), newKey, columns, ABSENT, after, patch));
       }
     }
+  }
+
+  /** What the key holds afterwards, given what it held before. It may still be unknown. */
+  public byte[] applyTo(byte[] row) {
+    return patch == null || isAbsent(after) ? after : patch.apply(row);
   }
 
   /** Whether a scan over a range that holds this key could give something else because of it. */
@@ -59,6 +78,10 @@ public record KeyChange(
     boolean inPlace = !isAbsent(before) && !isAbsent(after);
     if (inPlace && (changedColumns & filters.columns(scan)) == 0) {
       return false;
+    }
+    if (patch != null && (patch.omitted() & filters.columns(scan)) == 0) {
+      return (!isAbsent(before) && mayKeep(patch.oldImage(), filters, scan))
+          || (!isAbsent(after) && mayKeep(patch.newImage(), filters, scan));
     }
     return mayKeep(before, filters, scan) || mayKeep(after, filters, scan);
   }

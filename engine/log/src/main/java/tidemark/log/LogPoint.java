@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
@@ -115,18 +116,50 @@ public final class LogPoint {
    * known.
    */
   public @Nullable NavigableMap<byte[], byte[]> rowsAsOf(KeyRange range, long ts) {
-    List<IndexBulk> bulks = keptBulks(range.indexId(), ts, Long.MAX_VALUE);
-    List<KeyChange> changes = changesAfter(range, ts);
-    if (changes == null || bulks == null || bulks.stream().anyMatch(b -> b.mayTouch(range))) {
+    return rowsAsOf(range, ts, _ -> KeyChange.UNKNOWN);
+  }
+
+  /**
+   * The same, also where patches must be undone.
+   *
+   * @param laterRow gives a key's row as it was read before this call, at {@code ts} or later
+   */
+  public @Nullable NavigableMap<byte[], byte[]> rowsAsOf(
+      KeyRange range, long ts, UnaryOperator<byte[]> laterRow) {
+    List<KeyChange> changes = onlyChangesAfter(range, ts);
+    if (changes == null) {
       return null;
     }
     NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    for (KeyChange change : changes) {
-      if (rows.putIfAbsent(change.key(), change.before()) == null
-          && KeyChange.isUnknown(change.before())) {
-        return null;
+    for (KeyChange change : changes.reversed()) {
+      byte[] before = change.before();
+      RowPatch patch = change.patch();
+      // A row that has moved away took the omitted values with it.
+      if (patch != null && !KeyChange.isAbsent(before) && !KeyChange.isAbsent(change.after())) {
+        before = patch.undo(rows.computeIfAbsent(change.key(), laterRow));
       }
+      rows.put(change.key(), before);
     }
-    return rows;
+    return rows.values().stream().anyMatch(KeyChange::isUnknown) ? null : rows;
+  }
+
+  /** A key's newest row, given its row at a timestamp. It may be {@link KeyChange#UNKNOWN}. */
+  public byte[] rowNow(int indexId, byte[] key, byte[] row, long ts) {
+    List<KeyChange> changes = onlyChangesAfter(KeyRange.prefix(indexId, key), ts);
+    if (changes == null) {
+      return KeyChange.UNKNOWN;
+    }
+    byte[] now = row;
+    for (KeyChange change : changes) {
+      now = change.applyTo(now);
+    }
+    return now;
+  }
+
+  /** As {@link #changesAfter}, but null also if a bulk change may have touched the range. */
+  private @Nullable List<KeyChange> onlyChangesAfter(KeyRange range, long ts) {
+    List<IndexBulk> bulks = keptBulks(range.indexId(), ts, Long.MAX_VALUE);
+    List<KeyChange> changes = changesAfter(range, ts);
+    return bulks == null || bulks.stream().anyMatch(b -> b.mayTouch(range)) ? null : changes;
   }
 }

@@ -13,6 +13,7 @@ import tidemark.sql.Call;
 final class RecordCodec {
   private static final int BULK = Frame.PARTITIONS;
   private static final int SCHEMA = BULK + 1;
+  private static final int PATCH = SCHEMA + 1;
 
   private RecordCodec() {}
 
@@ -28,6 +29,10 @@ final class RecordCodec {
     out.int64(record.commitTs());
     switch (record) {
       case RowChange change -> {
+        RowPatch patch = change.patch();
+        if (patch != null) {
+          patch.writeTo(out.int8(PATCH));
+        }
         // Adding one makes "all columns" a single byte.
         out.int8(change.partition()).varLong(change.changedColumns() + 1);
         out.list(change.keys(), RecordCodec::writeKeys);
@@ -50,11 +55,13 @@ final class RecordCodec {
     long commitTs = in.int64();
     int kind = in.int8();
     if (kind < Frame.PARTITIONS) {
-      long columns = in.varLong() - 1;
-      List<IndexKeys> keys = in.list(RecordCodec::readKeys);
-      return new RowChange(commitTs, kind, columns, keys, readOptional(in), readOptional(in));
+      return readChange(commitTs, kind, null, in);
     }
     return switch (kind) {
+      case PATCH -> {
+        RowPatch patch = RowPatch.readFrom(in);
+        yield readChange(commitTs, in.int8() % Frame.PARTITIONS, patch, in);
+      }
       case BULK ->
           new BulkChange(
               commitTs,
@@ -65,6 +72,14 @@ final class RecordCodec {
       case SCHEMA -> new SchemaChange(commitTs, in.bytes());
       default -> throw ByteReader.malformed();
     };
+  }
+
+  private static RowChange readChange(
+      long commitTs, int partition, @Nullable RowPatch patch, ByteReader in) {
+    long columns = in.varLong() - 1;
+    List<IndexKeys> keys = in.list(RecordCodec::readKeys);
+    return new RowChange(
+        commitTs, partition, columns, keys, readOptional(in), readOptional(in), patch);
   }
 
   private static void writeKeys(IndexKeys keys, ByteWriter out) {

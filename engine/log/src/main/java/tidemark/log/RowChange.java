@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedColumns a bit a column, the top one for 63 and later; all for an insert or delete
  * @param keys one for each of the table's indexes, the primary first
+ * @param patch what stands in for both rows, which are then null too. It is never stored at home.
  */
 public record RowChange(
     long commitTs,
@@ -18,14 +19,39 @@ public record RowChange(
     long changedColumns,
     List<IndexKeys> keys,
     byte @Nullable [] oldRow,
-    byte @Nullable [] newRow)
+    byte @Nullable [] newRow,
+    @Nullable RowPatch patch)
     implements LogRecord {
 
   /** Where the row stood in one index, before and after. */
   public record IndexKeys(int indexId, byte @Nullable [] oldKey, byte @Nullable [] newKey) {}
 
+  public RowChange(
+      long commitTs,
+      int partition,
+      long changedColumns,
+      List<IndexKeys> keys,
+      byte @Nullable [] oldRow,
+      byte @Nullable [] newRow) {
+    this(commitTs, partition, changedColumns, keys, oldRow, newRow, null);
+  }
+
+  /** The id of its table's primary index. */
+  public int table() {
+    return keys.getFirst().indexId();
+  }
+
+  /** This change as a patch, if it is an update that leaves so much of its row alone. */
+  public RowChange trimmed(int minOmittedBytes) {
+    RowPatch trimmed =
+        oldRow == null || newRow == null ? null : RowPatch.between(oldRow, newRow, minOmittedBytes);
+    return trimmed == null
+        ? this
+        : new RowChange(commitTs, partition, changedColumns, keys, null, null, trimmed);
+  }
+
   public boolean isSummary() {
-    return oldRow == null && newRow == null;
+    return oldRow == null && newRow == null && patch == null;
   }
 
   public RowChange summary() {

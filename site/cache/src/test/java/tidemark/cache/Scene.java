@@ -161,6 +161,10 @@ final class Scene {
     return (long) dbMetrics.value("tidemark_home_fetches_total", "site", SITE);
   }
 
+  long summarizedTables() {
+    return (long) dbMetrics.value("tidemark_log_summarized_tables", "site", SITE);
+  }
+
   long readsShedByHome() {
     return (long) dbMetrics.value("tidemark_home_shed_total", "site", SITE);
   }
@@ -190,6 +194,16 @@ final class Scene {
     WriteOutcome outcome = await(sendAtHome(sql));
     assertNull(outcome.error());
     return outcome.label();
+  }
+
+  void writeLater(String sql) {
+    send(direct, sql);
+  }
+
+  ReadResult readAtHome(String sql) {
+    Pending<ReadResult> result = new Pending<>();
+    direct.read(new Read(call(sql), 0, 0, 0), 0, result);
+    return await(result);
   }
 
   Pending<ReadResult> ask(int node, String sql, long token, long pinnedTs) {

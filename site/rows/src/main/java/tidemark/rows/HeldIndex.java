@@ -3,7 +3,6 @@ package tidemark.rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -193,24 +192,19 @@ public final class HeldIndex {
     }
   }
 
-  /** Fills a hole with its row as of a timestamp, if nothing has touched the key since. */
+  /** Fills a hole from its row as of a timestamp, if the log tells what has become of that. */
   void fillHole(byte[] key, byte[] row, long ts) {
     if (isHole(key)) {
-      Map<byte[], byte[]> changedSince = log.now().rowsAsOf(KeyRange.prefix(id, key), ts);
-      if (changedSince != null && changedSince.isEmpty()) {
-        writer.put(Objects.requireNonNull(pageAt(key)), key, row, ts);
+      byte[] now = log.now().rowNow(id, key, row, ts);
+      if (!KeyChange.isUnknown(now)) {
+        writer.put(Objects.requireNonNull(pageAt(key)), key, now, ts);
       }
     }
   }
 
   boolean isHole(byte[] key) {
     Page page = pageAt(key);
-    if (page == null || !page.mayHaveHoles) {
-      return false;
-    }
-    Entries entry = new Entries();
-    page.seek(key, entry);
-    return entry.next() && entry.isHole() && entry.compareKeyTo(key) == 0;
+    return page != null && page.mayHaveHoles && KeyChange.isUnknown(page.rowAt(key));
   }
 
   /**

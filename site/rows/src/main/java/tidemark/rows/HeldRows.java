@@ -29,6 +29,7 @@ public final class HeldRows {
   /** A busy page that is behind a bulk change is soon noted, and few of the others are. */
   private static final int SCANS_PER_STALE_NOTE = 32;
 
+  final PatchedRows patched = new PatchedRows();
   private final RecentChanges log;
   private final Map<Integer, HeldIndex> indexes = new ConcurrentHashMap<>();
   private final NotedKeys holes = new NotedKeys(MAX_NOTED_HOLES);
@@ -191,9 +192,12 @@ public final class HeldRows {
     }
   }
 
-  /** The holes that have been made or met since the last call, each as a range of one key. */
-  public List<KeyRange> takeHoles() {
-    return holes.take(MAX_NOTED_HOLES);
+  /**
+   * The oldest of the holes that have been made or met and not yet taken, each as a range of one
+   * key.
+   */
+  public List<KeyRange> takeHoles(int most) {
+    return holes.take(most);
   }
 
   /**
@@ -219,6 +223,10 @@ public final class HeldRows {
 
   void addWork(int pages) {
     work += pages;
+  }
+
+  boolean hasTooManyHoles() {
+    return holes.isFull();
   }
 
   /** A hole beyond the bound goes unnoted until a read meets it. */

@@ -35,4 +35,8 @@ public final class NotedKeys {
     }
     return taken;
   }
+
+  synchronized boolean isFull() {
+    return keys.size() >= capacity;
+  }
 }

@@ -297,6 +297,16 @@ final class Page {
     return List.of(this);
   }
 
+  /** A copy of a key's row, {@link KeyChange#ABSENT}, or {@link KeyChange#UNKNOWN} for a hole. */
+  byte[] rowAt(byte[] key) {
+    Entries entry = new Entries();
+    seek(key, entry);
+    if (!entry.next() || entry.compareKeyTo(key) != 0) {
+      return KeyChange.ABSENT;
+    }
+    return entry.isHole() ? KeyChange.UNKNOWN : entry.row();
+  }
+
   private static byte[] padded(byte[] source, int from, int length) {
     byte[] copy = new byte[length + SLACK_BYTES];
     System.arraycopy(source, from, copy, 0, length);

@@ -36,11 +36,16 @@ final class PageWriter {
         prefetched != null && pages.has(prefetched) ? prefetched : pages.search(change.key());
     page = catchUp(page, change.commitTs());
     if (page != null) {
-      put(page, change.key(), change.after(), change.commitTs());
+      put(page, change.key(), owner.patched.rowAfter(change, page), change.commitTs());
     }
   }
 
   void put(Page page, byte[] key, byte[] row, long ts) {
+    if (KeyChange.isUnknown(row) && owner.hasTooManyHoles()) {
+      // Nobody would fill this hole. Fetching ahead finds a missing page by itself.
+      drop(page);
+      return;
+    }
     Page successor = page.put(key, row, ts);
     if (successor != null) {
       replace(page, successor);

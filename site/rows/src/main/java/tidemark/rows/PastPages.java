@@ -21,6 +21,8 @@ final class PastPages {
   /** The whole range's rows as they were, for pages that have not changed beyond the log point. */
   private @Nullable NavigableMap<byte[], byte[]> undone;
 
+  private boolean triedWholeRange;
+
   PastPages(LogPoint log, long ts, KeyRange range) {
     this.log = log;
     this.ts = ts;
@@ -59,12 +61,16 @@ final class PastPages {
   }
 
   private @Nullable Map<byte[], byte[]> rowsAsTheyWere(Page copy) {
-    if (copy.changedTs() > log.closedTs()) {
-      return log.rowsAsOf(new KeyRange(range.indexId(), copy.low, copy.high), ts);
+    if (copy.changedTs() <= log.closedTs()) {
+      if (!triedWholeRange) {
+        triedWholeRange = true;
+        undone = log.rowsAsOf(range, ts);
+      }
+      if (undone != null) {
+        return undone.subMap(copy.low, copy.high);
+      }
     }
-    if (undone == null) {
-      undone = log.rowsAsOf(range, ts);
-    }
-    return undone == null ? null : undone.subMap(copy.low, copy.high);
+    // A patch is undone on its row, so only page by page.
+    return log.rowsAsOf(new KeyRange(range.indexId(), copy.low, copy.high), ts, copy::rowAt);
   }
 }

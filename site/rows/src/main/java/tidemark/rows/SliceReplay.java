@@ -61,7 +61,7 @@ public final class SliceReplay {
   }
 
   private static @Nullable Page undo(Page start, KeyRange range, LogPoint log, long ts) {
-    Map<byte[], byte[]> then = log.rowsAsOf(range, ts);
+    Map<byte[], byte[]> then = log.rowsAsOf(range, ts, start::rowAt);
     if (then == null) {
       return null;
     }
@@ -73,7 +73,8 @@ public final class SliceReplay {
   }
 
   private static Page with(Page page, KeyChange change) {
-    return with(page, change.key(), change.after(), change.commitTs());
+    byte[] row = change.patch() == null ? change.after() : change.applyTo(page.rowAt(change.key()));
+    return with(page, change.key(), row, change.commitTs());
   }
 
   private static Page with(Page page, byte[] key, byte[] row, long ts) {

@@ -20,13 +20,14 @@ import tidemark.core.SqlException;
 import tidemark.log.BulkChange;
 import tidemark.log.KeyChange;
 import tidemark.log.RecentChanges;
+import tidemark.log.RowChange;
 import tidemark.origin.Slice;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowRewrite;
 
 /**
- * Random slices, row changes, summaries, repairs, bulk changes and evictions, against a plain map
- * with every past version. Rows are (key, number, padding).
+ * Random slices, row changes, patches, summaries, repairs, bulk changes and evictions, against a
+ * plain map with every past version. Rows are (key, number, padding).
  */
 class HeldRowsTest {
   private static final int INDEX = 1;
@@ -40,9 +41,10 @@ class HeldRowsTest {
   private TreeMap<byte[], byte[]> table = new TreeMap<>(Arrays::compareUnsigned);
   private Random random;
   private boolean textKeys;
+  private boolean patches;
 
   static LongStream seeds() {
-    return LongStream.range(0, 12);
+    return LongStream.range(0, 18);
   }
 
   @ParameterizedTest
@@ -50,6 +52,7 @@ class HeldRowsTest {
   void aCompleteScanEqualsTheTableAtItsTimestamp(long seed) {
     random = new Random(seed);
     textKeys = seed % 2 == 1;
+    patches = seed >= 12;
     for (int i = 0; i < KEYS; i += 2) {
       table.put(key(i), row(i, 0));
     }
@@ -118,6 +121,9 @@ class HeldRowsTest {
     byte[] before = table.getOrDefault(key, KeyChange.ABSENT);
     boolean deletes = table.containsKey(key) && random.nextInt(4) == 0;
     byte[] after = deletes ? KeyChange.ABSENT : row(id, random.nextInt(1_000));
+    if (patches && !deletes && table.containsKey(key) && random.nextInt(4) > 0) {
+      return changeNumber(key, before);
+    }
     table.compute(key, (_, _) -> deletes ? null : after);
     KeyChange change = new KeyChange(now(), INDEX, key, -1, before, after);
     if (random.nextInt(10) == 0) {
@@ -125,6 +131,17 @@ class HeldRowsTest {
       change = new KeyChange(now(), INDEX, key, -1, summarize(before), summarize(after));
     }
     return change;
+  }
+
+  private KeyChange changeNumber(byte[] key, byte[] before) {
+    Object[] values = Rows.decode(before);
+    values[1] = random.nextLong(1_000);
+    table.put(key, Rows.encode(values));
+    List<RowChange.IndexKeys> keys = List.of(new RowChange.IndexKeys(INDEX, key, key));
+    List<KeyChange> changes = new ArrayList<>();
+    KeyChange.forEach(
+        new RowChange(now(), 0, 2, keys, before, table.get(key)).trimmed(1), changes::add);
+    return changes.getFirst();
   }
 
   private static byte[] summarize(byte[] row) {

@@ -2,6 +2,7 @@ package tidemark.testkit;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -28,6 +29,8 @@ public final class Links {
   private final Map<String, SimNode> processes = new HashMap<>();
   private final Map<String, Long> oneWayNanos = new HashMap<>();
   private final Map<List<String>, Long> busyUntilNanos = new HashMap<>();
+  private final Map<String, Long> capacities = new HashMap<>();
+  private final Map<List<String>, Pipe> pipes = new LinkedHashMap<>();
   private final List<BiPredicate<Peer, Peer>> cuts = new ArrayList<>();
   private Weather insideSites = Weather.CALM;
   private Weather betweenSites = Weather.CALM;
@@ -52,6 +55,13 @@ public final class Links {
   /** Makes the bulk lane from one site to another take turns at this rate. */
   public void setBulkRate(long bytesPerSecond) {
     bulkBytesPerSecond = bytesPerSecond;
+  }
+
+  /**
+   * Limits all that crosses between a site and others, each way. {@code Long.MAX_VALUE} lifts it.
+   */
+  public void setCapacity(String site, long bytesPerSecond) {
+    capacities.put(site, bytesPerSecond);
   }
 
   public void setTap(Tap tap) {
@@ -103,6 +113,37 @@ public final class Links {
   void carry(SimNode sender, Peer to, Service service, Lane lane, byte[] message) {
     Peer from = sender.self();
     tap.onSend(from, to, service, lane, message);
+    List<String> link = List.of(from.site(), to.site());
+    if (from.site().equals(to.site()) || capacity(link) == Long.MAX_VALUE) {
+      cross(sender, to, service, lane, message);
+    } else {
+      pipes
+          .computeIfAbsent(link, _ -> new Pipe(world, () -> capacity(link)))
+          .add(lane, message, () -> cross(sender, to, service, lane, message));
+    }
+  }
+
+  private long capacity(List<String> link) {
+    return Math.min(
+        capacities.getOrDefault(link.getFirst(), Long.MAX_VALUE),
+        capacities.getOrDefault(link.getLast(), Long.MAX_VALUE));
+  }
+
+  boolean isQueued(byte[] message) {
+    return pipes.values().stream().anyMatch(pipe -> pipe.holds(message));
+  }
+
+  void withdraw(byte[] message) {
+    pipes.values().forEach(pipe -> pipe.withdraw(message));
+  }
+
+  boolean isFull(String fromSite, String toSite) {
+    Pipe pipe = pipes.get(List.of(fromSite, toSite));
+    return pipe != null && pipe.isFull();
+  }
+
+  private void cross(SimNode sender, Peer to, Service service, Lane lane, byte[] message) {
+    Peer from = sender.self();
     boolean local = from.site().equals(to.site());
     Weather weather = local ? insideSites : betweenSites;
     if (isCut(from, to) || happens(weather.drop())) {

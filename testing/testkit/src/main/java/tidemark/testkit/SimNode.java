@@ -87,6 +87,21 @@ public final class SimNode implements Scheduler, Network {
     }
   }
 
+  @Override
+  public boolean isQueued(byte[] message) {
+    return world.links().isQueued(message);
+  }
+
+  @Override
+  public void withdraw(byte[] message) {
+    world.links().withdraw(message);
+  }
+
+  @Override
+  public boolean isFull(String site) {
+    return world.links().isFull(self.site(), site);
+  }
+
   /** Like SIGSTOP: timers and messages pile up, and the clock runs on. */
   public void pause() {
     paused = true;

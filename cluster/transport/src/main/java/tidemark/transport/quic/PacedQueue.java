@@ -3,7 +3,6 @@ package tidemark.transport.quic;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.quic.QuicStreamChannel;
 import java.util.ArrayDeque;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Network.Lane;
 import tidemark.transport.wire.Envelope;
@@ -30,13 +29,13 @@ final class PacedQueue {
   @Nullable QuicStreamChannel stream;
 
   private final ArrayDeque<Waiting> messages = new ArrayDeque<>();
-  private final Set<byte[]> queuedBodies;
+  private final QueuedBodies queuedBodies;
   private long bytes;
   private int sentOfFirst;
   private long streamBytes;
 
   /** Keeps each body in {@code queuedBodies} until its last byte has been taken. */
-  PacedQueue(Lane lane, int weight, Set<byte[]> queuedBodies) {
+  PacedQueue(Lane lane, int weight, QueuedBodies queuedBodies) {
     this.lane = lane;
     this.weight = weight;
     this.queuedBodies = queuedBodies;
@@ -55,6 +54,18 @@ final class PacedQueue {
     messages.add(new Waiting(message, nowNanos));
     queuedBodies.add(message.body());
     bytes += message.framedBytes();
+  }
+
+  /** Whether it has something to send, once messages that were withdrawn in time are dropped. */
+  boolean isReady() {
+    while (sentOfFirst == 0
+        && !messages.isEmpty()
+        && queuedBodies.isWithdrawn(messages.getFirst().message().body())) {
+      Envelope message = messages.removeFirst().message();
+      queuedBodies.remove(message.body());
+      bytes -= message.framedBytes();
+    }
+    return !messages.isEmpty();
   }
 
   /** Returns how many messages were dropped. */

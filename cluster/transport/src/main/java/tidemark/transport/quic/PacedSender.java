@@ -6,7 +6,6 @@ import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicStreamChannel;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -51,7 +50,7 @@ final class PacedSender {
   private final Pump patient;
   private long nextSliceNanos = System.nanoTime();
 
-  PacedSender(QuicChannel channel, SitePath path, PathSampler sampler, Set<byte[]> queuedBodies) {
+  PacedSender(QuicChannel channel, SitePath path, PathSampler sampler, QueuedBodies queuedBodies) {
     this.channel = channel;
     this.path = path;
     this.sampler = sampler;
@@ -126,7 +125,7 @@ final class PacedSender {
 
     private @Nullable PacedQueue next() {
       return queues.stream()
-          .filter(queue -> queue.bytes() > 0)
+          .filter(PacedQueue::isReady)
           .min(Comparator.comparingLong(queue -> queue.served))
           .orElse(null);
     }

@@ -63,7 +63,7 @@ public final class QuicEndpoint implements AutoCloseable {
   private final NodeContext node;
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
   private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
-  private final Set<byte[]> queuedBodies = ConcurrentHashMap.newKeySet();
+  private final QueuedBodies queuedBodies = new QueuedBodies();
   private final List<QuicDialler> diallers = new ArrayList<>();
   private final EventLoopGroup loops;
   private final EventLoop diallingLoop;
@@ -190,6 +190,10 @@ public final class QuicEndpoint implements AutoCloseable {
 
   public boolean isQueued(byte[] body) {
     return queuedBodies.contains(body);
+  }
+
+  public void withdraw(byte[] body) {
+    queuedBodies.withdraw(body);
   }
 
   public boolean isFull(String site) {

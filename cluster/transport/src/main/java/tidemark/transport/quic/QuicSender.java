@@ -7,7 +7,6 @@ import io.netty.handler.codec.quic.QuicStreamChannel;
 import io.netty.handler.codec.quic.QuicStreamType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -52,7 +51,7 @@ final class QuicSender {
   /** Written to streams, but not yet taken by QUIC because its window is full. */
   private long blockedBytes;
 
-  QuicSender(QuicChannel channel, SitePath path, Traffic traffic, Set<byte[]> queuedBodies) {
+  QuicSender(QuicChannel channel, SitePath path, Traffic traffic, QueuedBodies queuedBodies) {
     this.channel = channel;
     this.path = path;
     this.traffic = traffic;

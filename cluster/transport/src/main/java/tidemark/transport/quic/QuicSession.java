@@ -11,7 +11,6 @@ import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
 import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import io.netty.handler.codec.quic.QuicStreamChannel;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +45,13 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   private final QuicChannel channel;
   private final Owner owner;
   private final Executor thread;
-  private final Set<byte[]> queuedBodies;
+  private final QueuedBodies queuedBodies;
   private final ParcelReceiver parcels = new ParcelReceiver(this::onEnvelope);
   private @Nullable QuicSender sender;
   private boolean proven;
   private boolean closed;
 
-  QuicSession(NodeContext node, QuicChannel channel, Owner owner, Set<byte[]> queuedBodies) {
+  QuicSession(NodeContext node, QuicChannel channel, Owner owner, QueuedBodies queuedBodies) {
     this.queuedBodies = queuedBodies;
     this.node = node;
     this.channel = channel;

@@ -40,8 +40,7 @@ final class FetchAhead {
   private static final int MAX_COPIES_PER_STEP = 2;
 
   /**
-   * Ranges that a whole site keeps in flight to each replica. More would queue there until they
-   * expire.
+   * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
    */
   private static final int SITE_RANGES = 256;
 
@@ -228,9 +227,10 @@ final class FetchAhead {
 
   private void sendHome(boolean evenIfFew) {
     int ownRanges = Math.ceilDiv(SITE_RANGES * replicas.count(), parts.placement().size());
-    int perRequest = Math.min(RANGES_PER_REQUEST, ownRanges);
+    int perRequest = Math.min(RANGES_PER_REQUEST, Math.min(ownRanges, fetcher.planned.size()));
     int window = Math.min(MAX_HOME_REQUESTS * replicas.count(), ownRanges / perRequest);
     while (homeRequests < window
+        && fetcher.planned.room() >= perRequest
         && forHome.size() >= (evenIfFew ? 1 : perRequest)
         && !parts.home().isLinkDown()) {
       Peer replica = replicas.next();

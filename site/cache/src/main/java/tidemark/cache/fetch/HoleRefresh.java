@@ -13,9 +13,9 @@ import tidemark.origin.Slice;
 import tidemark.rows.HeldRows;
 
 /**
- * Fetches the rows whose changes arrived only as summaries, because their partition lags. The owner
- * of a row asks home; its other holders ask the owner, and go home only if it does not hold the
- * page or does not answer.
+ * Fetches the rows whose changes arrived only as summaries, because their partition lags or their
+ * table is too heavy for the link. The owner of a row asks home; its other holders ask the owner,
+ * and go home only if it does not hold the page or does not answer.
  */
 final class HoleRefresh {
   private static final int MAX_HOLES = 20_000;
@@ -64,10 +64,8 @@ final class HoleRefresh {
 
   void step() {
     long nowNanos = parts.scheduler().nowNanos();
-    for (KeyRange key : rows.takeHoles()) {
-      if (holes.size() < MAX_HOLES) {
-        holes.putIfAbsent(key, new Hole(nowNanos));
-      }
+    for (KeyRange key : rows.takeHoles(MAX_HOLES - holes.size())) {
+      holes.putIfAbsent(key, new Hole(nowNanos));
     }
     long roundTrip = parts.route().roundTripNanos();
     double rate = (double) SITE_HOLES_PER_SECOND / Math.min(parts.placement().size(), MAX_SHARERS);
@@ -92,6 +90,8 @@ final class HoleRefresh {
       } else if (owner != null) {
         hole.asked = true;
         forOwners.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
+      } else if (forHome.size() >= fetcher.unplanned.room()) {
+        break;
       } else if (allowance.isOpen(rate, nowNanos) && !parts.home().isLinkDown()) {
         allowance.take(1);
         hole.asked = true;

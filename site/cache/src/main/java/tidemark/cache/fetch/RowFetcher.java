@@ -25,6 +25,13 @@ final class RowFetcher {
   /** Bounds the time that one request takes from the readers of either node. */
   private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
 
+  private static final int FIRST_PLANNED_RANGES = 16;
+  private static final int FIRST_UNPLANNED_RANGES = 128;
+
+  /** The two have windows apart, since a planned range is many times the size of the others. */
+  final FetchWindow planned;
+
+  final FetchWindow unplanned;
   private final CacheParts parts;
   private final History history;
   private final LogView log;
@@ -38,6 +45,8 @@ final class RowFetcher {
     this.stock = stock;
     this.onOtherHistory = onOtherHistory;
     parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
+    planned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_PLANNED_RANGES);
+    unplanned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_UNPLANNED_RANGES);
   }
 
   /**
@@ -59,9 +68,16 @@ final class RowFetcher {
             installing(round, done));
   }
 
-  /** Likewise from home, for rows that are not planned. Each range is a database read. */
+  /**
+   * Likewise from home, for rows that are not planned. Each range is a database read. It fails at
+   * once if their window is full.
+   */
   void fromHome(List<KeyRange> ranges, int maxBytesEach, Consumer<List<Slice>> done) {
-    fromReplica(parts.home().reader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+    if (unplanned.room() == 0) {
+      done.accept(List.of());
+    } else {
+      fromReplica(parts.home().reader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+    }
   }
 
   void fromReplica(
@@ -70,7 +86,10 @@ final class RowFetcher {
       int maxBytesEach,
       int round,
       Consumer<List<Slice>> done) {
-    parts.home().fetch(replica, ranges, maxBytesEach, installing(round, done));
+    FetchWindow window = round == HeldRows.UNPLANNED ? unplanned : planned;
+    parts
+        .home()
+        .fetch(replica, ranges, maxBytesEach, window.track(ranges.size(), installing(round, done)));
   }
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {

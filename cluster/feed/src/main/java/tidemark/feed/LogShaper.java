@@ -1,0 +1,168 @@
+package tidemark.feed;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
+import tidemark.log.Frame;
+import tidemark.log.LogRecord;
+import tidemark.log.RowChange;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.origin.Database;
+import tidemark.sql.catalog.Table;
+
+/**
+ * Fits the log to the links. No site is sent the long values that an update left alone, and one
+ * whose link is full and whose relay is falling behind gets less {@link Detail} of the heaviest
+ * tables.
+ */
+final class LogShaper {
+  private static final Logger LOG = LoggerFactory.getLogger(LogShaper.class);
+
+  private static final long REVIEW_PERIOD_NANOS = 250 * Scheduler.MILLIS;
+  private static final long MARK_SPACING_NANOS = 10 * Scheduler.MILLIS;
+  private static final int MAX_MARKS = 6_000;
+
+  /** The longest that a smaller budget is given to show its effect. */
+  private static final long SETTLING_NANOS = 3 * Scheduler.SECONDS;
+
+  private final class Site {
+    final Arrears arrears = new Arrears();
+    final LogBudget budget = new LogBudget(limits.leastBytesPerSecond());
+    long reviewedNanos;
+    long halvedNanos;
+    long halvedAtTs;
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Database database;
+  private final Metrics metrics;
+  private final FeedLimits limits;
+  private final TableWeights weights = new TableWeights();
+  private final Map<String, Site> sites = new HashMap<>();
+
+  /** When some recent timestamps closed. Timestamps themselves need not be times. */
+  private final TreeMap<Long, Long> closedNanos = new TreeMap<>();
+
+  LogShaper(
+      Scheduler scheduler, Network network, Database database, Metrics metrics, FeedLimits limits) {
+    this.limits = limits;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.database = database;
+    this.metrics = metrics;
+  }
+
+  /** Takes note of a new frame, and gives it {@link #trimmed}. */
+  Frame admit(Frame frame) {
+    long nowNanos = scheduler.nowNanos();
+    // A new history may start lower.
+    closedNanos.tailMap(frame.closedTs()).clear();
+    if (closedNanos.isEmpty()
+        || nowNanos - closedNanos.lastEntry().getValue() >= MARK_SPACING_NANOS) {
+      closedNanos.put(frame.closedTs(), nowNanos);
+      if (closedNanos.size() > MAX_MARKS) {
+        closedNanos.pollFirstEntry();
+      }
+    }
+    List<LogRecord> records = frame.records();
+    Frame trimmed = trim(frame, records);
+    weights.add(records, nowNanos);
+    return trimmed;
+  }
+
+  /** A frame with patches in place of the updates that leave long values alone. */
+  Frame trimmed(Frame frame) {
+    return trim(frame, frame.records());
+  }
+
+  private Frame trim(Frame frame, List<LogRecord> records) {
+    records.replaceAll(
+        record ->
+            record instanceof RowChange change ? change.trimmed(limits.omittedBytes()) : record);
+    return records.stream()
+            .anyMatch(record -> record instanceof RowChange row && row.patch() != null)
+        ? frame.with(records)
+        : frame;
+  }
+
+  /** A frame as a site is to get it now. */
+  Frame shaped(String siteName, Frame frame) {
+    Site site = sites.get(siteName);
+    return site == null || site.budget.reduced().isEmpty()
+        ? frame
+        : frame.with(Detail.reduce(frame.records(), site.budget.reduced()));
+  }
+
+  /** Hears how far a relay has got. Returns whether its site's log has just been made lighter. */
+  boolean onProgress(Peer relay, long positionTs) {
+    long nowNanos = scheduler.nowNanos();
+    Site site = sites.computeIfAbsent(relay.site(), this::newSite);
+    boolean tooHeavy =
+        site.arrears.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos)
+            && network.isFull(relay.site())
+            && (positionTs >= site.halvedAtTs || nowNanos - site.halvedNanos > SETTLING_NANOS);
+    if (!tooHeavy
+        && (!site.budget.isLimited() || nowNanos - site.reviewedNanos < REVIEW_PERIOD_NANOS)) {
+      return false;
+    }
+    Map<Integer, Map<Detail, Double>> rates = weights.bytesPerSecond(nowNanos);
+    if (tooHeavy) {
+      site.budget.halve(rates, nowNanos);
+      site.halvedNanos = nowNanos;
+      site.halvedAtTs = database.closedTs();
+    }
+    Map<Integer, Detail> before = site.budget.reduced();
+    site.budget.review(rates, nowNanos);
+    site.reviewedNanos = nowNanos;
+    Map<Integer, Detail> after = site.budget.reduced();
+    if (!after.equals(before)) {
+      report(relay.site(), after);
+    }
+    return after.entrySet().stream()
+        .anyMatch(
+            now -> now.getValue().compareTo(before.getOrDefault(now.getKey(), Detail.ROWS)) > 0);
+  }
+
+  private long lagNanos(long positionTs, long nowNanos) {
+    Map.Entry<Long, Long> firstLacked = closedNanos.higherEntry(positionTs);
+    return firstLacked == null ? 0 : nowNanos - firstLacked.getValue();
+  }
+
+  private Site newSite(String name) {
+    Site site = new Site();
+    metrics.gauge(
+        "tidemark_log_summarized_tables",
+        "Tables whose changes go to a site without their rows, because its link is too small.",
+        () -> site.budget.reduced().size(),
+        "site",
+        name);
+    return site;
+  }
+
+  private void report(String site, Map<Integer, Detail> reduced) {
+    List<String> tables = new ArrayList<>();
+    reduced.forEach(
+        (id, detail) -> {
+          Table table = database.catalog().tableOfIndex(id);
+          String name = table == null ? "a dropped table" : table.name();
+          tables.add(detail.name().toLowerCase(Locale.ROOT) + " of " + name);
+        });
+    if (tables.isEmpty()) {
+      LOG.info("Site {} gets the rows of every table again", site);
+    } else {
+      LOG.warn(
+          "The link to site {} cannot carry the log, so it gets only the {}",
+          site,
+          String.join(", ", tables));
+    }
+  }
+}
