@@ -3,6 +3,7 @@ package tidemark.cli;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,14 +26,29 @@ import tidemark.postgres.connect.PostgresUrl;
           + " it, in PGPASSWORD or in ~/.pgpass."
     })
 public final class PostgresCommand {
+  static final class Target {
+    @Parameters(
+        paramLabel = "URL",
+        arity = "0..1",
+        defaultValue = "${env:TIDEMARK_POSTGRES}",
+        description = "The database. Default: TIDEMARK_POSTGRES.")
+    private @Nullable String text;
+
+    PostgresUrl url() {
+      if (text == null) {
+        throw new UserError("give the database's URL, as in postgresql://user@host:5432/database");
+      }
+      return PostgresUrl.parse(text);
+    }
+  }
+
   @Command(
       description = {
         "Say what the server and the role lack, and which tables the sites will serve.",
         "Changes nothing. Exits with 0 only if `setup` would work."
       })
-  int check(@Parameters(paramLabel = "URL") String text, @Mixin TableOptions tables)
-      throws SQLException {
-    PostgresUrl url = PostgresUrl.parse(text);
+  int check(@Mixin Target target, @Mixin TableOptions tables) throws SQLException {
+    PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = Requirements.all(link, url);
@@ -52,15 +68,13 @@ public final class PostgresCommand {
         "Make the publication through which Tidemark follows the tables. Safe to run again.",
         "A running home makes the replication slot, and keeps the publication up to date."
       })
-  void setup(@Parameters(paramLabel = "URL") String text, @Mixin TableOptions tables)
-      throws SQLException {
-    setUp(PostgresUrl.parse(text), tables.filter());
+  void setup(@Mixin Target target, @Mixin TableOptions tables) throws SQLException {
+    setUp(target.url(), tables.filter());
   }
 
   @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")
-  void remove(@Parameters(paramLabel = "URL") String text)
-      throws SQLException, InterruptedException {
-    PostgresUrl url = PostgresUrl.parse(text);
+  void remove(@Mixin Target target) throws SQLException, InterruptedException {
+    PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       Installation.remove(link, System.out::println);
       System.out.printf("Nothing of Tidemark's is left in %s%n", url);

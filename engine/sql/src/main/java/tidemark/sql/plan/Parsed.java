@@ -11,7 +11,7 @@ import tidemark.sql.syntax.Statement;
  * A statement as a client sent it.
  *
  * @param literals the values that were lifted out of its text to become its parameters
- * @param token the highest in its token comments, or 0
+ * @param token the highest in its token comments, or 0, as a {@code GivenToken}
  */
 public record Parsed(Statement statement, List<Object> literals, long token) {
   /** The lifted literals as the arguments of a {@code Call}. Strings take the inferred types. */

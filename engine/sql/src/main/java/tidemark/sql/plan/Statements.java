@@ -7,6 +7,7 @@ import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.Shape;
+import tidemark.sql.syntax.GivenToken;
 import tidemark.sql.syntax.Lexer;
 import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.Statement;
@@ -38,8 +39,8 @@ public final class Statements {
       statements.add(new Parsed(new Statement.Empty(), List.of(), 0));
     }
     // A comment after the last semicolon belongs to the statement before it.
-    long trailing = scanner.takeToken();
-    if (trailing > statements.getLast().token()) {
+    long trailing = GivenToken.higher(scanner.takeToken(), statements.getLast().token());
+    if (trailing != statements.getLast().token()) {
       Parsed last = statements.removeLast();
       statements.add(new Parsed(last.statement(), last.literals(), trailing));
     }

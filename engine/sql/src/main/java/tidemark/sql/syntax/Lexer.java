@@ -266,7 +266,7 @@ public final class Lexer {
       }
       end++;
     } while (depth > 0);
-    token = Math.max(token, Literals.tokenInComment(text, start + 2, end - 2));
+    token = GivenToken.higher(token, Literals.tokenInComment(text, start + 2, end - 2));
   }
 
   private SqlException unterminated(String what) {

@@ -8,7 +8,6 @@ import java.util.regex.Pattern;
 import tidemark.core.ByteWriter;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.sql.Errors;
@@ -85,22 +84,7 @@ public final class Literals {
     if (!rest.startsWith("=")) {
       return 0;
     }
-    String digits = rest.substring(1).strip();
-    try {
-      for (int i = 0; i < digits.length(); i++) {
-        if (digits.charAt(i) < '0' || digits.charAt(i) > '9') {
-          throw malformedToken();
-        }
-      }
-      return Long.parseLong(digits);
-    } catch (NumberFormatException e) {
-      throw malformedToken();
-    }
-  }
-
-  private static SqlException malformedToken() {
-    return new SqlException(
-        SqlState.INVALID_PARAMETER_VALUE, "the token in a comment must be a decimal timestamp");
+    return GivenToken.parse(rest.substring(1).strip());
   }
 
   /** Octal and hexadecimal escapes give bytes, so the string is put together as UTF-8. */

@@ -65,6 +65,7 @@ public final class Link implements AutoCloseable {
       throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("replication", "database");
+
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("socketFactory", PacedSockets.class.getName());
     return connect(url, name, settings, properties);

@@ -10,16 +10,23 @@ import javax.net.SocketFactory;
 import tidemark.core.Scheduler;
 
 /**
- * Sockets that pause for a millisecond when a busy stream runs dry. PostgreSQL sends each change by
- * itself, and waking a reader for each costs it more than decoding does. While nobody is reading,
- * the kernel joins them.
+ * Sockets that pause when a busy stream runs dry. PostgreSQL sends each change by itself, and
+ * waking a reader for each costs it more than decoding does. While nobody is reading, the kernel
+ * joins them.
  */
 public final class PacedSockets extends SocketFactory {
-  private static final long PAUSE_NANOS = Scheduler.MILLIS;
+
   private static final long WINDOW_NANOS = 10 * Scheduler.MILLIS;
 
   /** About 15,000 small commits a second. */
   private static final int BUSY_BYTES_PER_WINDOW = 30_000;
+
+  private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
+
+  /** A large transaction, or more small ones than the server can send at the shorter pause. */
+  private static final int FLOOD_BYTES_PER_WINDOW = 90_000;
+
+  private static final long FLOOD_PAUSE_NANOS = 20 * Scheduler.MILLIS;
 
   @Override
   public Socket createSocket() {
@@ -58,7 +65,7 @@ public final class PacedSockets extends SocketFactory {
   private static final class PacedInput extends FilterInputStream {
     private long windowNanos = System.nanoTime();
     private long windowBytes;
-    private boolean isBusy;
+    private long pauseNanos;
 
     PacedInput(InputStream socket) {
       super(socket);
@@ -67,13 +74,17 @@ public final class PacedSockets extends SocketFactory {
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
       long nowNanos = System.nanoTime();
-      if (nowNanos - windowNanos >= WINDOW_NANOS) {
-        isBusy = windowBytes * WINDOW_NANOS >= BUSY_BYTES_PER_WINDOW * (nowNanos - windowNanos);
+      if (nowNanos - windowNanos >= WINDOW_NANOS + 2 * pauseNanos) {
+        long rate = windowBytes * WINDOW_NANOS / (nowNanos - windowNanos);
+        pauseNanos =
+            rate >= FLOOD_BYTES_PER_WINDOW
+                ? FLOOD_PAUSE_NANOS
+                : rate >= BUSY_BYTES_PER_WINDOW ? BUSY_PAUSE_NANOS : 0;
         windowNanos = nowNanos;
         windowBytes = 0;
       }
-      if (isBusy && in.available() == 0) {
-        LockSupport.parkNanos(PAUSE_NANOS);
+      if (pauseNanos > 0 && in.available() == 0) {
+        LockSupport.parkNanos(pauseNanos);
       }
       int count = in.read(into, offset, length);
       windowBytes += count;

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -32,11 +33,19 @@ final class Sealer {
   private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
   private static final long MAX_REST_NANOS = 200 * Scheduler.MILLIS;
 
+  /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
+  private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+
+  private static final int MAX_HEARTBEATS = 20;
+
   /** After this many the catalog is taken to be changing steadily, and those tables are let go. */
   private static final int MAX_ATTEMPTS = 3;
 
   /** When the server has gone back in time, timestamps also pass tokens that no seal covered. */
   private static final long LEAP = 1L << 32;
+
+  /** A heartbeat, and the demands that were made before it. */
+  private record Sent(Source.Heartbeat heartbeat, long taken) {}
 
   private final Source source;
   private final Intake intake;
@@ -47,6 +56,9 @@ final class Sealer {
   /** The streamed transactions that no snapshot has shown yet. */
   private final List<Integer> unseen = new ArrayList<>();
 
+  /** The heartbeats that the stream has yet to deliver, oldest first. */
+  private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+
   private long walOffset;
   private int commits;
 
@@ -55,6 +67,7 @@ final class Sealer {
 
   private boolean isServerQuiet;
   private long lookNanos;
+  private long beatNanos;
 
   Sealer(Source source, Intake intake, Tables tables, Demands demands, Mirror.Counters counters) {
     this.source = source;
@@ -70,18 +83,20 @@ final class Sealer {
     while (true) {
       // However many ask, the fingerprint takes less than half of one of the server's cores.
       LockSupport.parkNanos(Math.min(lookNanos, MAX_REST_NANOS));
-      demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
+      if (sent.isEmpty()) {
+        demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
+      }
       sealOnce();
     }
   }
 
   void sealOnce() throws SQLException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      long taken = demands.take();
-      Source.Heartbeat heartbeat = source.beat();
-      if (heartbeat == null) {
-        continue;
+      while (sent.isEmpty()) {
+        beat();
       }
+      Sent oldest = sent.remove();
+      Source.Heartbeat heartbeat = oldest.heartbeat;
       // The stream is on its way meanwhile, and mostly this one look is enough.
       Fingerprint.Sighting sighting = lookAfter(heartbeat);
       Commit last = takeInUpTo(heartbeat, sighting.snapshot());
@@ -91,14 +106,24 @@ final class Sealer {
         checked = sighting.snapshot();
       } else {
         checked = null;
+        sent.clear();
         tables.adopt(source.readChangedCatalog());
         if (attempt < MAX_ATTEMPTS) {
           continue;
         }
         tables.dropChangedSince(before);
       }
-      close(last, taken);
+      close(last, oldest.taken);
       return;
+    }
+  }
+
+  private void beat() throws SQLException {
+    long taken = demands.take();
+    Source.Heartbeat heartbeat = source.beat();
+    beatNanos = System.nanoTime();
+    if (heartbeat != null) {
+      sent.add(new Sent(heartbeat, taken));
     }
   }
 
@@ -128,7 +153,13 @@ final class Sealer {
   private Commit takeInUpTo(Source.Heartbeat heartbeat, Snapshot snapshot)
       throws SQLException, InterruptedException {
     while (true) {
-      Commit commit = source.next();
+      if (System.nanoTime() - beatNanos > LAGGING_PERIOD_NANOS && sent.size() < MAX_HEARTBEATS) {
+        beat();
+      }
+      Commit commit = source.poll();
+      if (commit == null) {
+        continue;
+      }
       if (!snapshot.sees(commit.xid())) {
         unseen.add(commit.xid());
       }

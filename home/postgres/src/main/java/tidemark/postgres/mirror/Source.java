@@ -21,6 +21,7 @@ import tidemark.postgres.stream.Commit;
 
 /** What a seal asks of PostgreSQL, over one pair of connections. */
 final class Source {
+  private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
   private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
 
   /** One that waited for a dead standby for ever would keep its server process, too. */
@@ -71,17 +72,21 @@ final class Source {
       if (!row.next()) {
         throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
       }
-      watchedNanos = System.nanoTime();
       return heartbeat.getWarnings() == null ? new Heartbeat((int) row.getLong(2), mark) : null;
     }
   }
 
-  /** Waits for as long as the stream is alive, harmless and read from this same server. */
+  /** Null if no commit comes soon. Fails unless the stream is alive, harmless and this server's. */
+  @Nullable Commit poll() throws SQLException, InterruptedException {
+    Commit commit = stream.poll(POLL_NANOS);
+    watch();
+    return commit;
+  }
+
   Commit next() throws SQLException, InterruptedException {
     Commit commit;
     do {
-      commit = stream.poll(WATCH_NANOS);
-      watch();
+      commit = poll();
     } while (commit == null);
     return commit;
   }

@@ -362,7 +362,7 @@ final class LocalRun {
   }
 
   private void run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
-    state.raiseToken(planned.parsed.token());
+    state.raiseToken(routing.resolve(planned.parsed.token()));
     Statement statement = planned.parsed.statement();
     if (planned.verdict != null) {
       ResultRows rows = select(planned.verdict, arguments, request, index);

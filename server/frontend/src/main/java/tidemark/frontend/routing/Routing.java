@@ -125,15 +125,10 @@ public final class Routing {
 
   /** A decimal timestamp or a position of PostgreSQL's log. Throws 22023 if it is neither. */
   long parseToken(String text) {
-    long position = Origin.parsePosition(text);
-    if (position < 0) {
-      return Parameters.parseToken(text);
-    }
-    Origin origin = origin();
-    if (origin == null) {
-      throw new SqlException(
-          SqlState.READ_REFUSED, "a position is no token until the node has joined the log");
-    }
-    return origin.token(position);
+    return resolve(GivenToken.parse(text));
+  }
+
+  long resolve(long givenToken) {
+    return GivenToken.resolve(givenToken, this::origin);
   }
 }

@@ -92,7 +92,7 @@ public final class Parameters implements SessionFunctions {
   }
 
   void raiseToken(long ts) {
-    if (ts > token) {
+    if (GivenToken.requireTimestamp(ts) > token) {
       token = ts;
       tokenHistory = null;
     }
@@ -252,21 +252,8 @@ public final class Parameters implements SessionFunctions {
     return show(name);
   }
 
-  public static long parseToken(String text) {
-    try {
-      if (!text.isEmpty() && text.chars().allMatch(c -> c >= '0' && c <= '9')) {
-        return Long.parseLong(text);
-      }
-    } catch (NumberFormatException tooLarge) {
-      throw malformedToken(text);
-    }
-    throw malformedToken(text);
-  }
-
-  private static SqlException malformedToken(String text) {
-    return new SqlException(
-        SqlState.INVALID_PARAMETER_VALUE,
-        "malformed token \"%.40s\": expected a decimal timestamp".formatted(text));
+  private static long parseToken(String text) {
+    return GivenToken.requireTimestamp(GivenToken.parse(text));
   }
 
   /** A name with no dot may well be one of PostgreSQL's own. */
