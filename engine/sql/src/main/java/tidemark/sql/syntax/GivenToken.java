@@ -1,5 +1,7 @@
 package tidemark.sql.syntax;
 
+import java.util.function.Supplier;
+
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;

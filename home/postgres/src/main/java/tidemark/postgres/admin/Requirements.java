@@ -45,8 +45,8 @@ public final class Requirements {
   }
 
   /** The {@code application_name} of a cluster's stream. */
-  public static String streamName(UUID history) {
-    return OUR_NAME + "-" + history.toString().substring(0, 8);
+  public static String streamName(long lineage) {
+    return "%s-%08x".formatted(OUR_NAME, lineage >>> 32);
   }
 
   /** What would make following wrong, or harmful to the server. */

@@ -43,7 +43,7 @@ public final class Link implements AutoCloseable {
           "tcp_user_timeout=8000",
           "plan_cache_mode=force_generic_plan",
           "max_parallel_workers_per_gather=0",
-          "jit=off");
+          "enable_tidscan=on", "jit=off");
 
   /** Makes one value of a row. */
   public interface RowReader<T> {
@@ -166,10 +166,10 @@ public final class Link implements AutoCloseable {
     execute("RESET lock_timeout; RESET client_connection_check_interval");
   }
 
-  /** Runs statements as one transaction. */
+  /** Runs statements as one transaction, which does not hold its locks while a standby is slow. */
   public void transact(String sql) throws SQLException {
     try {
-      execute("BEGIN; " + sql + "; COMMIT");
+      execute("BEGIN; SET LOCAL synchronous_commit = local; " + sql + "; COMMIT");
     } catch (SQLException e) {
       execute("ROLLBACK");
       throw e;

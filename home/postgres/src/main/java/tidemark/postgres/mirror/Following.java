@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import tidemark.core.Scheduler;
+
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -31,11 +33,12 @@ import tidemark.store.intake.Upstream;
  * <p>A slot alone does not show that nothing was missed: one that was restored, made again or
  * inherited by a lagging standby resumes without complaint. So the slot is confirmed only up to the
  * start of the last sealed commit, and a new stream must begin by repeating that commit. If it does
- * not, every table leaves the catalog and is copied again.
+ * not, a new history begins, and every table is copied again.
  */
 final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final long EMPTY_PERIOD_NANOS = 50 * Scheduler.MILLIS;
+ private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
   private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
@@ -53,15 +56,21 @@ final class Following implements Upstream.Follower {
   private volatile @Nullable String trouble = "connecting";
   private volatile boolean isStopped;
 
-  /** Guarded by this. While it is false no heartbeat is under way. */
-  private boolean isSealing;
+  /**
+   * Whether the catalog has been emptied, and no heartbeat sent since. An empty catalog promises
+   * nothing, so it needs no seal, and sites can join while PostgreSQL cannot be followed. Guarded by
+   * this.
+   */
+  private boolean isEmpty;
+
+  private long confirmedNanos = System.nanoTime();
 
   Following(MirrorSettings settings, Intake intake, Mirror.Counters counters) {
     this.settings = settings;
     this.intake = intake;
     this.counters = counters;
     keeper = new Keeper(settings.url(), settings.filter());
-    streamName = Requirements.streamName(intake.history());
+    streamName = Requirements.streamName(intake.lineage());
   }
 
   void start() {
@@ -69,22 +78,22 @@ final class Following implements Upstream.Follower {
     thread.start();
   }
 
-  /** An empty catalog promises nothing, so sites can join while PostgreSQL cannot be followed. */
+  
   @Override
   public synchronized void prove(Reply<Long> reply) {
-    Catalog catalog = intake.catalog();
-    if (isSealing || catalog.origin() == null || !catalog.tables().isEmpty()) {
-      demands.add(reply);
-    } else {
+    if (isEmpty) {
       demands.restartClock();
-      demands.add(reply);
-      long taken = demands.take();
-      intake.confirm(closedTs -> demands.answer(taken, closedTs));
     }
+    demands.add(reply);
   }
 
   @Override
-  public void onTick(long nowNanos) {
+  public synchronized void onTick(long nowNanos) {
+    if (isEmpty && nowNanos - confirmedNanos > EMPTY_PERIOD_NANOS) {
+      confirmedNanos = nowNanos;
+      long taken = demands.take();
+      intake.confirm(closedTs -> demands.answer(taken, closedTs));
+    }
     demands.expire();
   }
 
@@ -108,7 +117,7 @@ final class Following implements Upstream.Follower {
 
   private void run() {
     try {
-      if (intake.catalog().origin() == null) {
+      if (intake.catalog().tables().isEmpty()) {
         forgetAll();
       }
       while (!isStopped) {
@@ -169,7 +178,7 @@ final class Following implements Upstream.Follower {
       Tables current = new Tables(intake, copier, server, settings.limits().heldBytes());
       tables = current;
       Source source = new Source(link, slot, stream, settings.filter(), keeper);
-      setSealing(true);
+      setEmpty(false);
       Sealer sealer = new Sealer(source, intake, current, demands, counters);
       if (anchor == null || source.next().anchor().equals(anchor)) {
         sealer.sealOnce();
@@ -185,13 +194,13 @@ final class Following implements Upstream.Follower {
       }
       startOver(Link.describe(e));
     } finally {
-      setSealing(false);
+      
       keeper.rest(Set.of());
     }
   }
 
-  private synchronized void setSealing(boolean value) {
-    isSealing = value;
+  private synchronized void setEmpty(boolean value) {
+ isEmpty = value;
   }
 
   /** A former leader of this cluster may still hold the slot. Another cluster is left alone. */
@@ -239,14 +248,7 @@ final class Following implements Upstream.Follower {
     long walOffset = Place.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
-    intake.seal(
-        new Seal(
-            intake.closedTs() + 1,
-            0,
-            List.of(),
-            new Seal.Schema(empty, Kept.encode(List.of())),
-            Set.of(),
-            new Place(walOffset, null).encode()),
-        _ -> {});
+    intake.startOver(new Seal.Schema(empty, Kept.encode(List.of())), new Place(walOffset, null).encode());
+    setEmpty(true);
   }
 }

@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import tidemark.origin.History;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -69,8 +71,7 @@ final class Home implements AutoCloseable {
     EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
     StoreSettings store =
         new StoreSettings(
-            root.resolve(name),
-            name,
+            folder(name), name,
             members,
             InetAddress.getLoopbackAddress(),
             null,
@@ -131,6 +132,14 @@ final class Home implements AutoCloseable {
 
   long closedTs() {
     return ask((database, reply) -> reply.succeed(database.closedTs()));
+  }
+
+  Path folder(String name) {
+    return root.resolve(name);
+  }
+
+  History history() {
+    return ask((database, reply) -> reply.succeed(database.history()));
   }
 
   Catalog catalog() {

@@ -1,5 +1,14 @@
 package tidemark.postgres.mirror;
 
+import java.nio.file.Files;
+import java.util.function.Function;
+import java.util.Map;
+import java.nio.file.Path;
+import tidemark.postgres.connect.PostgresUrl;
+import java.sql.SQLException;
+import tidemark.postgres.stream.StreamLimits;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -37,6 +46,34 @@ class InstallationTest extends MirrorTest {
     assertEquals("0,0,d", app.select(traces));
     Installation.remove(link, again::add);
     assertEquals(List.of(), again);
+  }
+
+  @Test
+  void followsOverTlsAndChecksTheServersName() throws Exception {
+    discardServerAfterwards();
+    Path certificate = server.data().resolve("server.crt");
+    Path key = server.data().resolve("server.key");
+    String make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -out server.crt -keyout server.key";
+    assertEquals(0, new ProcessBuilder(make.split(" ", -1)).directory(server.data().toFile()).start().waitFor());
+    Files.setOwner(key, Files.getOwner(server.data()));
+    PostgresUrl plain = url();
+    Function<String, PostgresUrl> at =
+        host ->
+            new PostgresUrl(
+                List.of(new PostgresUrl.Host(host, server.port())),
+                database,
+                plain.user(),
+                plain.password(),
+                Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()));
+    assertThrows(SQLException.class, () -> Link.open(at.apply("localhost")));
+    configure("ssl", "on");
+    assertThrows(SQLException.class, () -> Link.open(at.apply("127.0.0.1")));
+    makeSmallTable();
+    startHome(1, new MirrorSettings(at.apply("localhost"), TableFilter.ALL, StreamLimits.DEFAULT));
+    assertMirrored("SELECT count(*) FROM t");
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 50000) g");
+    assertStillMirrored(indexOf("t"), "SELECT sum(n) FROM t");
+    assertEquals("true", app.select("SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name LIKE 'tidemark%'"));
   }
 
   @Test

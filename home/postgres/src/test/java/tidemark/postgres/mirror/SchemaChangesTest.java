@@ -70,9 +70,10 @@ class SchemaChangesTest extends MirrorTest {
   void publishingBetweenTwoInsertsLosesNeither() throws Exception {
     makeSmallTable();
     app.run(
-        "CREATE PUBLICATION tidemark",
+        "CREATE TABLE u (id int PRIMARY KEY)",
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
     startHome();
+    assertMirrored("SELECT * FROM u");
     awaitPassedThrough("t", "row-level security");
     home.stop("db-1");
     app.run("ALTER TABLE t DISABLE ROW LEVEL SECURITY");

@@ -1,5 +1,10 @@
 package tidemark.postgres.mirror;
 
+import java.nio.file.Files;
+import tidemark.origin.History;
+import tidemark.sql.catalog.Origin;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -80,6 +85,28 @@ class ServerFaultsTest extends MirrorTest {
     home.start("db-1");
     assertMirrored("SELECT count(*) FROM t");
     assertEquals(1, home.count("postgres_restarts"));
+  }
+
+  @Test
+  void aHomeOnAnOldCopyOfItsDiskStartsANewHistory(@TempDir Path saved) throws Exception {
+    serveSmallTable();
+    home.stop("db-1");
+    Path folder = home.folder("db-1");
+    assertEquals(0, new ProcessBuilder("cp", "-a", folder.toString(), saved.resolve("old").toString()).start().waitFor());
+    home.start("db-1");
+    app.run("UPDATE t SET n = 0");
+    long position = app.position();
+    assertMirrored(ALL);
+    History before = home.history();
+    String confirmed = "SELECT confirmed_flush_lsn::text FROM pg_replication_slots";
+    Wait.until("the slot to move", () -> Origin.parsePosition(app.select(confirmed)) > position);
+    home.stop("db-1");
+    Files.move(folder, saved.resolve("new"));
+    Files.move(saved.resolve("old"), folder);
+    home.start("db-1");
+    home.prove();
+    assertNotEquals(before, home.history());
+    assertMirrored(ALL);
   }
 
   @Test

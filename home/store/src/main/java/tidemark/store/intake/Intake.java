@@ -1,5 +1,7 @@
 package tidemark.store.intake;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +61,7 @@ public final class Intake {
   private final Consumer<byte[]> log;
   private final ReplicatedLog replicas;
   private final Storage storage;
-  private final UUID history;
+  private final long lineage;
 
   // All guarded by this.
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -88,7 +90,7 @@ public final class Intake {
     this.log = log;
     this.replicas = replicas;
     this.storage = storage;
-    history = Objects.requireNonNull(start.history()).id();
+    lineage = Objects.requireNonNull(start.history()).id().getMostSignificantBits();
     view = start.retain();
     catalog = start.plans().catalog();
     position = Meta.upstreamPosition(start.stored());
@@ -117,9 +119,9 @@ public final class Intake {
     return ids;
   }
 
-  /** The same on every replica of this store, and on no other. */
-  public UUID history() {
-    return history;
+  /** The same on every replica of this store, through all of its histories, and on no other. */
+  public long lineage() {
+    return lineage;
   }
 
   public synchronized long closedTs() {
@@ -180,6 +182,19 @@ public final class Intake {
 
   /** Moves the head on. It blocks while too much is on its way, but not until this is durable. */
   public void seal(Seal seal, LongConsumer onApplied) throws InterruptedException {
+    seal(seal, null, onApplied);
+  }
+
+  /**
+   * Deletes every table, and starts a new history. Caches then drop all that they have, even those
+   * that are ahead of this store because it runs on an old copy of its disk.
+   */
+  public void startOver(Seal.Schema empty, byte[] newPosition) throws InterruptedException {
+    UUID history = new UUID(lineage, ThreadLocalRandom.current().nextLong());
+    seal(new Seal(closedTs() + 1, 0, List.of(), empty, Set.of(), newPosition), history, _ -> {});
+  }
+
+  private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied) throws InterruptedException {
     long commitTs = closedTs() + 1;
     if (seal.closedTs() < commitTs) {
       throw new IllegalArgumentException("a seal must close a later timestamp");
@@ -213,7 +228,7 @@ public final class Intake {
               environment.wallMicros().getAsLong(),
               takeUnwanted(seal.keptIndexes()),
               seal.position(),
-              schema == null ? NONE : schema.sources());
+              schema == null ? NONE : schema.sources(), newHistory);
       send(
           new Batch(
               tenure,
@@ -283,7 +298,7 @@ public final class Intake {
         writes,
         List.of(),
         NONE,
-        new Mirrored(environment.wallMicros().getAsLong(), List.of(), NONE, NONE));
+        new Mirrored(environment.wallMicros().getAsLong(), List.of(), NONE, NONE, null));
   }
 
   private synchronized void send(Batch batch, List<Delta> deltas, LongConsumer onApplied) {

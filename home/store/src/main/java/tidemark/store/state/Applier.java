@@ -114,6 +114,10 @@ public final class Applier {
       if (mirrored != null) {
         mirrored.droppedIndexes().forEach(indexId -> empty(edits, indexId));
         Meta.put(edits, mirrored);
+        if (mirrored.newHistory() != null) {
+          history = new History(mirrored.newHistory(), List.of());
+          Meta.put(edits, history);
+        }
       }
       runs.retireFolded(edits);
       long lastRunId = progress.lastRunId();

@@ -40,16 +40,19 @@ public sealed interface LogEntry {
    * @param droppedIndexes those to be emptied, whether a catalog ever named them or not
    * @param position the follower's, or no bytes if it is as it was
    * @param sources likewise
+   * @param newHistory the history that starts with it, if any
    */
-  record Mirrored(long micros, List<Integer> droppedIndexes, byte[] position, byte[] sources) {
+  record Mirrored(long micros, List<Integer> droppedIndexes, byte[] position, byte[] sources, @Nullable UUID newHistory) {
     void writeTo(ByteWriter out) {
       out.int64(micros).list(droppedIndexes, (id, to) -> to.varLong(id));
-      out.bytes(position).bytes(sources);
+      out.bytes(position).bytes(sources).bool(newHistory != null);
+      if (newHistory != null) {
+        out.uuid(newHistory);
+      }
     }
 
     static Mirrored readFrom(ByteReader in) {
-      return new Mirrored(in.int64(), in.list(ByteReader::varInt), in.bytes(), in.bytes());
-    }
+      return new Mirrored(in.int64(), in.list(ByteReader::varInt), in.bytes(), in.bytes(), in.bool() ? in.uuid() : null); }
   }
 
   /**

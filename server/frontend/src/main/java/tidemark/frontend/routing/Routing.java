@@ -1,5 +1,7 @@
 package tidemark.frontend.routing;
 
+import tidemark.sql.syntax.GivenToken;
+
 import io.netty.util.concurrent.EventExecutor;
 import java.security.SecureRandom;
 import java.util.HashMap;

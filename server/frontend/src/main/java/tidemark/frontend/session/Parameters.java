@@ -1,5 +1,7 @@
 package tidemark.frontend.session;
 
+import tidemark.sql.syntax.GivenToken;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
