@@ -2,6 +2,7 @@ package tidemark.feed;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -139,11 +140,16 @@ public final class FeedServer {
       return;
     }
     proofsUnderWay++;
+    History asked = database.history();
     database.prove(
         Reply.of(
             closedTs -> {
               proofsUnderWay--;
-              whenProved.accept(closedTs);
+              // A mirror can start a new history meanwhile, whose timestamps prove nothing of the
+              // old.
+              if (Objects.equals(asked, database.history())) {
+                whenProved.accept(closedTs);
+              }
             },
             _ -> proofsUnderWay--));
   }

@@ -1,11 +1,9 @@
 package tidemark.sql.syntax;
 
 import java.util.function.Supplier;
-
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 
 /**

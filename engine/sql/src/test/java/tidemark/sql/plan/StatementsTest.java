@@ -169,7 +169,7 @@ class StatementsTest {
           SELECT 1 /* a | 42601 | unterminated /* comment at or near "/* a"
           SELECT 1a | 42601 | trailing junk after numeric literal at or near "1a"
           SELECT $1 | 42P02 | there is no parameter $1
-          /* tidemark.token=-1 */ SELECT 1 | 22023 | the token in a comment must be a decimal timestamp
+          /* tidemark.token=-1 */ SELECT 1 | 22023 | malformed token "-1": expected a decimal timestamp
           """)
   void badTextGetsAnErrorThatQuotesIt(String sql, String state, String message) {
     SqlException error = assertThrows(SqlException.class, () -> Statements.simple(sql));

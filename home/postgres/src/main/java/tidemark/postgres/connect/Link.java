@@ -43,7 +43,8 @@ public final class Link implements AutoCloseable {
           "tcp_user_timeout=8000",
           "plan_cache_mode=force_generic_plan",
           "max_parallel_workers_per_gather=0",
-          "enable_tidscan=on", "jit=off");
+          "enable_tidscan=on",
+          "jit=off");
 
   /** Makes one value of a row. */
   public interface RowReader<T> {

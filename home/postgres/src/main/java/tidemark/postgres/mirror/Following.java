@@ -1,7 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.core.Scheduler;
-
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.admin.Keeper;
 import tidemark.postgres.admin.Requirements;
@@ -38,7 +37,7 @@ import tidemark.store.intake.Upstream;
 final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final long EMPTY_PERIOD_NANOS = 50 * Scheduler.MILLIS;
- private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
   private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
@@ -58,8 +57,8 @@ final class Following implements Upstream.Follower {
 
   /**
    * Whether the catalog has been emptied, and no heartbeat sent since. An empty catalog promises
-   * nothing, so it needs no seal, and sites can join while PostgreSQL cannot be followed. Guarded by
-   * this.
+   * nothing, so it needs no seal, and sites can join while PostgreSQL cannot be followed. Guarded
+   * by this.
    */
   private boolean isEmpty;
 
@@ -78,7 +77,6 @@ final class Following implements Upstream.Follower {
     thread.start();
   }
 
-  
   @Override
   public synchronized void prove(Reply<Long> reply) {
     if (isEmpty) {
@@ -194,13 +192,13 @@ final class Following implements Upstream.Follower {
       }
       startOver(Link.describe(e));
     } finally {
-      
+
       keeper.rest(Set.of());
     }
   }
 
   private synchronized void setEmpty(boolean value) {
- isEmpty = value;
+    isEmpty = value;
   }
 
   /** A former leader of this cluster may still hold the slot. Another cluster is left alone. */
@@ -248,7 +246,8 @@ final class Following implements Upstream.Follower {
     long walOffset = Place.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
-    intake.startOver(new Seal.Schema(empty, Kept.encode(List.of())), new Place(walOffset, null).encode());
+    intake.startOver(
+        new Seal.Schema(empty, Kept.encode(List.of())), new Place(walOffset, null).encode());
     setEmpty(true);
   }
 }

@@ -107,7 +107,7 @@ final class TableCopy {
               leaf.table().oid(),
               leaf.table().oid());
       // Even an empty table is read, since that takes the stream past this moment.
- long pages = Math.max(1, size[0]);
+      long pages = Math.max(1, size[0]);
       long step = Math.max(1, pages / Math.max(1, size[1] / RANGE_BYTES));
       for (long page = 0; page < pages; page += step) {
         all.add(new Range(i, page, Math.min(pages, page + step)));

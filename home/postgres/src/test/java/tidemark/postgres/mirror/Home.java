@@ -1,7 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.origin.History;
-
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,6 +22,7 @@ import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
+import tidemark.origin.History;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
@@ -71,12 +70,7 @@ final class Home implements AutoCloseable {
     EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
     StoreSettings store =
         new StoreSettings(
-            folder(name), name,
-            members,
-            InetAddress.getLoopbackAddress(),
-            null,
-            256 << 20,
-            mirror);
+            folder(name), name, members, InetAddress.getLoopbackAddress(), null, 256 << 20, mirror);
     running.put(name, new Running(DiskDatabase.open(store, thread, metrics), mirror, thread));
   }
 

@@ -1,18 +1,15 @@
 package tidemark.postgres.mirror;
 
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.util.Map;
-import java.nio.file.Path;
-import tidemark.postgres.connect.PostgresUrl;
-import java.sql.SQLException;
-import tidemark.postgres.stream.StreamLimits;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Requirements;
@@ -21,6 +18,8 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.stream.StreamLimits;
 
 class InstallationTest extends MirrorTest {
   @Test
@@ -53,8 +52,14 @@ class InstallationTest extends MirrorTest {
     discardServerAfterwards();
     Path certificate = server.data().resolve("server.crt");
     Path key = server.data().resolve("server.key");
-    String make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -out server.crt -keyout server.key";
-    assertEquals(0, new ProcessBuilder(make.split(" ", -1)).directory(server.data().toFile()).start().waitFor());
+    String make =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -out server.crt -keyout server.key";
+    assertEquals(
+        0,
+        new ProcessBuilder(make.split(" ", -1))
+            .directory(server.data().toFile())
+            .start()
+            .waitFor());
     Files.setOwner(key, Files.getOwner(server.data()));
     PostgresUrl plain = url();
     Function<String, PostgresUrl> at =
@@ -73,7 +78,10 @@ class InstallationTest extends MirrorTest {
     assertMirrored("SELECT count(*) FROM t");
     app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 50000) g");
     assertStillMirrored(indexOf("t"), "SELECT sum(n) FROM t");
-    assertEquals("true", app.select("SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name LIKE 'tidemark%'"));
+    assertEquals(
+        "true",
+        app.select(
+            "SELECT bool_and(ssl) FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name LIKE 'tidemark%'"));
   }
 
   @Test

@@ -1,15 +1,12 @@
 package tidemark.postgres.mirror;
 
-import java.nio.file.Files;
-import tidemark.origin.History;
-import tidemark.sql.catalog.Origin;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -17,8 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.origin.Database;
+import tidemark.origin.History;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.sql.catalog.Origin;
 import tidemark.testkit.Postgres;
 
 /** PostgreSQL stops, goes back in time, waits for a standby, or loses the slot. */
@@ -92,7 +91,11 @@ class ServerFaultsTest extends MirrorTest {
     serveSmallTable();
     home.stop("db-1");
     Path folder = home.folder("db-1");
-    assertEquals(0, new ProcessBuilder("cp", "-a", folder.toString(), saved.resolve("old").toString()).start().waitFor());
+    assertEquals(
+        0,
+        new ProcessBuilder("cp", "-a", folder.toString(), saved.resolve("old").toString())
+            .start()
+            .waitFor());
     home.start("db-1");
     app.run("UPDATE t SET n = 0");
     long position = app.position();

@@ -1,7 +1,5 @@
 package tidemark.store.intake;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -194,7 +193,8 @@ public final class Intake {
     seal(new Seal(closedTs() + 1, 0, List.of(), empty, Set.of(), newPosition), history, _ -> {});
   }
 
-  private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied) throws InterruptedException {
+  private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied)
+      throws InterruptedException {
     long commitTs = closedTs() + 1;
     if (seal.closedTs() < commitTs) {
       throw new IllegalArgumentException("a seal must close a later timestamp");
@@ -228,7 +228,8 @@ public final class Intake {
               environment.wallMicros().getAsLong(),
               takeUnwanted(seal.keptIndexes()),
               seal.position(),
-              schema == null ? NONE : schema.sources(), newHistory);
+              schema == null ? NONE : schema.sources(),
+              newHistory);
       send(
           new Batch(
               tenure,

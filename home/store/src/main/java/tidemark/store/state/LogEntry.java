@@ -42,7 +42,12 @@ public sealed interface LogEntry {
    * @param sources likewise
    * @param newHistory the history that starts with it, if any
    */
-  record Mirrored(long micros, List<Integer> droppedIndexes, byte[] position, byte[] sources, @Nullable UUID newHistory) {
+  record Mirrored(
+      long micros,
+      List<Integer> droppedIndexes,
+      byte[] position,
+      byte[] sources,
+      @Nullable UUID newHistory) {
     void writeTo(ByteWriter out) {
       out.int64(micros).list(droppedIndexes, (id, to) -> to.varLong(id));
       out.bytes(position).bytes(sources).bool(newHistory != null);
@@ -52,7 +57,13 @@ public sealed interface LogEntry {
     }
 
     static Mirrored readFrom(ByteReader in) {
-      return new Mirrored(in.int64(), in.list(ByteReader::varInt), in.bytes(), in.bytes(), in.bool() ? in.uuid() : null); }
+      return new Mirrored(
+          in.int64(),
+          in.list(ByteReader::varInt),
+          in.bytes(),
+          in.bytes(),
+          in.bool() ? in.uuid() : null);
+    }
   }
 
   /**

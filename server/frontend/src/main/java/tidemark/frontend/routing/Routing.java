@@ -1,7 +1,5 @@
 package tidemark.frontend.routing;
 
-import tidemark.sql.syntax.GivenToken;
-
 import io.netty.util.concurrent.EventExecutor;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -14,15 +12,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.frontend.gateway.Admission;
 import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.session.Parameters;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 import tidemark.passthrough.wire.Login;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.syntax.GivenToken;
 
 /** Opens the sessions of one event loop, and holds what they share. */
 public final class Routing {

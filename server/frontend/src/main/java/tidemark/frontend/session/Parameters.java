@@ -1,7 +1,5 @@
 package tidemark.frontend.session;
 
-import tidemark.sql.syntax.GivenToken;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +11,7 @@ import tidemark.core.SqlState;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
 import tidemark.sql.SessionFunctions;
+import tidemark.sql.syntax.GivenToken;
 
 /**
  * What {@code SET} and {@code SHOW} act on. Settings follow their transaction, as in PostgreSQL.
