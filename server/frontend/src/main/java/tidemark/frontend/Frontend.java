@@ -25,7 +25,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.frontend.clients.Clients;
@@ -98,21 +97,18 @@ public final class Frontend {
     this.security = security;
     sessions = new Sessions(backend, System::nanoTime);
     sqlLoops = own == null ? loop : own.group;
-    long loopCount =
-        1 + (own == null ? 0 : StreamSupport.stream(sqlLoops.spliterator(), false).count());
-    clients =
-        new Clients(maxConnections(), Runtime.getRuntime().maxMemory() / 4 / loopCount, metrics);
+    clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
     SqlPort first = new SqlPort(sessions, clients, security);
     allClients.put(loop.next(), clients);
     sqlPorts.put(loop.next(), first);
     backends.put(loop.next(), backend);
     if (own != null) {
       for (EventExecutor each : own.group) {
-        Clients share = clients.beside();
+        Clients share = clients.beside(each);
         Backend reached = own.backend.apply((EventLoop) each);
         allClients.put(each, share);
         backends.put(each, reached);
-        sqlPorts.put(each, first.beside(new Sessions(reached, System::nanoTime), share));
+        sqlPorts.put(each, first.beside(sessions.beside(reached), share));
       }
     }
   }

@@ -19,7 +19,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -100,20 +102,36 @@ class SqlLoopsTest {
 
   @Test
   void theLimitOnConnectionsIsShared() {
-    Client client =
-        new Client() {
-          @Override
-          public void closeWhenIdle() {}
-
-          @Override
-          public void evict(SqlException reason) {}
-        };
+    Client client = named("only", new ArrayList<>());
     Clients first = new Clients(1, 1 << 20, Metrics.NONE);
-    Clients second = first.beside();
+    Clients second = first.beside(Runnable::run);
     Clients.Account only = first.admit(client);
     assertNull(second.admit(client));
     only.close();
     assertNotNull(second.admit(client));
+  }
+
+  @Test
+  void loopsShareOneBudgetOfMemoryAndTheLargestConnectionOfAnyGoes() {
+    List<String> evicted = new ArrayList<>();
+    Clients first = new Clients(10, 8 << 20, Metrics.NONE);
+    Clients second = first.beside(Runnable::run);
+    first.admit(named("large", evicted)).hold(7 << 20);
+    assertEquals(List.of(), evicted);
+    second.admit(named("small", evicted)).hold(2 << 20);
+    assertEquals(List.of("large"), evicted);
+  }
+
+  private static Client named(String name, List<String> evicted) {
+    return new Client() {
+      @Override
+      public void closeWhenIdle() {}
+
+      @Override
+      public void evict(SqlException reason) {
+        evicted.add(name);
+      }
+    };
   }
 
   private boolean holdsNothing(EventLoop loop) {

@@ -24,6 +24,7 @@ import tidemark.origin.HandedOverBackend;
 import tidemark.sql.plan.Statements;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.loop.Lanes;
 import tidemark.transport.tls.Credentials;
 
 /** One process's parts, wired together: a {@link Role} behind the ports that every node has. */
@@ -76,7 +77,11 @@ public final class Node {
             scheduler.serverChannelClass(),
             role.backend(),
             new Frontend.SqlLoops(
-                scheduler.newLoops("sql", role.sqlLoops()),
+                Lanes.over(
+                    scheduler.newLoops("sql", role.sqlLoops()),
+                    metrics.counter(
+                        "tidemark_lane_moves_total",
+                        "Groups of connections moved from a busy thread to an idler one")),
                 loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
             metrics,
             security);

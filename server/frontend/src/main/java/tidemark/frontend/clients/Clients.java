@@ -7,7 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,11 +21,15 @@ import tidemark.core.SqlException;
 /**
  * Bounds a node's client connections, in number and in the memory that they hold together. When
  * they hold too much, the one that holds most is closed, so a few greedy clients cannot crowd out
- * the rest. It belongs to one event loop.
+ * the rest. Each event loop has its own, and they share both limits.
  */
 public final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
 
+  /** A loop tells the others what it holds only when that has changed by so much. */
+  private static final long REPORTED_STEP_BYTES = 64 << 10;
+
+  private final Executor loop;
   private final int maxConnections;
   private final long maxBytes;
   private final Set<Account> accounts = new LinkedHashSet<>();
@@ -30,6 +37,9 @@ public final class Clients {
   private final AtomicInteger connections;
   private final LongAdder evicted;
   private final LongAdder refused;
+  private final AtomicLong allReportedBytes;
+  private final AtomicBoolean shrinkIsDue = new AtomicBoolean();
+  private volatile long reportedBytes;
   private long heldBytes;
   private @Nullable Runnable onDrained;
 
@@ -55,8 +65,9 @@ public final class Clients {
       }
       heldBytes += newBytes - bytes;
       bytes = newBytes;
-      while (heldBytes > maxBytes) {
-        evictLargest();
+      report();
+      if (isOverBudget()) {
+        shrink();
       }
     }
 
@@ -75,6 +86,7 @@ public final class Clients {
       if (open) {
         open = false;
         heldBytes -= bytes;
+        report();
         accounts.remove(this);
         connections.decrementAndGet();
         reportIfDrained();
@@ -82,7 +94,14 @@ public final class Clients {
     }
   }
 
+  /** For a node with one event loop. */
   public Clients(int maxConnections, long maxBytes, Metrics metrics) {
+    this(Runnable::run, maxConnections, maxBytes, metrics);
+  }
+
+  public Clients(Executor loop, int maxConnections, long maxBytes, Metrics metrics) {
+    this.loop = loop;
+    allReportedBytes = new AtomicLong();
     this.maxConnections = maxConnections;
     this.maxBytes = maxBytes;
     loops = new CopyOnWriteArrayList<>(List.of(this));
@@ -91,7 +110,7 @@ public final class Clients {
     metrics.gauge(
         "tidemark_client_bytes",
         "Memory that connections hold: requests, prepared statements and unsent results",
-        () -> loops.stream().mapToDouble(loop -> loop.heldBytes).sum());
+        () -> loops.stream().mapToDouble(each -> each.heldBytes).sum());
     evicted =
         metrics.counter(
             "tidemark_client_evictions_total", "Connections closed for holding too much memory");
@@ -100,7 +119,9 @@ public final class Clients {
             "tidemark_client_refusals_total", "Connections refused because there were too many");
   }
 
-  private Clients(Clients first) {
+  private Clients(Clients first, Executor loop) {
+    this.loop = loop;
+    allReportedBytes = first.allReportedBytes;
     maxConnections = first.maxConnections;
     maxBytes = first.maxBytes;
     loops = first.loops;
@@ -109,11 +130,9 @@ public final class Clients {
     refused = first.refused;
   }
 
-  /**
-   * For another event loop. It has as much memory again, and the limit on connections is shared.
-   */
-  public Clients beside() {
-    Clients other = new Clients(this);
+  /** For another event loop. */
+  public Clients beside(Executor otherLoop) {
+    Clients other = new Clients(this, otherLoop);
     loops.add(other);
     return other;
   }
@@ -156,6 +175,43 @@ public final class Clients {
   private void reportIfDrained() {
     if (onDrained != null && accounts.isEmpty()) {
       onDrained.run();
+    }
+  }
+
+  private void report() {
+    if (Math.abs(heldBytes - reportedBytes) >= REPORTED_STEP_BYTES) {
+      allReportedBytes.addAndGet(heldBytes - reportedBytes);
+      reportedBytes = heldBytes;
+    }
+  }
+
+  private boolean isOverBudget() {
+    return allReportedBytes.get() - reportedBytes + heldBytes > maxBytes;
+  }
+
+  /** The loop that holds most closes its largest connections, until all are within the budget. */
+  private void shrink() {
+    while (isOverBudget()) {
+      Clients heaviest =
+          Collections.max(loops, Comparator.comparingLong(each -> each.reportedBytes));
+      if (heaviest.reportedBytes > reportedBytes) {
+        heaviest.shrinkSoon();
+        return;
+      }
+      if (accounts.isEmpty()) {
+        return;
+      }
+      evictLargest();
+    }
+  }
+
+  private void shrinkSoon() {
+    if (shrinkIsDue.compareAndSet(false, true)) {
+      loop.execute(
+          () -> {
+            shrinkIsDue.set(false);
+            shrink();
+          });
     }
   }
 

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.sql.catalog.Catalog;
 
-/** The last few catalogs that a node's sessions have met. They share it, and so their plans. */
+/**
+ * The last few catalogs that a node's sessions have met. They share it, and so their plans, on
+ * every event loop.
+ */
 public final class Schemas {
   private static final int KEPT = 8;
 
@@ -13,25 +16,28 @@ public final class Schemas {
   final Schema empty = new Schema(Catalog.EMPTY);
 
   private final ArrayDeque<Schema> recent = new ArrayDeque<>();
-  private Schema last = empty;
+  private volatile Schema last = empty;
 
   Schema of(Catalog catalog) {
     if (catalog.origin() != null) {
       // The session began before the node knew, so PostgreSQL has not checked its login.
       throw new SqlException("08006", "this node is in front of PostgreSQL: connect again");
     }
-    if (last.catalog().version() != catalog.version()) {
-      Schema known = withVersion(catalog.version());
-      if (known == null) {
-        known = new Schema(catalog);
-        recent.addFirst(known);
-        if (recent.size() > KEPT) {
-          recent.removeLast();
-        }
+    Schema usual = last;
+    return usual.catalog().version() == catalog.version() ? usual : other(catalog);
+  }
+
+  private synchronized Schema other(Catalog catalog) {
+    Schema known = withVersion(catalog.version());
+    if (known == null) {
+      known = new Schema(catalog);
+      recent.addFirst(known);
+      if (recent.size() > KEPT) {
+        recent.removeLast();
       }
-      last = known;
     }
-    return last;
+    last = known;
+    return known;
   }
 
   private @Nullable Schema withVersion(long version) {

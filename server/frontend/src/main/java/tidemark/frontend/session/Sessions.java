@@ -7,12 +7,12 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import tidemark.origin.Backend;
 
-/** Opens the sessions of one node, and holds what they share. */
+/** Opens the sessions of one event loop, and holds what they share. */
 public final class Sessions {
   final Backend backend;
   final LongSupplier nanoTime;
   final LongSupplier wallMicros;
-  final Schemas schemas = new Schemas();
+  final Schemas schemas;
   private final long nodeId;
   private long nextTransaction;
 
@@ -26,11 +26,26 @@ public final class Sessions {
 
   public Sessions(
       Backend backend, LongSupplier nanoTime, LongSupplier wallMicros, RandomGenerator random) {
+    this(backend, nanoTime, wallMicros, random, new Schemas());
+  }
+
+  private Sessions(
+      Backend backend,
+      LongSupplier nanoTime,
+      LongSupplier wallMicros,
+      RandomGenerator random,
+      Schemas schemas) {
+    this.schemas = schemas;
     this.nodeId = random.nextLong();
     this.nextTransaction = random.nextLong();
     this.backend = backend;
     this.nanoTime = nanoTime;
     this.wallMicros = wallMicros;
+  }
+
+  /** For another event loop, with the same plans. */
+  public Sessions beside(Backend otherBackend) {
+    return new Sessions(otherBackend, nanoTime, wallMicros, new SecureRandom(), schemas);
   }
 
   /**
