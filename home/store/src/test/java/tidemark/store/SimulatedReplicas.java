@@ -60,10 +60,7 @@ final class SimulatedReplicas {
               life,
               life,
               task -> life.schedule(random.nextLong(300 * MICROS), task),
-              slow,
-              life,
-              life,
-              folder,
+              slow::execute, life::execute, life::execute, folder,
               SimulatedReplicas.this::wallMicros,
               life::nowNanos,
               world.newRandom());

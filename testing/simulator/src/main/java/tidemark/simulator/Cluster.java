@@ -1,5 +1,7 @@
 package tidemark.simulator;
 
+import tidemark.store.rows.Workers;
+
 import static tidemark.core.Scheduler.MILLIS;
 
 import java.util.ArrayList;
@@ -203,7 +205,7 @@ final class Cluster {
   }
 
   private Endpoint startReplica(SimNode node, DatabaseMachine machine) {
-    Executor workers = task -> node.schedule(random.nextLong(workerDelayNanos), task);
+    Workers workers = task -> node.schedule(random.nextLong(workerDelayNanos), task);
     Environment environment =
         new Environment(
             node,

@@ -1,5 +1,9 @@
 package tidemark.store.rocks;
 
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import tidemark.store.rows.StorageKeys;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -50,11 +54,18 @@ import tidemark.store.rows.StoreErrors;
 public final class RocksStorage implements Storage, AutoCloseable {
   private static final long ROWS_MEMTABLE_BYTES = 64 << 20;
 
+/** After this many deleted rows, the start of the last one's index is surveyed. */
+private static final int DELETES_PER_SURVEY = 2_048;
+
   private final ArrayDeque<AbstractNativeReference> natives = new ArrayDeque<>();
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicInteger users = new AtomicInteger();
-  private final RocksDB db;
+  private final Set<RocksEdits> openEdits = ConcurrentHashMap.newKeySet();
+private final AtomicLong deletes = new AtomicLong();
+private final Gaps gaps = new Gaps();
+private final Surveyor surveyor = new Surveyor(this, gaps);
+private final RocksDB db;
   private final WriteOptions unlogged;
   private volatile boolean isClosing;
 
@@ -130,11 +141,20 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public Edits edit() {
     enter();
-    return new RocksEdits();
+    RocksEdits edits = new RocksEdits();
+openEdits.add(edits);
+return edits;
   }
 
-  @Override
-  public Snapshot snapshot() {
+  /** A snapshot that holds all the edits that have been begun. */
+RocksSnapshot snapshotAfterOpenEdits() {
+for (RocksEdits edits : List.copyOf(openEdits)) {
+while (openEdits.contains(edits)) { LockSupport.parkNanos(Scheduler.MILLIS / 10); }
+}
+return snapshot();
+}
+
+@Override public RocksSnapshot snapshot() {
     enter();
     try {
       RocksSnapshot snapshot = new RocksSnapshot();
@@ -194,6 +214,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public synchronized void close() {
     isClosing = true;
+surveyor.close();
     while (users.get() > 0) {
       LockSupport.parkNanos(Scheduler.MILLIS);
     }
@@ -246,21 +267,24 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  private static UncheckedIOException failure(RocksDBException e) {
+  static UncheckedIOException failure(RocksDBException e) {
     return new UncheckedIOException(new IOException("storage failed: " + e.getMessage(), e));
   }
 
   private final class RocksEdits implements Edits {
     private final WriteBatch batch = new WriteBatch();
+private byte @Nullable [] deletedKeyToSurvey;
 
     @Override
     public void put(Space space, byte[] key, byte[] value) {
-      check(() -> batch.put(family(space), key, value));
+      if (space == Space.ROWS) { gaps.onPut(key); }
+check(() -> batch.put(family(space), key, value));
     }
 
     @Override
     public void delete(Space space, byte[] key) {
-      check(() -> batch.delete(family(space), key));
+      if (space == Space.ROWS && deletes.incrementAndGet() % DELETES_PER_SURVEY == 0) { deletedKeyToSurvey = key; }
+check(() -> batch.delete(family(space), key));
     }
 
     @Override
@@ -276,11 +300,15 @@ public final class RocksStorage implements Storage, AutoCloseable {
     @Override
     public void close() {
       batch.close();
-      leave();
+openEdits.remove(this);
+if (deletedKeyToSurvey != null) {
+surveyor.request(Arrays.copyOf(deletedKeyToSurvey, StorageKeys.PREFIX), RocksCursor.after(deletedKeyToSurvey), false);
+}
+leave();
     }
   }
 
-  private final class RocksSnapshot implements Snapshot {
+  final class RocksSnapshot implements Snapshot, RocksCursor.Shortcuts {
     private final org.rocksdb.Snapshot snapshot = db.getSnapshot();
     private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
 
@@ -298,15 +326,33 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
     @Override
     public Cursor scan(Space space, byte[] low, byte[] high, boolean descending) {
-      enter();
-      return new RocksCursor(
-          options,
-          bounded -> db.newIterator(family(space), bounded),
-          low,
-          high,
-          descending,
-          RocksStorage.this);
-    }
+return scan(space, low, high, descending, space == Space.ROWS ? this : null);
+}
+
+private Cursor scan(Space space, byte[] low, byte[] high, boolean descending, RocksCursor.@Nullable Shortcuts shortcuts) {
+enter();
+return new RocksCursor(options, bounded -> db.newIterator(family(space), bounded), low, high, descending, RocksStorage.this, shortcuts);
+}
+
+/** A walk over rows for a survey, which must not ask for another. */
+Cursor scanForSurvey(byte[] low, byte[] high, boolean descending) {
+return scan(Space.ROWS, low, high, descending, new RocksCursor.Shortcuts() {
+@Override public byte[] skip(byte[] from, boolean down) { return RocksSnapshot.this.skip(from, down); }
+
+@Override public void survey(byte[] from, byte[] to, boolean down) {}
+});
+}
+
+long sequence() { return snapshot.getSequenceNumber(); }
+
+@Override
+public byte[] skip(byte[] from, boolean descending) {
+return descending ? gaps.skipDown(from, sequence()) : gaps.skipUp(from, sequence());
+}
+
+@Override
+public void survey(byte[] low, byte[] high, boolean descending) { surveyor.request(low, high, descending); }
+
 
     @Override
     public void release() {

@@ -13,6 +13,9 @@ public interface Cursor extends AutoCloseable {
     return false;
   }
 
-  @Override
+  /** Has the task run before any step that will take long. The task may throw to stop the walk. */
+default void beforeSlowStep(Runnable task) {}
+
+@Override
   default void close() {}
 }

@@ -22,9 +22,7 @@ public record Environment(
     Scheduler scheduler,
     Executor sequencer,
     Executor speculators,
-    Executor writers,
-    Executor readers,
-    Executor copiers,
+    Workers writers, Workers readers, Workers copiers,
     Executor folder,
     LongSupplier wallMicros,
     LongSupplier nanos,
@@ -32,17 +30,8 @@ public record Environment(
 
   /** Runs everything on the scheduler. */
   public static Environment on(Scheduler thread, LongSupplier wallMicros, RandomGenerator random) {
-    return new Environment(
-        thread,
-        thread,
-        thread,
-        thread,
-        thread,
-        thread,
-        thread,
-        wallMicros,
-        thread::nowNanos,
-        random);
+    Workers workers = thread::execute;
+return new Environment(thread, thread, thread, workers, workers, workers, thread, wallMicros, thread::nowNanos, random);
   }
 
   public Environment withSequencer(Executor other) {

@@ -17,26 +17,23 @@ import tidemark.sql.WholeRowCursor;
 public final class LayeredRows implements RowSource, AutoCloseable {
   private static final int MAX_IDLE = 8;
 
+/** The executor counts rows, but the work on a wide one may be that of hundreds. */
+private static final int BYTES_PER_PULSE = 8 << 10;
+
   private final List<Layer> layers;
-  private final Runnable onRow;
-  private final Runnable onCheckpoint;
+  private final Watcher watcher;
   private final List<Cursor> opened = new ArrayList<>();
   private final ArrayDeque<Cursor> idle = new ArrayDeque<>();
+private int bytesSincePulse;
 
   public LayeredRows(List<Layer> layers) {
-    this(layers, () -> {}, () -> {});
-  }
+    this(layers, Watcher.NONE);
+}
 
-  /**
-   * Either task may throw to stop the statement.
-   *
-   * @param layers topmost first
-   * @param onRow is told of each row looked for
-   */
-  public LayeredRows(List<Layer> layers, Runnable onRow, Runnable onCheckpoint) {
-    this.onCheckpoint = onCheckpoint;
-    this.layers = layers;
-    this.onRow = onRow;
+/** The layers are topmost first. */
+public LayeredRows(List<Layer> layers, Watcher watcher) {
+this.layers = layers;
+this.watcher = watcher;
   }
 
   /** The stored keys and the rows of a range. */
@@ -68,6 +65,7 @@ public final class LayeredRows implements RowSource, AutoCloseable {
       cursor = layers.getLast().scan(low, high, descending);
       if (cursor != null) {
         opened.add(cursor);
+cursor.beforeSlowStep(watcher::onCheckpoint);
       }
     }
     return cursor;
@@ -92,8 +90,8 @@ public final class LayeredRows implements RowSource, AutoCloseable {
     return new WholeRowCursor() {
       @Override
       protected byte @Nullable [] nextRow() {
-        onRow.run();
-        return cursor.next() ? cursor.value() : null;
+        watcher.onRow();
+return cursor.next() ? weighed(cursor.value()) : null;
       }
 
       @Override
@@ -105,21 +103,30 @@ public final class LayeredRows implements RowSource, AutoCloseable {
 
   @Override
   public RowCursor lookUp(KeyRange range) {
-    onRow.run();
-    byte[] key = StorageKeys.of(range.indexId(), range.low());
+    watcher.onRow();
+byte[] key = StorageKeys.of(range.indexId(), range.low());
     for (Layer layer : layers) {
       byte[] row = layer.get(key);
       if (row != null) {
-        return WholeRowCursor.of(Layer.isDeleted(row) ? null : row);
+        return WholeRowCursor.of(Layer.isDeleted(row) ? null : weighed(row));
       }
     }
     return WholeRowCursor.of(null);
   }
 
-  @Override
-  public void checkpoint() {
-    onCheckpoint.run();
-  }
+  private byte[] weighed(byte[] row) {
+bytesSincePulse += row.length;
+if (bytesSincePulse >= BYTES_PER_PULSE) { pulse(); }
+return row;
+}
+
+@Override public void pulse() { bytesSincePulse = 0; watcher.onPulse(); }
+
+@Override public void checkpoint() { watcher.onCheckpoint(); }
+
+@Override public void onWorkingBytes(long bytes) { watcher.onWorkingBytes(bytes); }
+
+@Override public void onResultBytes(long bytes) { watcher.onResultBytes(bytes); }
 
   @Override
   public void close() {

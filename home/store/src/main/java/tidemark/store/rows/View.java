@@ -65,7 +65,10 @@ public final class View {
     return layers;
   }
 
-  public View retain() {
+  /** Throws if the storage is closing, which waits for all that have a cursor open. */
+public void requireOpen() { var _ = stored.get(Space.META, new byte[1]); }
+
+public View retain() {
     users.incrementAndGet();
     return this;
   }

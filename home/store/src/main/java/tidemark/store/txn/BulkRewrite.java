@@ -171,7 +171,7 @@ public final class BulkRewrite {
 
   /** What one piece has done since it last told the host. */
   private final class Tally {
-    private static final int BYTES_PER_CHECK = 1 << 20;
+    private static final int BYTES_PER_CHECK = 64 << 10;
 
     private final Changes changes;
     private final Host host;

@@ -1,5 +1,7 @@
 package tidemark.store.txn;
 
+import tidemark.store.rows.Watcher;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -37,12 +39,7 @@ public final class Execution implements Workspace {
   public record Earlier(Reading reading, long label) {}
 
   /** Watches a run. Any method may throw {@link Interrupted} or an error to stop it. */
-  public interface Observer {
-    /** A row has been looked for or written. */
-    void onRow();
-
-    /** The executor has done some thousands of rows of work, perhaps without reading any. */
-    void onCheckpoint();
+public interface Observer extends Watcher {
 
     void onRead(Reading reading);
 
@@ -63,6 +60,7 @@ public final class Execution implements Workspace {
 
   private static final int RANGES_PER_READING = 1_024;
   private static final long MAX_RESULT_BYTES = 64 << 20;
+private static final long SMALL_RESULT_BYTES = 64 << 10;
 
   private final Request request;
   private final Transaction transaction;
@@ -76,6 +74,7 @@ public final class Execution implements Workspace {
   private @Nullable SqlException error;
   private @Nullable Call replayable;
   private int lastTableId = -1;
+private long resultBytes;
 
   /** During a load, where to read each range. */
   private @Nullable Function<KeyRange, RowSource> sources;
@@ -97,7 +96,7 @@ public final class Execution implements Workspace {
     List<Layer> stack = new ArrayList<>(layers.size() + 1);
     stack.add(transaction.changes().rows());
     stack.addAll(layers);
-    this.rows = new LayeredRows(stack, observer::onRow, observer::onCheckpoint);
+    this.rows = new LayeredRows(stack, observer);
   }
 
   /** Runs the part to its end or its first error. False if it was interrupted. */
@@ -105,14 +104,15 @@ public final class Execution implements Workspace {
     request.rewind();
     try (rows) {
       request.write.earlierReads().forEach(this::reread);
-      long resultBytes = 0;
+      
       for (Write.Step step : request.write.steps()) {
         StepResult result = run(step);
         resultBytes += result.rows().bytes().length;
         if (resultBytes > MAX_RESULT_BYTES) {
           throw StoreErrors.tooLarge("the size of the results", MAX_RESULT_BYTES);
         }
-        results.add(result);
+        if (resultBytes > SMALL_RESULT_BYTES) { observer.onResultBytes(resultBytes); }
+results.add(result);
       }
     } catch (Interrupted e) {
       return false;
@@ -206,7 +206,7 @@ public final class Execution implements Workspace {
     try (LayeredRows snapshot = new LayeredRows(layers);
         LayeredRows written =
             new LayeredRows(
-                List.of(transaction.changes().rows()), observer::onRow, observer::onCheckpoint)) {
+                List.of(transaction.changes().rows()), observer)) {
       // The real clock, even in a simulation: it decides only how a row is found to be absent.
       Vacancies vacancies = new Vacancies(snapshot, System::nanoTime);
       sources = range -> vacancies.isVacant(range) ? written : rows;
@@ -292,6 +292,12 @@ public final class Execution implements Workspace {
   public void checkpoint() {
     rows.checkpoint();
   }
+
+@Override public void pulse() { rows.pulse(); }
+
+@Override public void onWorkingBytes(long bytes) { observer.onWorkingBytes(bytes); }
+
+@Override public void onResultBytes(long bytes) { observer.onResultBytes(resultBytes + bytes); }
 
   @Override
   public void change(Table table, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
