@@ -22,7 +22,7 @@ import tidemark.log.Frame;
 import tidemark.net.Departures;
 import tidemark.net.Network;
 import tidemark.net.Peer;
-import tidemark.origin.Database;
+import tidemark.origin.CommitLog;
 import tidemark.origin.History;
 
 /**
@@ -36,7 +36,7 @@ public final class FeedServer {
   private static final long DEPARTURES_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
-  private final Database database;
+  private final CommitLog database;
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
   private final Leases leases;
@@ -45,12 +45,16 @@ public final class FeedServer {
   private final LogServer log;
   private int proofsUnderWay;
 
-  public FeedServer(Scheduler scheduler, Network network, Database database, Metrics metrics) {
+  public FeedServer(Scheduler scheduler, Network network, CommitLog database, Metrics metrics) {
     this(scheduler, network, database, metrics, FeedLimits.DEFAULT);
   }
 
   public FeedServer(
-      Scheduler scheduler, Network network, Database database, Metrics metrics, FeedLimits limits) {
+      Scheduler scheduler,
+      Network network,
+      CommitLog database,
+      Metrics metrics,
+      FeedLimits limits) {
     this.scheduler = scheduler;
     this.database = database;
     outbox = new Outbox(network);

@@ -22,7 +22,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.net.Departures;
 import tidemark.net.Peer;
-import tidemark.origin.Database;
+import tidemark.origin.CommitLog;
 
 /** Answers fetches at home, from memory if it can and otherwise from the database's log. */
 final class LogServer {
@@ -42,7 +42,7 @@ final class LogServer {
 
   private final Map<String, Allowance> allowances = new HashMap<>();
   private final Scheduler scheduler;
-  private final Database database;
+  private final CommitLog database;
   private final Outbox outbox;
   private final LogShaper shaper;
   private final Departures<Sent> departures;
@@ -56,7 +56,7 @@ final class LogServer {
 
   LogServer(
       Scheduler scheduler,
-      Database database,
+      CommitLog database,
       Outbox outbox,
       LogShaper shaper,
       Departures<Sent> departures,

@@ -10,23 +10,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.log.RowChange;
 import tidemark.net.Peer;
+import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.origin.History;
-import tidemark.origin.Layout;
-import tidemark.origin.Slice;
-import tidemark.origin.Write;
-import tidemark.origin.WriteOutcome;
-import tidemark.results.Fill;
-import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.testkit.Links;
 import tidemark.testkit.RecordedMetrics;
@@ -140,7 +133,7 @@ final class FakeHome {
         ts, random.nextInt(64), 1, List.of(new RowChange.IndexKeys(1, key, key)), row, row);
   }
 
-  final class Replica implements Database {
+  final class Replica implements CommitLog {
     final SimNode node;
     final FeedServer server;
     private final int index;
@@ -182,7 +175,7 @@ final class FakeHome {
       if (leader == index) {
         proofs.add(reply);
       } else {
-        reply.fail(new SqlException(UNAVAILABLE, "not the leader"));
+        reply.fail(new SqlException(Database.UNAVAILABLE, "not the leader"));
       }
     }
 
@@ -202,30 +195,6 @@ final class FakeHome {
         }
       }
       node.schedule(MILLIS, () -> reply.succeed(Frame.join(read)));
-    }
-
-    @Override
-    public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
-      throw new AssertionError("the feed does not write");
-    }
-
-    @Override
-    public void read(Call call, long pinnedTs, Reply<Fill> reply) {
-      throw new AssertionError("the feed does not query");
-    }
-
-    @Override
-    public void fetch(
-        List<KeyRange> ranges,
-        int maxBytes,
-        Function<List<Slice>, byte[]> encode,
-        Reply<byte[]> reply) {
-      throw new AssertionError("the feed does not fetch rows");
-    }
-
-    @Override
-    public void layout(int indexId, Reply<Layout> reply) {
-      throw new AssertionError("the feed needs no layout");
     }
   }
 }

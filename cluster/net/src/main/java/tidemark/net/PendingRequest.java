@@ -26,6 +26,10 @@ public class PendingRequest<T> {
     return deadlineNanos;
   }
 
+  public final boolean isWanted() {
+    return reply.isWanted();
+  }
+
   /** Waits at least until then. */
   public final void extendTo(long laterNanos) {
     deadlineNanos = Math.max(deadlineNanos, laterNanos);

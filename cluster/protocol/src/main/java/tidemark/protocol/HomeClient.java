@@ -23,8 +23,10 @@ import tidemark.net.Peer;
 import tidemark.net.PendingRequest;
 import tidemark.net.PendingRequests;
 import tidemark.origin.Layout;
+import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.results.Source;
 import tidemark.sql.catalog.Catalog;
 
 /**
@@ -52,6 +54,11 @@ public final class HomeClient {
   /** A large message is allowed time to cross at 2 MB/s. */
   private static final long NANOS_PER_BYTE = 500;
 
+  /**
+   * An unwanted read is left this long beyond its round trip, since a quick one warms the cache.
+   */
+  private static final long GRACE_NANOS = 100 * Scheduler.MILLIS;
+
   private static final long OBSTACLE_KEPT_NANOS = 10 * Scheduler.SECONDS;
   private static final int MAX_PENDING = 50_000;
   private static final long MAX_PENDING_BYTES = 256L << 20;
@@ -64,11 +71,17 @@ public final class HomeClient {
     int attempts;
     String lastObjection = "";
     long resendNanos;
+    long startedNanos;
+    boolean isCancelled;
 
     Request(int kind, Consumer<ByteWriter> body, Function<ByteReader, T> decoder, Reply<T> reply) {
       super(decoder, reply);
       this.kind = kind;
       this.body = body;
+    }
+
+    boolean isRead() {
+      return kind == HomeProtocol.READ || kind == HomeProtocol.READ_IN_PAGES;
     }
 
     void encode() {
@@ -86,6 +99,7 @@ public final class HomeClient {
   private final Allowance trickle = new Allowance();
   private final Ration ration = new Ration();
   private final Readers readers;
+  private final Downloads downloads;
   private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
   private long writesSentNanos;
 
@@ -104,6 +118,7 @@ public final class HomeClient {
     this.route = route;
     this.siteSize = siteSize;
     this.readers = new Readers(scheduler, route, network.self().site());
+    this.downloads = new Downloads(scheduler, network);
     this.pending =
         new PendingRequests<>(
             scheduler, random, request -> explained(timeout(request)), this::resendOverdue);
@@ -122,7 +137,32 @@ public final class HomeClient {
         });
   }
 
+  /** Fails with {@link SqlState#NEEDS_PAGES} if the result is large. */
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
+    read(HomeProtocol.READ, read, HomeRead.Answer::readFrom, deadlineNanos, reply);
+  }
+
+  /** For a result of any size. It is neither shared nor kept. */
+  public void readInPages(HomeRead read, Reply<ReadResult> reply) {
+    Function<ByteReader, ReadResult> decoder =
+        in -> {
+          ReadResult first = HomeRead.Answer.readFrom(in).toResult(read.pinnedTs(), Source.HOME);
+          if (!in.bool()) {
+            return first;
+          }
+          Peer replica = Peer.readFrom(in);
+          CursorId cursor = CursorId.readFrom(in.int64(), replica.name(), in);
+          return first.followedBy(downloads.start(cursor, replica, reply::isWanted));
+        };
+    read(HomeProtocol.READ_IN_PAGES, read, decoder, defaultDeadline(), reply);
+  }
+
+  private <T> void read(
+      int kind,
+      HomeRead read,
+      Function<ByteReader, T> decoder,
+      long deadlineNanos,
+      Reply<T> reply) {
     long nowNanos = scheduler.nowNanos();
     if (nowNanos >= deadlineNanos) {
       reply.fail(explained(refusal()));
@@ -138,11 +178,11 @@ public final class HomeClient {
     } else {
       submitTo(
           proved && read.pinnedTs() == 0 ? reader() : route.leader(),
-          HomeProtocol.READ,
+          kind,
           out -> read.writeTo(out.varLong(ration.wantedPerSecond())),
           in -> {
             takeGrant(in);
-            return HomeRead.Answer.readFrom(in);
+            return decoder.apply(in);
           },
           deadlineNanos,
           reply);
@@ -262,6 +302,7 @@ public final class HomeClient {
       return;
     }
     Request<T> request = new Request<>(kind, body, decoder, reply);
+    request.startedNanos = scheduler.nowNanos();
     long untilNanos = deadlineNanos;
     if (kind != HomeProtocol.WRITE && isLinkDown() && route.roundTripNanos() > 0) {
       // One try tells whether the link has come back.
@@ -309,11 +350,20 @@ public final class HomeClient {
 
   private void onReply(Peer from, ByteReader in) {
     readers.onReply(from);
-    Request<?> request = pending.get(in.int64());
+    long id = in.int64();
+    int status = in.int8();
+    if (status == HomeProtocol.PAGE || status == HomeProtocol.CURSOR) {
+      downloads.onMessage(CursorId.readFrom(id, from.name(), in), status, in);
+      return;
+    }
+    Request<?> request = pending.get(id);
+    if (status == HomeProtocol.RUNNING) {
+      tellInterest(from, id, request != null && !request.isCancelled);
+    }
     if (request == null) {
       return;
     }
-    switch (in.int8()) {
+    switch (status) {
       case HomeProtocol.DONE -> {
         obstacle = null;
         pending.succeed(request, in);
@@ -336,6 +386,34 @@ public final class HomeClient {
     }
   }
 
+  private void tellInterest(Peer replica, long id, boolean isWanted) {
+    ByteWriter out = new ByteWriter(16).int64(id).int8(HomeProtocol.INTEREST).bool(isWanted);
+    network.send(replica, Service.HOME, Lane.REQUEST, out.toBytes());
+  }
+
+  /**
+   * A write that has been sent goes on waiting: only its outcome tells whether it stopped in time.
+   */
+  private void cancelUnwanted() {
+    long sentBeforeNanos = scheduler.nowNanos() - route.roundTripNanos() - GRACE_NANOS;
+    List<Request<?>> unwanted =
+        pending.all().stream()
+            .filter(
+                request ->
+                    request.kind == HomeProtocol.WRITE || request.startedNanos < sentBeforeNanos)
+            .filter(request -> !request.isCancelled && !request.isWanted())
+            .toList();
+    for (Request<?> request : unwanted) {
+      request.isCancelled = true;
+      if (request.target != null) {
+        tellInterest(request.target, request.id(), false);
+      }
+      if (request.kind != HomeProtocol.WRITE || request.attempts == 0) {
+        pending.fail(request, SqlException.cancelled());
+      }
+    }
+  }
+
   private void onFailure(Request<?> request, SqlException error) {
     // This attempt did nothing, but another copy of it may yet commit. Only an outcome settles it.
     if (request.kind == HomeProtocol.WRITE && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
@@ -350,7 +428,7 @@ public final class HomeClient {
     if (request.target == null || !request.target.name().equals(from.name())) {
       return;
     }
-    if (request.kind == HomeProtocol.READ && request.attempts == 1) {
+    if (request.isRead() && request.attempts == 1) {
       readers.passOver(request.target);
     }
     for (Peer replica : route.replicas()) {
@@ -375,6 +453,7 @@ public final class HomeClient {
   }
 
   private void resendOverdue() {
+    cancelUnwanted();
     long nowNanos = scheduler.nowNanos();
     Peer leader = route.leader();
     boolean newLeader = !leader.name().equals(lastLeader);
@@ -390,7 +469,7 @@ public final class HomeClient {
   }
 
   private void resend(Request<?> request, Peer last, Peer leader) {
-    if (request.kind != HomeProtocol.READ || last.equals(leader) || request.attempts > 1) {
+    if (!request.isRead() || last.equals(leader) || request.attempts > 1) {
       maybeSend(request, nextTarget(request, leader));
     } else if (readers.isAnswering(last, resendDelay(request))) {
       // It is only busy. Asking the others as well would spread its overload to them.

@@ -16,6 +16,18 @@ public final class HomeProtocol {
   public static final int LAYOUT = 4;
   public static final int TIME = 5;
 
+  /** The answer to {@link #RUNNING}. The body says whether the request is still wanted. */
+  public static final int INTEREST = 6;
+
+  /** A read whose answer is a first page, and the {@link CursorId} of the rest if there is more. */
+  public static final int READ_IN_PAGES = 7;
+
+  /** After a cursor's id: the pages received, and the bytes that there is room for beyond them. */
+  public static final int PULL = 8;
+
+  /** After a cursor's id, nothing. */
+  public static final int CLOSE = 9;
+
   public static final int DONE = 0;
 
   /** The body is the error. */
@@ -31,6 +43,12 @@ public final class HomeProtocol {
 
   /** The site is over its budget. The body is the grant. */
   public static final int SHED = 4;
+
+  /** After a cursor's id: a page's number, whether it is the last, and its rows. */
+  public static final int PAGE = 5;
+
+  /** The answer to {@link #PULL}, after the cursor's id: whether it has failed, and then why. */
+  public static final int CURSOR = 6;
 
   public static final long RUNNING_PERIOD_NANOS = 150 * Scheduler.MILLIS;
 

@@ -26,7 +26,8 @@ public final class SqlException extends RuntimeException {
 
   /** The outcome of work that was stopped because nobody wanted it any more. */
   public static SqlException cancelled() {
-    return new SqlException(SqlState.CANCELLED, "canceling statement due to user request");
+    return new SqlException(
+        SqlState.CANCELLED, "canceling statement: nobody waits for it any more");
   }
 
   public boolean is(String otherState) {

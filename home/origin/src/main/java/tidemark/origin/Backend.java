@@ -43,7 +43,10 @@ public interface Backend {
     return (_, _) -> false;
   }
 
-  /** Fails only with 53000 or 08007. A statement's own error is part of the outcome. */
+  /**
+   * Fails only with 53000 or 08007, or with 57014 if it ceased to be wanted before it was sent. A
+   * statement's own error is part of the outcome, and so is 57014 if home stopped it in time.
+   */
   void write(Write write, long waitedNanos, Reply<WriteOutcome> reply);
 
   /** Lines that say how this node would answer a read: its ranges, partitions and what is held. */

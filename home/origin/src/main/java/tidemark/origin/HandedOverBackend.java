@@ -43,12 +43,13 @@ public final class HandedOverBackend implements Backend {
         Reply.of(
             result -> {
               if (here.mayStillServe(result)) {
-                reply.succeed(result);
+                reply.succeed(handedOver(result));
               } else {
                 read(read, clock.nowNanos() - beganNanos, reply);
               }
             },
-            reply::fail);
+            reply::fail,
+            reply::isWanted);
     requests.execute(() -> backend.read(read, clock.nowNanos() - beganNanos, back(checked)));
   }
 
@@ -62,10 +63,18 @@ public final class HandedOverBackend implements Backend {
     requests.execute(() -> backend.write(write, waitedNanos, back(reply)));
   }
 
+  private ReadResult handedOver(ReadResult result) {
+    RowStream rest = result.rest();
+    return rest == null
+        ? result
+        : result.followedBy(page -> requests.execute(() -> rest.next(back(page))));
+  }
+
   private <T> Reply<T> back(Reply<T> reply) {
     return Reply.of(
         value -> replies.execute(() -> reply.succeed(value)),
-        error -> replies.execute(() -> reply.fail(error)));
+        error -> replies.execute(() -> reply.fail(error)),
+        reply::isWanted);
   }
 
   @Override

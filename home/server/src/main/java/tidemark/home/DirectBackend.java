@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlState;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
@@ -97,8 +98,9 @@ final class DirectBackend implements Backend, HomeRoute {
     Floor floor =
         floor(Math.max(read.token(), read.pinnedTs()), read.maxStalenessNanos())
             .atLeast(read.schemaTs());
+    HomeRead request = new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false);
     home.read(
-        new HomeRead(read.call(), floor, read.pinnedTs(), /* shared= */ false),
+        request,
         deadline(waitedNanos),
         Reply.of(
             answer -> {
@@ -108,7 +110,14 @@ final class DirectBackend implements Backend, HomeRoute {
               }
               reply.succeed(answer.toResult(read.pinnedTs(), Source.HOME));
             },
-            reply::fail));
+            error -> {
+              if (error.is(SqlState.NEEDS_PAGES)) {
+                home.readInPages(request, reply);
+              } else {
+                reply.fail(error);
+              }
+            },
+            reply::isWanted));
   }
 
   private Floor floor(long token, long maxStalenessNanos) {

@@ -6,10 +6,18 @@ package tidemark.home;
  * @param readsPerSitePerSecond forwarded reads; the excess is refused
  * @param fetchBytesPerSitePerSecond rows copied for a site to hold, before compression
  * @param cacheBytes memory for the results that home shares between sites
+ * @param wholeResultBytes a larger result is sent in pages, and is neither shared nor kept
  */
 public record HomeLimits(
-    int readsPerSitePerSecond, long fetchBytesPerSitePerSecond, long cacheBytes) {
+    int readsPerSitePerSecond,
+    long fetchBytesPerSitePerSecond,
+    long cacheBytes,
+    int wholeResultBytes) {
   public static final HomeLimits DEFAULT = new HomeLimits(30_000, 128L << 20, 64L << 20);
+
+  public HomeLimits(int readsPerSitePerSecond, long fetchBytesPerSitePerSecond, long cacheBytes) {
+    this(readsPerSitePerSecond, fetchBytesPerSitePerSecond, cacheBytes, 1 << 20);
+  }
 
   /** A site may fetch ranges besides, at a quarter of the rate of its reads. */
   double fetchRangesPerSitePerSecond() {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.Allowance;
@@ -28,6 +29,8 @@ import tidemark.origin.Backend;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
+import tidemark.origin.RowStream;
+import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.protocol.Fetched;
@@ -47,6 +50,9 @@ public final class HomeServer {
 
   /** Larger replies are paced. */
   private static final int PACED_REPLY_BYTES = 16 << 10;
+
+  /** A request whose node has ignored this many reassurances in a row, 5 s of them, is given up. */
+  private static final int MAX_UNANSWERED = 34;
 
   private record RequestId(String peer, long id) {}
 
@@ -86,6 +92,7 @@ public final class HomeServer {
   private final Consumer<String> onAnswered;
   private final SharedFills fills;
   private final SharedLayouts layouts;
+  private final Cursors cursors;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
   private final LeavingReplies leaving;
@@ -108,6 +115,7 @@ public final class HomeServer {
     this.fills = new SharedFills(database, limits.cacheBytes());
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.leaving = new LeavingReplies(scheduler, network);
+    this.cursors = new Cursors(scheduler, this.network, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
   }
@@ -120,7 +128,17 @@ public final class HomeServer {
   private void onRequest(Peer from, byte[] message) {
     ByteReader in = new ByteReader(message);
     Exchange exchange = new Exchange(from, in.int64());
-    if (running.containsKey(exchange.id) || leaving.has(from, exchange.id.id())) {
+
+    int kind = in.int8();
+    if (kind == HomeProtocol.PULL || kind == HomeProtocol.CLOSE) {
+      cursors.onMessage(from, exchange.id.id(), kind, in);
+      return;
+    }
+    Exchange known = running.get(exchange.id);
+    if (known != null) {
+      known.onInterest(kind != HomeProtocol.INTEREST || in.bool());
+    }
+    if (known != null || kind == HomeProtocol.INTEREST || leaving.has(from, exchange.id.id())) {
       return;
     }
     History history = database.history();
@@ -128,8 +146,9 @@ public final class HomeServer {
       exchange.redirect();
       return;
     }
-    switch (in.int8()) {
-      case HomeProtocol.READ -> read(exchange, history, in.varLong(), HomeRead.readFrom(in));
+    switch (kind) {
+      case HomeProtocol.READ, HomeProtocol.READ_IN_PAGES ->
+          read(exchange, history, kind, in.varLong(), HomeRead.readFrom(in));
       case HomeProtocol.WRITE -> {
         long issuedTs = in.varLong();
         Write write = Write.readFrom(in);
@@ -152,34 +171,75 @@ public final class HomeServer {
     }
   }
 
-  private void read(Exchange exchange, History history, long wantedPerSecond, HomeRead read) {
+  private void read(
+      Exchange exchange, History history, int kind, long wantedPerSecond, HomeRead read) {
     // The budget is for caches; a replica's own clients are bounded by the store's queue.
     SiteBudget budget = read.shared() ? budget(exchange.peer) : null;
     if (budget != null && !admit(exchange, budget, wantedPerSecond)) {
       return;
     }
-    Reply<HomeRead.Answer> reply =
+    Reply<Consumer<ByteWriter>> reply =
         exchange
             .start()
             .replyWith(
-                (answer, out) ->
-                    answer.writeTo(
+                (body, out) ->
+                    body.accept(
                         out.varLong(budget == null ? Ration.UNLIMITED : budget.reads.grant())));
+    Asker asker = new Asker(exchange.peer.site(), limits.wholeResultBytes());
     reach(
         read.floor(),
         history,
         reply,
         floorTs -> {
-          Reply<Fill> onFill =
-              Reply.of(
-                  fill -> reply.succeed(new HomeRead.Answer(history.id(), floorTs, fill)),
-                  reply::fail);
-          if (read.shared() && read.pinnedTs() == 0) {
-            fills.read(read.call(), floorTs, onFill);
+          Function<Fill, HomeRead.Answer> answer =
+              fill -> new HomeRead.Answer(history.id(), floorTs, fill);
+          Reply<Fill> onFill = reply.after(fill -> reply.succeed(answer.apply(fill)::writeTo));
+          if (kind == HomeProtocol.READ_IN_PAGES) {
+            readInPages(exchange, read, asker, answer, reply);
+          } else if (read.shared() && read.pinnedTs() == 0) {
+            fills.read(read.call(), floorTs, asker, onFill);
           } else {
-            database.read(read.call(), read.pinnedTs(), onFill);
+            database.read(read.call(), read.pinnedTs(), asker, onFill);
           }
         });
+  }
+
+  private void readInPages(
+      Exchange exchange,
+      HomeRead read,
+      Asker asker,
+      Function<Fill, HomeRead.Answer> answer,
+      Reply<Consumer<ByteWriter>> reply) {
+    Cursors.Cursor cursor = cursors.open(exchange.peer, exchange.id.id());
+    if (cursor == null) {
+      reply.fail(new SqlException(SqlState.OVERLOADED, "home is sending too many large results"));
+      return;
+    }
+    database.readInPages(
+        read.call(),
+        read.pinnedTs(),
+        asker,
+        Reply.of(
+            first -> {
+              RowStream rest = first.rest();
+              if (rest == null) {
+                cursor.close();
+              } else {
+                cursor.start(rest);
+              }
+              reply.succeed(
+                  out -> {
+                    answer.apply(first.fill()).writeTo(out);
+                    out.bool(rest != null);
+                    network.self().writeTo(out);
+                    out.int64(cursor.id.requestId()).int64(cursor.id.openedNanos());
+                  });
+            },
+            error -> {
+              cursor.close();
+              reply.fail(error);
+            },
+            () -> cursor.isOpen() && reply.isWanted()));
   }
 
   /** Goes on once this replica has closed the floor, proving freshness if the sender could not. */
@@ -258,7 +318,9 @@ public final class HomeServer {
         peer.site(), site -> new SiteBudget(metrics, site, limits.readsPerSitePerSecond()));
   }
 
-  /** Tells those whose requests are slow that home is still at work. */
+  /**
+   * Tells those whose requests are slow that home is still at work. They say whether it should be.
+   */
   private void reassure() {
     // A replica that closes no timestamps has lost its majority, and will finish nothing.
     if (database.closedTs() == reassuredAtTs) {
@@ -271,6 +333,9 @@ public final class HomeServer {
         break;
       }
       exchange.send(exchange.header(HomeProtocol.RUNNING));
+      if (++exchange.unanswered > MAX_UNANSWERED) {
+        exchange.isWanted = false;
+      }
     }
   }
 
@@ -280,10 +345,19 @@ public final class HomeServer {
     final RequestId id;
     long startedNanos;
     Lane pacedLane = Lane.AWAITED;
+    int unanswered;
+    volatile boolean isWanted = true;
 
     Exchange(Peer peer, long id) {
       this.peer = peer;
       this.id = new RequestId(peer.name(), id);
+    }
+
+    void onInterest(boolean wanted) {
+      unanswered = 0;
+      if (!wanted) {
+        isWanted = false;
+      }
     }
 
     Exchange start() {
@@ -304,12 +378,14 @@ public final class HomeServer {
               send(out);
             }
           },
-          this::fail);
+          this::fail,
+          () -> isWanted);
     }
 
     void fail(SqlException error) {
       running.remove(id);
-      if (error.state().equals(Database.UNAVAILABLE)) {
+      // If its node does still want what was given up, it will ask again.
+      if (error.is(Database.UNAVAILABLE) || (!isWanted && error.is(SqlState.CANCELLED))) {
         redirect();
       } else {
         ByteWriter out = header(HomeProtocol.FAILED);

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Interest;
 import tidemark.core.Reply;
 import tidemark.log.Frame;
 import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
 import tidemark.origin.Database;
+import tidemark.origin.Snapshots.Asker;
 import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.results.LogView;
@@ -26,12 +28,14 @@ import tidemark.sql.plan.Query;
  */
 final class SharedFills {
 
-  private record Waiter(Call call, long floorTs, Reply<Fill> reply) {}
+  private record Waiter(Call call, long floorTs, Asker asker, Reply<Fill> reply) {}
+
+  private record Run(List<Waiter> waiters, Interest interest) {}
 
   private final Database database;
   private final long budgetBytes;
   private final ResultStore results;
-  private final Map<ResultKey, List<Waiter>> running = new HashMap<>();
+  private final Map<ResultKey, Run> running = new HashMap<>();
   private @Nullable LogView log;
 
   SharedFills(Database database, long budgetBytes) {
@@ -53,7 +57,7 @@ final class SharedFills {
   }
 
   /** Answers at or above a floor that the database has closed. */
-  void read(Call call, long floorTs, Reply<Fill> reply) {
+  void read(Call call, long floorTs, Asker asker, Reply<Fill> reply) {
     if (log == null) {
       log = new LogView(database.closedTs(), database.catalog(), budgetBytes / 2);
       results.clear();
@@ -61,7 +65,7 @@ final class SharedFills {
     Frontier frontier = log.frontier();
     Query query = frontier.query(call);
     if (query == null || query.isVolatile()) {
-      database.read(call, 0, reply);
+      database.read(call, 0, asker, reply);
       return;
     }
     ResultKey key = new ResultKey(query, call);
@@ -73,28 +77,30 @@ final class SharedFills {
         return;
       }
     }
-    Waiter waiter = new Waiter(call, floorTs, reply);
-    List<Waiter> waiters = running.get(key);
-    if (waiters != null) {
-      waiters.add(waiter);
+    Waiter waiter = new Waiter(call, floorTs, asker, reply);
+    Run underWay = running.get(key);
+    if (underWay != null && underWay.interest.tryJoin(reply::isWanted)) {
+      underWay.waiters.add(waiter);
       return;
     }
-    List<Waiter> first = new ArrayList<>(List.of(waiter));
-    running.put(key, first);
+    Run run = new Run(new ArrayList<>(List.of(waiter)), new Interest(reply::isWanted));
+    running.put(key, run);
     long startedTs = database.closedTs();
     database.read(
         call,
         0,
+        asker,
         Reply.of(
             fill -> {
-              running.remove(key);
+              running.remove(key, run);
               keep(key, query, call, fill);
-              settle(first, fill.throughTs(), to -> to.succeed(fill));
+              settle(run.waiters, fill.throughTs(), to -> to.succeed(fill));
             },
             error -> {
-              running.remove(key);
-              settle(first, startedTs, to -> to.fail(error));
-            }));
+              running.remove(key, run);
+              settle(run.waiters, startedTs, to -> to.fail(error));
+            },
+            run.interest::isWanted));
   }
 
   private void keep(ResultKey key, Query query, Call call, Fill fill) {
@@ -110,7 +116,7 @@ final class SharedFills {
       if (waiter.floorTs <= outcomeTs) {
         outcome.accept(waiter.reply);
       } else {
-        read(waiter.call, waiter.floorTs, waiter.reply);
+        read(waiter.call, waiter.floorTs, waiter.asker, waiter.reply);
       }
     }
   }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,6 +37,7 @@ import tidemark.store.raft.Seeds;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreLimits;
+import tidemark.store.rows.Workers;
 
 /**
  * A replica on real threads, RocksDB and Ratis. If its disk fails it, as a full one does, it closes
@@ -55,7 +55,7 @@ public final class DiskDatabase implements AutoCloseable {
   private final DataDirectory directory;
   private final DiskSpace space;
   private final Scheduler scheduler;
-  private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<Runnable> poolClosers = new ArrayList<>();
   private final ScheduledExecutorService watchers =
       Executors.newScheduledThreadPool(2, threads("watcher"));
   private final Replica replica;
@@ -87,10 +87,10 @@ public final class DiskDatabase implements AutoCloseable {
             pool("sequencer", 1),
             pool("speculator", Math.clamp(cores / 2, 1, 4)),
             // Pools of their own, none with every core, so that no kind of work shuts out another.
-            // Each has a few threads even so, for one slow statement not to hold up the next.
-            pool("writer", Math.max(4, cores / 2)),
-            pool("reader", Math.max(4, cores / 3)),
-            pool("copier", Math.max(2, cores / 3)),
+
+            slicer("writer", Math.max(4, cores / 2), cores / 2),
+            slicer("reader", Math.max(4, cores / 3), cores / 2),
+            slicer("copier", Math.max(2, cores / 3), cores / 3),
             pool("folder", 1),
             () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
             System::nanoTime,
@@ -282,7 +282,7 @@ public final class DiskDatabase implements AutoCloseable {
     watchers.shutdown();
     handOver();
     closeNode();
-    pools.forEach(ExecutorService::shutdown);
+    poolClosers.forEach(Runnable::run);
   }
 
   /**
@@ -298,8 +298,14 @@ public final class DiskDatabase implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             threads(name),
             new ThreadPoolExecutor.DiscardPolicy());
-    pools.add(pool);
+    poolClosers.add(pool::shutdown);
     return pool;
+  }
+
+  private Workers slicer(String name, int quickCount, int slowCount) {
+    TimeSlicer slicer = new TimeSlicer(quickCount, Math.max(2, slowCount), threads(name));
+    poolClosers.add(slicer::close);
+    return slicer;
   }
 
   private static ThreadFactory threads(String name) {

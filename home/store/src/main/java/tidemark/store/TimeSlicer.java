@@ -36,7 +36,8 @@ final class TimeSlicer implements Workers, AutoCloseable {
   private static final ThreadLocal<Task> CURRENT = new ThreadLocal<>();
 
   private static final class Lane {
-    final PriorityQueue<Task> waiting = new PriorityQueue<>(Comparator.comparingLong(task -> task.dueNanos));
+    final PriorityQueue<Task> waiting =
+        new PriorityQueue<>(Comparator.comparingLong(task -> task.dueNanos));
     int room;
 
     Lane(int room) {
@@ -76,7 +77,15 @@ final class TimeSlicer implements Workers, AutoCloseable {
     count = slowCount;
     quick = new Lane(quickCount);
     slow = new Lane(slowCount);
-    threads = new ThreadPoolExecutor(0, Integer.MAX_VALUE, 30, TimeUnit.SECONDS, new SynchronousQueue<>(), factory, new ThreadPoolExecutor.DiscardPolicy());
+    threads =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            30,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            factory,
+            new ThreadPoolExecutor.DiscardPolicy());
   }
 
   @Override
@@ -96,7 +105,10 @@ final class TimeSlicer implements Workers, AutoCloseable {
       task.sliceNanos = QUICK_NANOS;
       start(enter(task, quick, 0));
     } else {
-      task.sliceNanos = expectedNanos < MAX_FIRST_SLICE_NANOS ? Math.min(3 * expectedNanos, MAX_FIRST_SLICE_NANOS) : SLICE_NANOS;
+      task.sliceNanos =
+          expectedNanos < MAX_FIRST_SLICE_NANOS
+              ? Math.min(3 * expectedNanos, MAX_FIRST_SLICE_NANOS)
+              : SLICE_NANOS;
       start(enter(task, slow, expectedNanos));
     }
   }

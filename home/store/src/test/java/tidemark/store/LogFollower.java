@@ -16,6 +16,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
+import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
@@ -25,7 +26,7 @@ import tidemark.sql.plan.Plans;
 import tidemark.store.rows.StorageKeys;
 
 /** Rebuilds the tables from frames alone, as a cache would, and holds the log to its contract. */
-final class LogFollower implements Database.LogListener {
+final class LogFollower implements CommitLog.LogListener {
   private final Map<Integer, TreeMap<byte[], byte[]>> indexes = new TreeMap<>();
   private Catalog catalog;
   private long closedTs;

@@ -60,7 +60,10 @@ final class SimulatedReplicas {
               life,
               life,
               task -> life.schedule(random.nextLong(300 * MICROS), task),
-              slow::execute, life::execute, life::execute, folder,
+              slow::execute,
+              life::execute,
+              life::execute,
+              folder,
               SimulatedReplicas.this::wallMicros,
               life::nowNanos,
               world.newRandom());

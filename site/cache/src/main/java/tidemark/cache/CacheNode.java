@@ -26,6 +26,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.disk.DiskSettings;
 import tidemark.disk.DiskTier;
+import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -149,6 +150,7 @@ public final class CacheNode implements Backend {
   private void admit(ClientSink sink) {
     Demand demand = entrance.admit(holdings, sink.read, sink.arrivalNanos, sink.waitedNanos, sink);
     if (demand != null) {
+      sink.request = demand.toRequest();
       resolver.resolve(demand);
     }
   }
@@ -280,7 +282,7 @@ public final class CacheNode implements Backend {
   /** Labels an answer for a client. */
   private class LabellingSink implements Demand.Sink {
     final Read read;
-    private final Reply<ReadResult> reply;
+    final Reply<ReadResult> reply;
 
     LabellingSink(Read read, Reply<ReadResult> reply) {
       this.read = read;
@@ -294,7 +296,7 @@ public final class CacheNode implements Backend {
     }
 
     @Override
-    public final void fail(SqlException error) {
+    public void fail(SqlException error) {
       entrance.onError(error);
       reply.fail(error);
     }
@@ -304,6 +306,7 @@ public final class CacheNode implements Backend {
   private final class ClientSink extends LabellingSink {
     private final long arrivalNanos;
     private final long waitedNanos;
+    private @Nullable HomeRead request;
 
     ClientSink(Read read, long arrivalNanos, long waitedNanos, Reply<ReadResult> reply) {
       super(read, reply);
@@ -318,6 +321,32 @@ public final class CacheNode implements Backend {
       } else {
         super.deliver(answer, source);
       }
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      if (error.is(SqlState.NEEDS_PAGES)) {
+        home.readInPages(
+            Objects.requireNonNull(request),
+            Reply.of(this::deliverFirstPage, super::fail, this::isWanted));
+      } else {
+        super.fail(error);
+      }
+    }
+
+    private void deliverFirstPage(ReadResult result) {
+      if (holdings != null && result.label() < holdings.recoveredTs) {
+        // Asking again would leave this run open for as long as the new one.
+        super.fail(HomeClient.refusal());
+      } else {
+        entrance.onAnswer(Source.HOME);
+        reply.succeed(result);
+      }
+    }
+
+    @Override
+    public boolean isWanted() {
+      return reply.isWanted();
     }
   }
 

@@ -24,6 +24,13 @@ public final class HeldSnapshot implements RowSource {
   /** Work is counted in rows, and a wide row counts as one more for each this many bytes. */
   private static final int BYTES_PER_WORK = 64;
 
+  private static final int PULSES_PER_POLL = 8;
+
+  /** A query that needs more memory than these is run at home, which has a budget for it. */
+  private static final long MAX_WORKING_BYTES = 32 << 20;
+
+  private static final long MAX_RESULT_BYTES = 8 << 20;
+
   private static final int WORK_PER_POLL = 256;
 
   /** What the executor does between two checkpoints, at least. */
@@ -52,6 +59,7 @@ public final class HeldSnapshot implements RowSource {
   private boolean complete = true;
   private boolean hopeless;
   private boolean interrupted;
+  private int pulses;
   private long changedTs;
   private int rowsRead;
   private long work;
@@ -129,6 +137,28 @@ public final class HeldSnapshot implements RowSource {
     spend(WORK_PER_CHECKPOINT);
   }
 
+  /** A few rows of a join may be a great deal of work, so the clock is asked. */
+  @Override
+  public void pulse() {
+    if (++pulses % PULSES_PER_POLL == 0 && !mayGoOn.test(work)) {
+      throw interrupt();
+    }
+  }
+
+  @Override
+  public void onWorkingBytes(long bytes) {
+    if (bytes > MAX_WORKING_BYTES) {
+      throw interrupt();
+    }
+  }
+
+  @Override
+  public void onResultBytes(long bytes) {
+    if (bytes > MAX_RESULT_BYTES) {
+      throw interrupt();
+    }
+  }
+
   @Nullable Page firstPage(HeldIndex index, KeyRange range) {
     Page page = prefetched == null ? null : prefetched.take(index, range.low());
     return page != null ? page : index.directory().holder(range.low());
@@ -164,11 +194,15 @@ public final class HeldSnapshot implements RowSource {
     if (work >= nextPollWork) {
       nextPollWork = work + WORK_PER_POLL;
       if (!mayGoOn.test(work)) {
-        interrupted = complete;
-        complete = false;
-        throw stop();
+        throw interrupt();
       }
     }
+  }
+
+  private SqlException interrupt() {
+    interrupted = complete;
+    complete = false;
+    return stop();
   }
 
   SqlException giveUp() {

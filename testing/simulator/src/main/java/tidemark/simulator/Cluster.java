@@ -1,7 +1,5 @@
 package tidemark.simulator;
 
-import tidemark.store.rows.Workers;
-
 import static tidemark.core.Scheduler.MILLIS;
 
 import java.util.ArrayList;
@@ -30,6 +28,7 @@ import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
+import tidemark.store.rows.Workers;
 import tidemark.testkit.Links;
 import tidemark.testkit.RecordedMetrics;
 import tidemark.testkit.SimNode;

@@ -41,7 +41,8 @@ record WatchedDatabase(Database replica, SimNode node, Consumer<UUID> onRunning)
             error -> {
               done.set(true);
               reply.fail(error);
-            }));
+            },
+            reply::isWanted));
   }
 
   private void reportLater(UUID transaction, AtomicBoolean done) {
@@ -86,8 +87,13 @@ record WatchedDatabase(Database replica, SimNode node, Consumer<UUID> onRunning)
   }
 
   @Override
-  public void read(Call call, long pinnedTs, Reply<Fill> reply) {
-    replica.read(call, pinnedTs, reply);
+  public void read(Call call, long pinnedTs, Asker asker, Reply<Fill> reply) {
+    replica.read(call, pinnedTs, asker, reply);
+  }
+
+  @Override
+  public void readInPages(Call call, long pinnedTs, Asker asker, Reply<FirstPage> reply) {
+    replica.readInPages(call, pinnedTs, asker, reply);
   }
 
   @Override

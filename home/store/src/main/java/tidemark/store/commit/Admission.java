@@ -33,7 +33,8 @@ final class Admission {
   <T> Reply<T> leaving(long size, Executor scheduler, Reply<T> reply) {
     return Reply.of(
         value -> scheduler.execute(() -> leave(size, reply).succeed(value)),
-        error -> scheduler.execute(() -> leave(size, reply).fail(error)));
+        error -> scheduler.execute(() -> leave(size, reply).fail(error)),
+        reply::isWanted);
   }
 
   private <T> Reply<T> leave(long size, Reply<T> reply) {

@@ -3,6 +3,7 @@ package tidemark.store.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import tidemark.store.txn.ReadIndex;
 import tidemark.store.txn.Reading;
 import tidemark.store.txn.Rebase;
 import tidemark.store.txn.Request;
+import tidemark.store.txn.Stage;
 import tidemark.store.txn.Transaction;
 
 /**
@@ -44,6 +46,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   private static final int MAX_ROUNDS = 30;
 
   private final Tenure tenure;
+  private final UUID id;
   private final Pipeline pipeline;
   private final List<Long> runIds = new ArrayList<>();
   private Transaction transaction;
@@ -56,6 +59,11 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   private int rowsSinceCheck;
   private long checkedRowBytes;
   private int rounds;
+  private long workingBytes;
+  private long resultBytes;
+
+  /** The part that has asked for a turn, if any has. */
+  private @Nullable Request inLine;
 
   /** The last commit that is known not to conflict; null before the first snapshot. */
   private volatile @Nullable Commit position;
@@ -67,7 +75,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   private volatile boolean needsTurn;
 
-  Job(Tenure tenure, Transaction transaction) {
+  Job(Tenure tenure, UUID id, Transaction transaction) {
+    this.id = id;
     this.tenure = tenure;
     this.pipeline = tenure.pipeline();
     this.transaction = transaction;
@@ -77,10 +86,6 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   void inherit(List<Reading> readings) {
     readings.forEach(reads::add);
     position = pipeline.head();
-  }
-
-  boolean isOver() {
-    return isOver;
   }
 
   @Nullable Request request() {
@@ -101,11 +106,13 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       startAfterBatch(part);
       return;
     }
+    part.enter(Stage.SIZING);
+    inLine = part;
     onWorker(
         () -> {
           BulkRewrite rewrite = BulkRewrite.of(part.write, transaction.plans());
           return () -> {
-            outOfTurn = rewrite == null || tenure.turns().tryTake(this, rewrite) ? null : rewrite;
+            outOfTurn = rewrite == null || tenure.turns().tryTake(part, rewrite) ? null : rewrite;
             startAfterBatch(part);
           };
         });
@@ -113,13 +120,17 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   /** The snapshot must hold all that is sequenced: the token, and what a reservation missed. */
   private void startAfterBatch(Request part) {
-    pipeline.afterBatch(_ -> start(part));
+    if (!isOver) {
+      part.enter(Stage.AWAITING_SNAPSHOT);
+      pipeline.afterBatch(_ -> start(part));
+    }
   }
 
   private void awaitTurn(Request part) {
     BulkRewrite rewrite = Objects.requireNonNull(outOfTurn);
+    part.enter(Stage.AWAITING_TURN);
     reset();
-    if (!tenure.turns().await(this, rewrite, () -> startAfterBatch(part))) {
+    if (!tenure.turns().await(part, rewrite, () -> startAfterBatch(part))) {
       tenure.abort(part, List.of(), StoreErrors.overloaded("bulk statements waiting their turn"));
     }
   }
@@ -129,8 +140,10 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     isOver = true;
     position = null;
     abandonRuns();
-    tenure.reservation().release(this);
-    tenure.turns().leave(this);
+    tenure.reservation().release(id);
+    if (inLine != null) {
+      tenure.turns().leave(inLine);
+    }
     charge(0);
   }
 
@@ -138,6 +151,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (isOver) {
       return;
     }
+    part.enter(Stage.RUNNING);
     View view = pipeline.view().retain();
     Commit snapshot = pipeline.applied();
     if (position == null) {
@@ -161,6 +175,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       return this::onConflict;
     }
     transaction.adopt(view.plans());
+    workingBytes = 0;
+    resultBytes = 0;
     Execution execution =
         new Execution(part, transaction, view, view.layers(), pipeline.sequences(), this);
     if (!execution.run()) {
@@ -182,11 +198,16 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     return () -> {
       if (!tenure.areCurrent(execution.earlier())) {
         tenure.abort(part, List.of(), StoreErrors.staleRead());
+      } else if (!tenure.largeResults().admit(results)) {
+        tenure.abort(part, List.of(), StoreErrors.overloaded("large results of writes"));
       } else if (commits) {
         rounds = 0;
         stageAndChase(run);
       } else {
         request = null;
+        workingBytes = 0;
+        resultBytes = 0;
+        charge(transaction.changes().memoryBytes() + reads.memoryBytes());
         tenure.finish(part, this, new WriteOutcome(results, execution.error(), snapshotTs));
       }
     };
@@ -196,6 +217,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (run == null) {
       chase();
     } else {
+      Objects.requireNonNull(request).enter(Stage.STAGING);
       runIds.add(pipeline.stage(run, this::chase));
     }
   }
@@ -204,9 +226,11 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (isOver) {
       return;
     }
+    Request part = Objects.requireNonNull(request);
+    part.enter(Stage.CHASING);
     Commit head = pipeline.head();
-    if (tenure.reservation().blocks(this, transaction)) {
-      tenure.reservation().await(this::chase);
+    if (tenure.reservation().blocks(part, transaction)) {
+      holdBack(part);
     } else if (head.rowsSince(Objects.requireNonNull(position)) > tenure.limits().inlineRows()
         && ++rounds < MAX_ROUNDS) {
       onWorker(
@@ -219,11 +243,16 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
           });
     } else if (!catchUp(head)) {
       onConflict();
-    } else if (tenure.reservation().blocks(this, transaction)) {
-      tenure.reservation().await(this::chase);
+    } else if (tenure.reservation().blocks(part, transaction)) {
+      holdBack(part);
     } else {
       commit();
     }
+  }
+
+  private void holdBack(Request part) {
+    part.enter(Stage.HELD_BACK);
+    tenure.reservation().await(this::chase);
   }
 
   private void commit() {
@@ -248,7 +277,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     ReadIndex lost = rebase == null ? reads : null;
     reset();
     tenure.countRetry();
-    tenure.reservation().reserve(this, lost, () -> startAfterBatch(part));
+    part.enter(Stage.AWAITING_RESERVATION);
+    tenure.reservation().reserve(part, lost, () -> startAfterBatch(part));
   }
 
   /** Forgets a run. The next never waits for a turn, as it may then hold the reservation. */
@@ -333,7 +363,29 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   public void onCheckpoint() {
     rowsSinceCheck = 0;
     checkedRowBytes = transaction.changes().rows().bytes();
-    check(transaction.changes().memoryBytes() + reads.memoryBytes(), 0);
+    check(
+        transaction.changes().memoryBytes() + reads.memoryBytes() + workingBytes + resultBytes, 0);
+  }
+
+  @Override
+  public void onPulse() {
+    tenure.environment().writers().giveWay(() -> !isOver);
+    if (isOver) {
+      throw new Execution.Interrupted();
+    }
+  }
+
+  @Override
+  public void onWorkingBytes(long bytes) {
+    workingBytes = bytes;
+    onCheckpoint();
+  }
+
+  /** The bytes are copied as they grow, and again on their way out. */
+  @Override
+  public void onResultBytes(long bytes) {
+    resultBytes = 3 * bytes;
+    onCheckpoint();
   }
 
   @Override
@@ -351,7 +403,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (outOfTurn != null && changedRows > tenure.limits().bulkRows()) {
       needsTurn = true;
     }
-    if (isOver || needsTurn) {
+    onPulse();
+    if (needsTurn) {
       throw new Execution.Interrupted();
     }
     if (tenure.environment().nanos().getAsLong() > deadlineNanos) {

@@ -208,8 +208,11 @@ final class Pipeline {
     return commitTs;
   }
 
-  /** Records an outcome in the open batch, and says when that is durable. */
-  void record(Request request, WriteOutcome outcome, Runnable onDurable) {
+  /**
+   * Records an outcome, or only that there was one, in the open batch, and says when that is
+   * durable.
+   */
+  void record(Request request, @Nullable WriteOutcome outcome, Runnable onDurable) {
     Outcomes.append(open.outcomes, request.write, request.issuedTs, outcome);
     afterBatch(_ -> onDurable.run());
     if (open.outcomes.size() > FULL_BATCH_BYTES) {

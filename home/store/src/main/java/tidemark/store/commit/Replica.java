@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Gathering;
 import tidemark.core.KeyRange;
@@ -27,6 +27,7 @@ import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.intake.Upstream;
+import tidemark.store.reads.Reads;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreErrors;
@@ -68,9 +69,10 @@ public final class Replica implements Database {
   private final Executor fromSequencer;
   private final LongAdder commits;
   private final LongAdder reads;
+  private final Reads queries;
   private final Admission writeQueue = new Admission("writes waiting", 65_536, 256 << 20);
   private final Admission proofQueue = new Admission("proofs waiting", 65_536, 0);
-  private final Admission readQueue = new Admission("reads waiting", 8_192, 0);
+
   private final Admission copyQueue = new Admission("fetches waiting", 1_024, 0);
   private final Admission logQueue = new Admission("log reads waiting", 256, 0);
   private final List<LogListener> listeners = new ArrayList<>();
@@ -107,6 +109,7 @@ public final class Replica implements Database {
     this.commits =
         metrics.counter("tidemark_db_commits_total", "Commits that this replica applied.");
     this.reads = metrics.counter("tidemark_db_reads_total", "Queries run and ranges fetched.");
+    this.queries = new Reads(environment, limits.queryBytes(), reads, metrics);
     metrics.gauge(
         "tidemark_db_leader", "1 while this replica leads.", () -> name.equals(leader) ? 1 : 0);
     metrics.gauge("tidemark_db_closed_timestamp", "How far the log is applied.", () -> closedTs);
@@ -280,37 +283,26 @@ public final class Replica implements Database {
   }
 
   @Override
-  public void read(Call call, long pinnedTs, Reply<Fill> reply) {
-    LongSupplier nanos = environment.nanos();
+  public void read(Call call, long pinnedTs, Asker asker, Reply<Fill> reply) {
+    withViews(pinnedTs, reply, views -> queries.read(call, views, asker, reply));
+  }
+
+  @Override
+  public void readInPages(Call call, long pinnedTs, Asker asker, Reply<FirstPage> reply) {
+    withViews(pinnedTs, reply, views -> queries.readInPages(call, views, asker, reply));
+  }
+
+  private void withViews(long pinnedTs, Reply<?> reply, Consumer<Reads.Views> read) {
     if (view == null || pinnedTs > closedTs) {
       reply.fail(recovering());
       return;
     }
-    if (pinnedTs == 0) {
-      onView(
-          readQueue, environment.readers(), 1, newest -> Queries.read(call, newest, nanos), reply);
-      return;
-    }
-    View older = pastViews.floor(pinnedTs);
+    View older = pinnedTs == 0 ? view : pastViews.floor(pinnedTs);
     if (older == null) {
       reply.fail(Queries.forgottenSnapshot());
-      return;
+    } else {
+      read.accept(new Reads.Views(older, pinnedTs, view));
     }
-    older.retain();
-    onView(
-        readQueue,
-        environment.readers(),
-        1,
-        newest -> Queries.readPinned(call, pinnedTs, older, newest, nanos),
-        Reply.of(
-            fill -> {
-              older.release();
-              reply.succeed(fill);
-            },
-            error -> {
-              older.release();
-              reply.fail(error);
-            }));
   }
 
   @Override

@@ -2,11 +2,13 @@ package tidemark.store.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.store.txn.Changes;
 import tidemark.store.txn.Commit;
 import tidemark.store.txn.ReadIndex;
+import tidemark.store.txn.Request;
 import tidemark.store.txn.Transaction;
 
 /**
@@ -23,7 +25,7 @@ final class Reservation {
   private final Executor sequencer;
   private final List<ReadIndex> reserved = new ArrayList<>();
   private final List<Runnable> waiting = new ArrayList<>();
-  private @Nullable Job holder;
+  private @Nullable UUID holder;
   private int losses;
 
   Reservation(Executor sequencer) {
@@ -31,19 +33,20 @@ final class Reservation {
   }
 
   /**
-   * Adds to what a job has reserved, and then runs the task, which may mean waiting for its turn.
+   * Adds to what a transaction has reserved, and then runs the task, which may mean waiting for its
+   * turn.
    *
    * @param reads null to hold off only bulk commits and schema changes
    */
-  void reserve(Job job, @Nullable ReadIndex reads, Runnable then) {
-    if (job.isOver()) {
+  void reserve(Request part, @Nullable ReadIndex reads, Runnable then) {
+    if (part.stage().isOver()) {
       return;
     }
-    if (holder != null && !holder.equals(job)) {
-      waiting.add(() -> reserve(job, reads, then));
+    if (holder != null && !holder.equals(part.write.transaction())) {
+      waiting.add(() -> reserve(part, reads, then));
       return;
     }
-    holder = job;
+    holder = part.write.transaction();
     losses++;
     if (reads != null) {
       reserved.add(reads);
@@ -51,9 +54,9 @@ final class Reservation {
     then.run();
   }
 
-  /** Whether this transaction must wait before it commits. A small one has no job. */
-  boolean blocks(@Nullable Job job, Transaction transaction) {
-    if (holder == null || holder.equals(job)) {
+  /** Whether this transaction must wait before it commits. */
+  boolean blocks(Request part, Transaction transaction) {
+    if (holder == null || holder.equals(part.write.transaction())) {
       return false;
     }
     Changes changes = transaction.changes();
@@ -72,8 +75,8 @@ final class Reservation {
     waiting.add(task);
   }
 
-  void release(Job job) {
-    if (job.equals(holder)) {
+  void release(UUID transaction) {
+    if (transaction.equals(holder)) {
       holder = null;
       losses = 0;
       reserved.clear();

@@ -2,6 +2,8 @@ package tidemark.store.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
+import tidemark.core.Scheduler;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.txn.Execution;
@@ -12,6 +14,9 @@ import tidemark.store.txn.Transaction;
 final class SmallTransaction extends OpenTransaction implements Execution.Observer {
   private static final int MAX_WRITTEN_BYTES = 128 << 10;
 
+  /** How long it may keep the sequencer, once it has done enough work to be timed at all. */
+  private static final long MAX_NANOS = 2 * Scheduler.MILLIS;
+
   final Transaction transaction;
   final List<Reading> readings = new ArrayList<>(2);
 
@@ -20,19 +25,22 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
 
   boolean isDoomed;
   private int rowsLeft;
+  private final LongSupplier nanos;
+  private long deadlineNanos;
 
-  SmallTransaction(Plans plans, StoreLimits limits) {
-    this(new Transaction(plans, limits), limits.inlineRows());
+  SmallTransaction(Plans plans, StoreLimits limits, LongSupplier nanos) {
+    this(new Transaction(plans, limits), limits.inlineRows(), nanos);
   }
 
   /** The rows are those that it may touch, in all its parts together, before it needs a worker. */
-  private SmallTransaction(Transaction transaction, int rows) {
+  private SmallTransaction(Transaction transaction, int rows, LongSupplier nanos) {
+    this.nanos = nanos;
     this.transaction = transaction;
     this.rowsLeft = rows;
   }
 
   SmallTransaction copy() {
-    SmallTransaction copy = new SmallTransaction(transaction.copy(), rowsLeft);
+    SmallTransaction copy = new SmallTransaction(transaction.copy(), rowsLeft, nanos);
     copy.readings.addAll(readings);
     return copy;
   }
@@ -54,7 +62,27 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
   }
 
   @Override
+  public void onPulse() {
+    long nowNanos = nanos.getAsLong();
+    if (deadlineNanos == 0) {
+      deadlineNanos = nowNanos + MAX_NANOS;
+    } else if (nowNanos > deadlineNanos) {
+      throw new Execution.Interrupted();
+    }
+  }
+
+  @Override
   public void onCheckpoint() {
+    throw new Execution.Interrupted();
+  }
+
+  @Override
+  public void onWorkingBytes(long bytes) {
+    throw new Execution.Interrupted();
+  }
+
+  @Override
+  public void onResultBytes(long bytes) {
     throw new Execution.Interrupted();
   }
 

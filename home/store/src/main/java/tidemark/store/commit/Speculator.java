@@ -2,8 +2,11 @@ package tidemark.store.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
 import tidemark.store.txn.Request;
+import tidemark.store.txn.Stage;
 
 /**
  * Takes the running of small transactions off the sequencer when they arrive faster than one at a
@@ -16,18 +19,36 @@ final class Speculator {
 
   private static final int PER_HELPER = 16;
 
-  private final Tenure tenure;
+  /** Decides the parts, on the sequencer's thread. */
+  interface Decider {
+    boolean isOver();
+
+    /** Runs a part on top of every commit so far. */
+    void runFirst(Request request);
+
+    /** Takes an attempt that proved too large, or whose reads still hold. */
+    void settleFirst(Attempt attempt);
+  }
+
+  private final Decider decider;
+  private final Pipeline pipeline;
+  private final Environment environment;
+  private final StoreLimits limits;
   private List<Request> arrivals = new ArrayList<>();
   private int helpersBusy;
 
-  Speculator(Tenure tenure) {
-    this.tenure = tenure;
+  Speculator(Decider decider, Pipeline pipeline, Environment environment, StoreLimits limits) {
+    this.decider = decider;
+    this.pipeline = pipeline;
+    this.environment = environment;
+    this.limits = limits;
   }
 
   /** Takes the first part of a transaction. It waits for the others that are already queued. */
   void submit(Request request) {
+    request.enter(Stage.SPECULATING);
     if (arrivals.isEmpty()) {
-      tenure.environment().sequencer().execute(this::dispatch);
+      environment.sequencer().execute(this::dispatch);
     }
     arrivals.add(request);
   }
@@ -35,50 +56,47 @@ final class Speculator {
   private void dispatch() {
     List<Request> requests = arrivals;
     arrivals = new ArrayList<>();
-    if (tenure.isOver()) {
+    if (decider.isOver()) {
       return;
     }
     if (requests.size() < FEWEST && helpersBusy == 0) {
-      requests.forEach(request -> tenure.runSmall(request, null));
+      requests.forEach(decider::runFirst);
       return;
     }
     for (int i = 0; i < requests.size(); i += PER_HELPER) {
       List<Request> share = requests.subList(i, Math.min(requests.size(), i + PER_HELPER));
-      View view = tenure.pipeline().view().retain();
+      View view = pipeline.view().retain();
       helpersBusy++;
-      tenure.environment().speculators().execute(() -> speculate(share, view));
+      environment.speculators().execute(() -> speculate(share, view));
     }
   }
 
   private void speculate(List<Request> requests, View view) {
     List<Attempt> attempts = new ArrayList<>(requests.size());
     for (Request request : requests) {
-      SmallTransaction small = new SmallTransaction(view.plans(), tenure.limits());
+      SmallTransaction small = new SmallTransaction(view.plans(), limits, environment.nanos());
       small.checkedTs = view.closedTs();
-      attempts.add(Attempt.run(request, small, view, view.layers(), tenure.pipeline().sequences()));
+      attempts.add(Attempt.run(request, small, view, view.layers(), pipeline.sequences()));
     }
     view.release();
-    tenure
-        .environment()
-        .sequencer()
-        .execute(() -> settle(attempts, view.plans().catalog().version()));
+    environment.sequencer().execute(() -> settle(attempts, view.plans().catalog().version()));
   }
 
   private void settle(List<Attempt> attempts, long catalogVersion) {
     helpersBusy--;
-    if (tenure.isOver()) {
+    if (decider.isOver()) {
       return;
     }
-    Pipeline pipeline = tenure.pipeline();
+
     for (Attempt attempt : attempts) {
       // A statement that failed has not said what it read, so its error cannot be checked.
       if (!attempt.isComplete()
           || (attempt.execution().error() == null
               && catalogVersion == pipeline.plans().catalog().version()
               && attempt.small().check(pipeline))) {
-        tenure.settle(attempt, null);
+        decider.settleFirst(attempt);
       } else {
-        tenure.runSmall(attempt.request(), null);
+        decider.runFirst(attempt.request());
       }
     }
   }

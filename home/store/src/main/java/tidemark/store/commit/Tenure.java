@@ -27,6 +27,7 @@ import tidemark.store.rows.View;
 import tidemark.store.state.Outcomes;
 import tidemark.store.txn.Execution;
 import tidemark.store.txn.Request;
+import tidemark.store.txn.Stage;
 import tidemark.store.txn.Transaction;
 
 /**
@@ -34,14 +35,16 @@ import tidemark.store.txn.Transaction;
  *
  * <p>A small part runs right here, on top of every commit so far, so it cannot conflict with
  * anything however hot its rows. If it proves large it starts again as a {@link Job}. Either way
- * its outcome goes into the open batch, and is released only when that batch is durable.
+ * its outcome goes into the open batch, and is released only when that batch is durable. {@link
+ * Stage} names the states on the way, and the steps between them.
  */
-final class Tenure implements Leadership {
+final class Tenure implements Leadership, Speculator.Decider {
   private static final int MAX_OPEN = 20_000;
   private static final int MAX_JOBS = 1_024;
 
   private static final long IDLE_LIMIT_NANOS = 60 * Scheduler.SECONDS;
   private static final long SWEEP_NANOS = Scheduler.SECONDS;
+  private static final long CANCELLING_NANOS = 20 * Scheduler.MILLIS;
 
   private final Pipeline pipeline;
   private final Environment environment;
@@ -49,13 +52,15 @@ final class Tenure implements Leadership {
   private final LongAdder retries;
   private final Reservation reservation;
   private final Turns turns;
-  private final Speculator speculator = new Speculator(this);
+  private final Speculator speculator;
+  private final LargeResults largeResults;
   private final Map<Request.Id, Request> running = new LinkedHashMap<>();
   private final Map<UUID, OpenTransaction> open = new LinkedHashMap<>();
   private final Set<Reply<Long>> proofs = new LinkedHashSet<>();
   private final AtomicLong heldBytes = new AtomicLong();
   private int jobs;
   private long sweptNanos;
+  private long cancelledNanos;
   private boolean isOver;
 
   Tenure(Pipeline pipeline, Environment environment, StoreLimits limits, LongAdder retries) {
@@ -65,6 +70,8 @@ final class Tenure implements Leadership {
     this.retries = retries;
     this.reservation = new Reservation(environment.sequencer());
     this.turns = new Turns(environment.sequencer());
+    this.speculator = new Speculator(this, pipeline, environment, limits);
+    this.largeResults = new LargeResults(environment.nanos());
   }
 
   @Override
@@ -87,8 +94,16 @@ final class Tenure implements Leadership {
         });
   }
 
-  /** Whether the same write is under way. If so, the reply will get its outcome. */
+  /**
+   * Whether the same write is under way, or only this tenure has its outcome. If so, the reply will
+   * get that.
+   */
   boolean join(Request repeat, Reply<WriteOutcome> reply) {
+    WriteOutcome kept = largeResults.find(repeat.id());
+    if (kept != null) {
+      reply.succeed(kept);
+      return true;
+    }
     Request first = running.get(repeat.id());
     return first != null && first.replies.add(reply);
   }
@@ -151,14 +166,26 @@ final class Tenure implements Leadership {
     }
   }
 
+  @Override
+  public void runFirst(Request request) {
+    runSmall(request, null);
+  }
+
+  @Override
+  public void settleFirst(Attempt attempt) {
+    settle(attempt, null);
+  }
+
   /** Runs a part here and now. */
-  void runSmall(Request request, @Nullable SmallTransaction before) {
+  private void runSmall(Request request, @Nullable SmallTransaction before) {
     if (before != null && !before.check(pipeline)) {
       abort(request, List.of(), StoreErrors.staleRead());
       return;
     }
     SmallTransaction small =
-        before == null ? new SmallTransaction(pipeline.plans(), limits) : before.copy();
+        before == null
+            ? new SmallTransaction(pipeline.plans(), limits, environment.nanos())
+            : before.copy();
     small.transaction.adopt(pipeline.plans());
     settle(
         Attempt.run(request, small, pipeline.view(), pipeline.layers(), pipeline.sequences()),
@@ -166,7 +193,7 @@ final class Tenure implements Leadership {
   }
 
   /** Acts on an attempt whose reads hold at the head. Before it, the transaction was as given. */
-  void settle(Attempt attempt, @Nullable SmallTransaction before) {
+  private void settle(Attempt attempt, @Nullable SmallTransaction before) {
     Request request = attempt.request();
     SmallTransaction small = attempt.small();
     Transaction transaction = small.transaction;
@@ -184,7 +211,7 @@ final class Tenure implements Leadership {
     if (execution.error() == null
         && request.write.ending() == Write.Ending.COMMIT
         && !transaction.changes().isEmpty()) {
-      if (reservation.blocks(null, transaction)) {
+      if (reservation.blocks(request, transaction)) {
         park(request, before);
         return;
       }
@@ -201,7 +228,14 @@ final class Tenure implements Leadership {
     if (before != null) {
       before.isBusy = true;
     }
-    reservation.await(() -> run(request));
+    request.enter(Stage.PARKED);
+    reservation.await(
+        () -> {
+          if (!request.stage().isOver()) {
+            request.enter(Stage.ARRIVED);
+            run(request);
+          }
+        });
   }
 
   private void startJob(Request request, @Nullable SmallTransaction before) {
@@ -211,7 +245,9 @@ final class Tenure implements Leadership {
     }
     Job job =
         new Job(
-            this, before == null ? new Transaction(pipeline.plans(), limits) : before.transaction);
+            this,
+            request.write.transaction(),
+            before == null ? new Transaction(pipeline.plans(), limits) : before.transaction);
     if (before != null) {
       job.inherit(before.readings);
     }
@@ -248,6 +284,7 @@ final class Tenure implements Leadership {
 
   /** Gives a part its outcome. The transaction is kept if it has more parts to come. */
   void finish(Request request, @Nullable OpenTransaction transaction, WriteOutcome outcome) {
+    request.enter(Stage.DECIDED);
     Write write = request.write;
     if (transaction != null && write.staysOpenAfter(outcome)) {
       transaction.nextPart = write.part() + 1;
@@ -257,10 +294,14 @@ final class Tenure implements Leadership {
     } else {
       forget(write.transaction());
     }
+    boolean isLogged = largeResults.goesInLog(outcome);
     pipeline.record(
         request,
-        outcome,
+        isLogged ? outcome : null,
         () -> {
+          if (!isLogged) {
+            largeResults.keep(request.id(), outcome);
+          }
           running.remove(request.id());
           request.replies.forEach(reply -> reply.succeed(outcome));
         });
@@ -274,6 +315,7 @@ final class Tenure implements Leadership {
 
   /** Leaves a part with no outcome, and its transaction as it was. */
   private void shed(Request request, SqlException error) {
+    request.enter(Stage.SHED);
     OpenTransaction known = open.get(request.write.transaction());
     if (known != null) {
       known.isBusy = false;
@@ -293,10 +335,15 @@ final class Tenure implements Leadership {
   @Override
   public void onTick(long nowNanos) {
     pipeline.onTick(nowNanos);
+    if (nowNanos - cancelledNanos >= CANCELLING_NANOS) {
+      cancelledNanos = nowNanos;
+      cancelUnwanted();
+    }
     if (nowNanos - sweptNanos < SWEEP_NANOS) {
       return;
     }
     sweptNanos = nowNanos;
+    largeResults.expire();
     for (UUID id : List.copyOf(open.keySet())) {
       OpenTransaction transaction = Objects.requireNonNull(open.get(id));
       if (!transaction.isBusy && nowNanos - transaction.lastUsedNanos > IDLE_LIMIT_NANOS) {
@@ -323,8 +370,21 @@ final class Tenure implements Leadership {
     running.values().forEach(request -> request.replies.forEach(reply -> reply.fail(why)));
   }
 
-  boolean isOver() {
+  /** The error is recorded like any outcome, so no copy of the write can commit afterwards. */
+  private void cancelUnwanted() {
+    running.values().stream()
+        .filter(request -> request.stage().canBeCancelled() && !request.isWanted())
+        .toList()
+        .forEach(request -> abort(request, List.of(), SqlException.cancelled()));
+  }
+
+  @Override
+  public boolean isOver() {
     return isOver;
+  }
+
+  LargeResults largeResults() {
+    return largeResults;
   }
 
   Pipeline pipeline() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.store.txn.BulkRewrite;
+import tidemark.store.txn.Request;
 
 /**
  * Makes bulk rewrites of the same rows run one after another, in the order of their arrival. Side
@@ -26,34 +27,34 @@ public final class Turns {
   }
 
   private final Executor sequencer;
-  private final Map<Job, Place> line = new LinkedHashMap<>();
+  private final Map<Request, Place> line = new LinkedHashMap<>();
 
   Turns(Executor sequencer) {
     this.sequencer = sequencer;
   }
 
-  /** Gives a job its turn now, unless one that came before it may read the same rows. */
-  boolean tryTake(Job job, BulkRewrite rewrite) {
+  /** Gives a part its turn now, unless one that came before it may read the same rows. */
+  boolean tryTake(Request request, BulkRewrite rewrite) {
     Place place = new Place(rewrite, null);
     boolean isFree = isFirst(place);
     if (isFree) {
-      line.put(job, place);
+      line.put(request, place);
     }
     return isFree;
   }
 
-  /** Runs the task when the job's turn has come. False if too many are waiting. */
-  boolean await(Job job, BulkRewrite rewrite, Runnable start) {
+  /** Runs the task when the part's turn has come. False if too many are waiting. */
+  boolean await(Request request, BulkRewrite rewrite, Runnable start) {
     if (line.values().stream().filter(place -> place.start != null).count() >= MAX_WAITING) {
       return false;
     }
-    line.put(job, new Place(rewrite, start));
+    line.put(request, new Place(rewrite, start));
     advance();
     return true;
   }
 
-  void leave(Job job) {
-    if (line.remove(job) != null) {
+  void leave(Request request) {
+    if (line.remove(request) != null) {
       advance();
     }
   }

@@ -24,17 +24,15 @@ final class Gaps {
   /** Joined gaps count only from the later of the two, so snapshots in use must have passed it. */
   private static final long JOINING_AGE_NANOS = Scheduler.SECONDS;
 
-  /**
-   * No key from {@code low} up to {@code high} has a row at {@code sequence} or later.
-   */
+  /** No key from {@code low} up to {@code high} has a row at {@code sequence} or later. */
   private static final class Gap {
     final byte[] low;
     final byte[] high;
     final long sequence;
     final long foundNanos;
 
-/** Whether it starts just after a put, as the end of a growing table does. */
-final boolean followsPut;
+    /** Whether it starts just after a put, as the end of a growing table does. */
+    final boolean followsPut;
 
     Gap(byte[] low, byte[] high, long sequence, long foundNanos, boolean followsPut) {
       this.low = low;
@@ -54,7 +52,8 @@ final boolean followsPut;
   }
 
   /** They do not overlap. Changes hold this object's lock. */
-  private final ConcurrentSkipListMap<byte[], Gap> byLow = new ConcurrentSkipListMap<>(StorageKeys.ORDER);
+  private final ConcurrentSkipListMap<byte[], Gap> byLow =
+      new ConcurrentSkipListMap<>(StorageKeys.ORDER);
 
   /** Odd during a change, so that a put can tell without the lock that it has missed nothing. */
   private volatile int changes;
@@ -73,7 +72,9 @@ final boolean followsPut;
     byte[] at = bound;
     while (true) {
       Map.Entry<byte[], Gap> below = byLow.lowerEntry(at);
-      if (below == null || isBelow(below.getValue().high, at) || below.getValue().sequence > sequence) {
+      if (below == null
+          || isBelow(below.getValue().high, at)
+          || below.getValue().sequence > sequence) {
         return at;
       }
       at = below.getKey();
@@ -102,30 +103,32 @@ final boolean followsPut;
 
   /** Claims what no gap covers of a range. There is one claim at a time. */
   void claim(byte[] low, byte[] high) {
-    change(() -> {
-      Gap first = holding(low);
-      byte[] from = first == null ? low : first.high;
-      for (Gap known : List.copyOf(byLow.subMap(low, high).values())) {
-        add(new Gap(from, known.low, UNCONFIRMED, 0, false));
-        from = known.high;
-      }
-      add(new Gap(from, high, UNCONFIRMED, 0, false));
-    });
+    change(
+        () -> {
+          Gap first = holding(low);
+          byte[] from = first == null ? low : first.high;
+          for (Gap known : List.copyOf(byLow.subMap(low, high).values())) {
+            add(new Gap(from, known.low, UNCONFIRMED, 0, false));
+            from = known.high;
+          }
+          add(new Gap(from, high, UNCONFIRMED, 0, false));
+        });
   }
 
   /** Ends the claim. A snapshot that holds every put from before it has no row in this range. */
   void confirm(byte[] low, byte[] high, long sequence, long nowNanos) {
-    change(() -> {
-      for (Gap claimed : List.copyOf(byLow.values())) {
-        if (claimed.sequence == UNCONFIRMED) {
-          byLow.remove(claimed.low);
-          byte[] from = isBelow(claimed.low, low) ? low : claimed.low;
-          byte[] to = isBelow(high, claimed.high) ? high : claimed.high;
-          add(new Gap(from, to, sequence, nowNanos, false));
-        }
-      }
-      joinOld(nowNanos);
-    });
+    change(
+        () -> {
+          for (Gap claimed : List.copyOf(byLow.values())) {
+            if (claimed.sequence == UNCONFIRMED) {
+              byLow.remove(claimed.low);
+              byte[] from = isBelow(claimed.low, low) ? low : claimed.low;
+              byte[] to = isBelow(high, claimed.high) ? high : claimed.high;
+              add(new Gap(from, to, sequence, nowNanos, false));
+            }
+          }
+          joinOld(nowNanos);
+        });
   }
 
   private void joinOld(long nowNanos) {
@@ -134,7 +137,9 @@ final boolean followsPut;
       if (nowNanos - gap.foundNanos < JOINING_AGE_NANOS) {
         last = null;
       } else if (last != null && Arrays.equals(last.high, gap.low)) {
-        last = new Gap(last.low, gap.high, Math.max(last.sequence, gap.sequence), gap.foundNanos, false);
+        last =
+            new Gap(
+                last.low, gap.high, Math.max(last.sequence, gap.sequence), gap.foundNanos, false);
         byLow.remove(gap.low);
         byLow.put(last.low, last);
       } else {

@@ -1,8 +1,5 @@
 package tidemark.store.rocks;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -11,7 +8,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import tidemark.store.rows.Cursor;
 
 /**
@@ -22,7 +21,9 @@ import tidemark.store.rows.Cursor;
  * iterator for each of its rows. It may lie a little outside the range; the exact test is made
  * here.
  *
- * <p>Over rows, RocksDB is allowed to pass only so many deleted keys in one step. When it gives up, the cursor jumps the {@link Gaps} that are known, or else asks for a survey and walks on with more patience.
+ * <p>Over rows, RocksDB is allowed to pass only so many deleted keys in one step. When it gives up,
+ * the cursor jumps the {@link Gaps} that are known, or else asks for a survey and walks on with
+ * more patience.
  */
 final class RocksCursor implements Cursor {
   private static final int BOUND_BYTES = 48;
@@ -33,29 +34,29 @@ final class RocksCursor implements Cursor {
       ThreadLocal.withInitial(ArrayDeque::new);
 
   /** The deleted keys that a step may pass, at each try. RocksDB takes 0 for any number. */
-private static final long[] PATIENCE = {128, 8_192, 0};
+  private static final long[] PATIENCE = {128, 8_192, 0};
 
-/** How a walk gets past deleted rows. */
-interface Shortcuts {
-/** As {@link Gaps#skipUp}, or {@link Gaps#skipDown}. */
-byte[] skip(byte[] from, boolean descending);
+  /** How a walk gets past deleted rows. */
+  interface Shortcuts {
+    /** As {@link Gaps#skipUp}, or {@link Gaps#skipDown}. */
+    byte[] skip(byte[] from, boolean descending);
 
-void survey(byte[] low, byte[] high, boolean descending);
-}
+    void survey(byte[] low, byte[] high, boolean descending);
+  }
 
-private final RocksStorage storage;
-private final Function<ReadOptions, RocksIterator> open;
-private final @Nullable Shortcuts shortcuts;
+  private final RocksStorage storage;
+  private final Function<ReadOptions, RocksIterator> open;
+  private final @Nullable Shortcuts shortcuts;
   private final boolean descending;
   private final ByteBuffer boundBytes;
   private final DirectSlice bound;
   private final ReadOptions options;
-  
+
   private final byte[] buffer = new byte[USUAL_BYTES];
   private RocksIterator iterator;
-private int patience;
-private Runnable beforeSlowStep = () -> {};
-private byte[] low;
+  private int patience;
+  private Runnable beforeSlowStep = () -> {};
+  private byte[] low;
   private byte[] high;
   private boolean started;
   private byte @Nullable [] key;
@@ -68,10 +69,11 @@ private byte[] low;
       byte[] low,
       byte[] high,
       boolean descending,
-      RocksStorage storage, @Nullable Shortcuts shortcuts) {
-this.storage = storage;
-this.open = open;
-this.shortcuts = shortcuts;
+      RocksStorage storage,
+      @Nullable Shortcuts shortcuts) {
+    this.storage = storage;
+    this.open = open;
+    this.shortcuts = shortcuts;
     this.descending = descending;
     this.low = low;
     this.high = high;
@@ -87,8 +89,10 @@ this.shortcuts = shortcuts;
       setUpperBound();
       options.setIterateUpperBound(bound);
     }
-    if (shortcuts != null) { options.setMaxSkippableInternalKeys(PATIENCE[0]); }
-iterator = open.apply(options);
+    if (shortcuts != null) {
+      options.setMaxSkippableInternalKeys(PATIENCE[0]);
+    }
+    iterator = open.apply(options);
   }
 
   private void setUpperBound() {
@@ -105,7 +109,10 @@ iterator = open.apply(options);
 
   @Override
   public boolean restart(byte[] newLow, byte[] newHigh) {
-    if (descending || patience > 0) { return false; } low = newLow;
+    if (descending || patience > 0) {
+      return false;
+    }
+    low = newLow;
     high = newHigh;
     started = false;
     setUpperBound();
@@ -113,77 +120,95 @@ iterator = open.apply(options);
   }
 
   @Override
-public void beforeSlowStep(Runnable task) { beforeSlowStep = task; }
+  public void beforeSlowStep(Runnable task) {
+    beforeSlowStep = task;
+  }
 
-/** The first key after this one. */
-static byte[] after(byte[] key) { return Arrays.copyOf(key, key.length + 1); }
+  /** The first key after this one. */
+  static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 
-@Override
-public boolean next() {
-storage.checkOpen();
-byte[] last = key;
-if (!started) {
-started = true;
-return seek(descending ? high : low) || (gaveUp() && walkOn(descending ? high : low));
-}
-if (last == null) { return false; }
-if (descending) { iterator.prev(); } else { iterator.next(); }
-return read() || (gaveUp() && walkOn(descending ? last : after(last)));
-}
+  @Override
+  public boolean next() {
+    storage.checkOpen();
+    byte[] last = key;
+    if (!started) {
+      started = true;
+      return seek(descending ? high : low) || (gaveUp() && walkOn(descending ? high : low));
+    }
+    if (last == null) {
+      return false;
+    }
+    if (descending) {
+      iterator.prev();
+    } else {
+      iterator.next();
+    }
+    return read() || (gaveUp() && walkOn(descending ? last : after(last)));
+  }
 
-/** Goes to the first key from this one on or, when descending, the last below it. */
-private boolean seek(byte[] from) {
-if (!descending) {
-iterator.seek(from);
-return read();
-}
-iterator.seekForPrev(from);
-if (read() && Arrays.equals(key, from)) {
-iterator.prev();
-return read();
-}
-return key != null;
-}
+  /** Goes to the first key from this one on or, when descending, the last below it. */
+  private boolean seek(byte[] from) {
+    if (!descending) {
+      iterator.seek(from);
+      return read();
+    }
+    iterator.seekForPrev(from);
+    if (read() && Arrays.equals(key, from)) {
+      iterator.prev();
+      return read();
+    }
+    return key != null;
+  }
 
-private boolean walkOn(byte[] stuckAt) {
-Shortcuts known = Objects.requireNonNull(shortcuts);
-byte[] from = stuckAt;
-do {
-byte[] beyond = known.skip(from, descending);
-if (Arrays.equals(beyond, from)) {
-known.survey(descending ? low : from, descending ? from : high, descending);
-bePatient();
-}
-from = beyond;
-if (descending ? Arrays.compareUnsigned(from, low) <= 0 : Arrays.compareUnsigned(from, high) >= 0) {
-return false;
-}
-} while (!seek(from) && gaveUp());
-return key != null;
-}
+  private boolean walkOn(byte[] stuckAt) {
+    Shortcuts known = Objects.requireNonNull(shortcuts);
+    byte[] from = stuckAt;
+    do {
+      byte[] beyond = known.skip(from, descending);
+      if (Arrays.equals(beyond, from)) {
+        known.survey(descending ? low : from, descending ? from : high, descending);
+        bePatient();
+      }
+      from = beyond;
+      if (descending
+          ? Arrays.compareUnsigned(from, low) <= 0
+          : Arrays.compareUnsigned(from, high) >= 0) {
+        return false;
+      }
+    } while (!seek(from) && gaveUp());
+    return key != null;
+  }
 
-private void bePatient() {
-if (PATIENCE[++patience] == 0) { beforeSlowStep.run(); }
-iterator.close();
-iterator = open.apply(options.setMaxSkippableInternalKeys(PATIENCE[patience]));
-}
+  private void bePatient() {
+    if (PATIENCE[++patience] == 0) {
+      beforeSlowStep.run();
+    }
+    iterator.close();
+    iterator = open.apply(options.setMaxSkippableInternalKeys(PATIENCE[patience]));
+  }
 
-/** Whether the last step found no key only because RocksDB ran out of patience. */
-private boolean gaveUp() {
-try {
-iterator.status();
-return false;
-} catch (RocksDBException e) {
-if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) { return true; }
-throw RocksStorage.failure(e);
-}
-}
+  /** Whether the last step found no key only because RocksDB ran out of patience. */
+  private boolean gaveUp() {
+    try {
+      iterator.status();
+      return false;
+    } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return true;
+      }
+      throw RocksStorage.failure(e);
+    }
+  }
 
-private boolean read() {
-key = null;
-value = null;
-if (!iterator.isValid()) { return false; }
-// An array made here is far cheaper than one made through JNI.
+  private boolean read() {
+    key = null;
+    value = null;
+    if (!iterator.isValid()) {
+      return false;
+    }
+    // An array made here is far cheaper than one made through JNI.
     int length = iterator.key(buffer);
     byte[] found = length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.key();
     if (descending

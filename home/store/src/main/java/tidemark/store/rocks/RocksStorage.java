@@ -1,15 +1,12 @@
 package tidemark.store.rocks;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import tidemark.store.rows.StorageKeys;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -18,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -42,6 +40,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Storage;
+import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreErrors;
 
 /**
@@ -54,18 +53,18 @@ import tidemark.store.rows.StoreErrors;
 public final class RocksStorage implements Storage, AutoCloseable {
   private static final long ROWS_MEMTABLE_BYTES = 64 << 20;
 
-/** After this many deleted rows, the start of the last one's index is surveyed. */
-private static final int DELETES_PER_SURVEY = 2_048;
+  /** After this many deleted rows, the start of the last one's index is surveyed. */
+  private static final int DELETES_PER_SURVEY = 2_048;
 
   private final ArrayDeque<AbstractNativeReference> natives = new ArrayDeque<>();
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final AtomicInteger users = new AtomicInteger();
   private final Set<RocksEdits> openEdits = ConcurrentHashMap.newKeySet();
-private final AtomicLong deletes = new AtomicLong();
-private final Gaps gaps = new Gaps();
-private final Surveyor surveyor = new Surveyor(this, gaps);
-private final RocksDB db;
+  private final AtomicLong deletes = new AtomicLong();
+  private final Gaps gaps = new Gaps();
+  private final Surveyor surveyor = new Surveyor(this, gaps);
+  private final RocksDB db;
   private final WriteOptions unlogged;
   private volatile boolean isClosing;
 
@@ -142,19 +141,22 @@ private final RocksDB db;
   public Edits edit() {
     enter();
     RocksEdits edits = new RocksEdits();
-openEdits.add(edits);
-return edits;
+    openEdits.add(edits);
+    return edits;
   }
 
   /** A snapshot that holds all the edits that have been begun. */
-RocksSnapshot snapshotAfterOpenEdits() {
-for (RocksEdits edits : List.copyOf(openEdits)) {
-while (openEdits.contains(edits)) { LockSupport.parkNanos(Scheduler.MILLIS / 10); }
-}
-return snapshot();
-}
+  RocksSnapshot snapshotAfterOpenEdits() {
+    for (RocksEdits edits : List.copyOf(openEdits)) {
+      while (openEdits.contains(edits)) {
+        LockSupport.parkNanos(Scheduler.MILLIS / 10);
+      }
+    }
+    return snapshot();
+  }
 
-@Override public RocksSnapshot snapshot() {
+  @Override
+  public RocksSnapshot snapshot() {
     enter();
     try {
       RocksSnapshot snapshot = new RocksSnapshot();
@@ -214,7 +216,7 @@ return snapshot();
   @Override
   public synchronized void close() {
     isClosing = true;
-surveyor.close();
+    surveyor.close();
     while (users.get() > 0) {
       LockSupport.parkNanos(Scheduler.MILLIS);
     }
@@ -273,18 +275,22 @@ surveyor.close();
 
   private final class RocksEdits implements Edits {
     private final WriteBatch batch = new WriteBatch();
-private byte @Nullable [] deletedKeyToSurvey;
+    private byte @Nullable [] deletedKeyToSurvey;
 
     @Override
     public void put(Space space, byte[] key, byte[] value) {
-      if (space == Space.ROWS) { gaps.onPut(key); }
-check(() -> batch.put(family(space), key, value));
+      if (space == Space.ROWS) {
+        gaps.onPut(key);
+      }
+      check(() -> batch.put(family(space), key, value));
     }
 
     @Override
     public void delete(Space space, byte[] key) {
-      if (space == Space.ROWS && deletes.incrementAndGet() % DELETES_PER_SURVEY == 0) { deletedKeyToSurvey = key; }
-check(() -> batch.delete(family(space), key));
+      if (space == Space.ROWS && deletes.incrementAndGet() % DELETES_PER_SURVEY == 0) {
+        deletedKeyToSurvey = key;
+      }
+      check(() -> batch.delete(family(space), key));
     }
 
     @Override
@@ -300,11 +306,14 @@ check(() -> batch.delete(family(space), key));
     @Override
     public void close() {
       batch.close();
-openEdits.remove(this);
-if (deletedKeyToSurvey != null) {
-surveyor.request(Arrays.copyOf(deletedKeyToSurvey, StorageKeys.PREFIX), RocksCursor.after(deletedKeyToSurvey), false);
-}
-leave();
+      openEdits.remove(this);
+      if (deletedKeyToSurvey != null) {
+        surveyor.request(
+            Arrays.copyOf(deletedKeyToSurvey, StorageKeys.PREFIX),
+            RocksCursor.after(deletedKeyToSurvey),
+            false);
+      }
+      leave();
     }
   }
 
@@ -326,33 +335,57 @@ leave();
 
     @Override
     public Cursor scan(Space space, byte[] low, byte[] high, boolean descending) {
-return scan(space, low, high, descending, space == Space.ROWS ? this : null);
-}
+      return scan(space, low, high, descending, space == Space.ROWS ? this : null);
+    }
 
-private Cursor scan(Space space, byte[] low, byte[] high, boolean descending, RocksCursor.@Nullable Shortcuts shortcuts) {
-enter();
-return new RocksCursor(options, bounded -> db.newIterator(family(space), bounded), low, high, descending, RocksStorage.this, shortcuts);
-}
+    private Cursor scan(
+        Space space,
+        byte[] low,
+        byte[] high,
+        boolean descending,
+        RocksCursor.@Nullable Shortcuts shortcuts) {
+      enter();
+      return new RocksCursor(
+          options,
+          bounded -> db.newIterator(family(space), bounded),
+          low,
+          high,
+          descending,
+          RocksStorage.this,
+          shortcuts);
+    }
 
-/** A walk over rows for a survey, which must not ask for another. */
-Cursor scanForSurvey(byte[] low, byte[] high, boolean descending) {
-return scan(Space.ROWS, low, high, descending, new RocksCursor.Shortcuts() {
-@Override public byte[] skip(byte[] from, boolean down) { return RocksSnapshot.this.skip(from, down); }
+    /** A walk over rows for a survey, which must not ask for another. */
+    Cursor scanForSurvey(byte[] low, byte[] high, boolean descending) {
+      return scan(
+          Space.ROWS,
+          low,
+          high,
+          descending,
+          new RocksCursor.Shortcuts() {
+            @Override
+            public byte[] skip(byte[] from, boolean down) {
+              return RocksSnapshot.this.skip(from, down);
+            }
 
-@Override public void survey(byte[] from, byte[] to, boolean down) {}
-});
-}
+            @Override
+            public void survey(byte[] from, byte[] to, boolean down) {}
+          });
+    }
 
-long sequence() { return snapshot.getSequenceNumber(); }
+    long sequence() {
+      return snapshot.getSequenceNumber();
+    }
 
-@Override
-public byte[] skip(byte[] from, boolean descending) {
-return descending ? gaps.skipDown(from, sequence()) : gaps.skipUp(from, sequence());
-}
+    @Override
+    public byte[] skip(byte[] from, boolean descending) {
+      return descending ? gaps.skipDown(from, sequence()) : gaps.skipUp(from, sequence());
+    }
 
-@Override
-public void survey(byte[] low, byte[] high, boolean descending) { surveyor.request(low, high, descending); }
-
+    @Override
+    public void survey(byte[] low, byte[] high, boolean descending) {
+      surveyor.request(low, high, descending);
+    }
 
     @Override
     public void release() {

@@ -8,15 +8,24 @@ import java.util.concurrent.TimeUnit;
 import tidemark.core.SqlException;
 import tidemark.store.rows.Cursor;
 
-/** Looks for {@link Gaps} on a thread of its own, where scans or deletes suggest that there are some. */
+/**
+ * Looks for {@link Gaps} on a thread of its own, where scans or deletes suggest that there are
+ * some.
+ */
 final class Surveyor implements AutoCloseable {
   private static final int MAX_WAITING = 16;
 
   private final RocksStorage storage;
   private final Gaps gaps;
   private final ExecutorService thread =
-      new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_WAITING),
-          Thread.ofPlatform().name("db-surveyor").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_WAITING),
+          Thread.ofPlatform().name("db-surveyor").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   Surveyor(RocksStorage storage, Gaps gaps) {
     this.storage = storage;

@@ -14,8 +14,8 @@ public interface Cursor extends AutoCloseable {
   }
 
   /** Has the task run before any step that will take long. The task may throw to stop the walk. */
-default void beforeSlowStep(Runnable task) {}
+  default void beforeSlowStep(Runnable task) {}
 
-@Override
+  @Override
   default void close() {}
 }

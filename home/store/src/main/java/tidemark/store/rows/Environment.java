@@ -22,7 +22,9 @@ public record Environment(
     Scheduler scheduler,
     Executor sequencer,
     Executor speculators,
-    Workers writers, Workers readers, Workers copiers,
+    Workers writers,
+    Workers readers,
+    Workers copiers,
     Executor folder,
     LongSupplier wallMicros,
     LongSupplier nanos,
@@ -31,7 +33,17 @@ public record Environment(
   /** Runs everything on the scheduler. */
   public static Environment on(Scheduler thread, LongSupplier wallMicros, RandomGenerator random) {
     Workers workers = thread::execute;
-return new Environment(thread, thread, thread, workers, workers, workers, thread, wallMicros, thread::nowNanos, random);
+    return new Environment(
+        thread,
+        thread,
+        thread,
+        workers,
+        workers,
+        workers,
+        thread,
+        wallMicros,
+        thread::nowNanos,
+        random);
   }
 
   public Environment withSequencer(Executor other) {

@@ -17,23 +17,23 @@ import tidemark.sql.WholeRowCursor;
 public final class LayeredRows implements RowSource, AutoCloseable {
   private static final int MAX_IDLE = 8;
 
-/** The executor counts rows, but the work on a wide one may be that of hundreds. */
-private static final int BYTES_PER_PULSE = 8 << 10;
+  /** The executor counts rows, but the work on a wide one may be that of hundreds. */
+  private static final int BYTES_PER_PULSE = 8 << 10;
 
   private final List<Layer> layers;
   private final Watcher watcher;
   private final List<Cursor> opened = new ArrayList<>();
   private final ArrayDeque<Cursor> idle = new ArrayDeque<>();
-private int bytesSincePulse;
+  private int bytesSincePulse;
 
   public LayeredRows(List<Layer> layers) {
     this(layers, Watcher.NONE);
-}
+  }
 
-/** The layers are topmost first. */
-public LayeredRows(List<Layer> layers, Watcher watcher) {
-this.layers = layers;
-this.watcher = watcher;
+  /** The layers are topmost first. */
+  public LayeredRows(List<Layer> layers, Watcher watcher) {
+    this.layers = layers;
+    this.watcher = watcher;
   }
 
   /** The stored keys and the rows of a range. */
@@ -65,7 +65,7 @@ this.watcher = watcher;
       cursor = layers.getLast().scan(low, high, descending);
       if (cursor != null) {
         opened.add(cursor);
-cursor.beforeSlowStep(watcher::onCheckpoint);
+        cursor.beforeSlowStep(watcher::onCheckpoint);
       }
     }
     return cursor;
@@ -91,7 +91,7 @@ cursor.beforeSlowStep(watcher::onCheckpoint);
       @Override
       protected byte @Nullable [] nextRow() {
         watcher.onRow();
-return cursor.next() ? weighed(cursor.value()) : null;
+        return cursor.next() ? weighed(cursor.value()) : null;
       }
 
       @Override
@@ -104,7 +104,7 @@ return cursor.next() ? weighed(cursor.value()) : null;
   @Override
   public RowCursor lookUp(KeyRange range) {
     watcher.onRow();
-byte[] key = StorageKeys.of(range.indexId(), range.low());
+    byte[] key = StorageKeys.of(range.indexId(), range.low());
     for (Layer layer : layers) {
       byte[] row = layer.get(key);
       if (row != null) {
@@ -115,18 +115,33 @@ byte[] key = StorageKeys.of(range.indexId(), range.low());
   }
 
   private byte[] weighed(byte[] row) {
-bytesSincePulse += row.length;
-if (bytesSincePulse >= BYTES_PER_PULSE) { pulse(); }
-return row;
-}
+    bytesSincePulse += row.length;
+    if (bytesSincePulse >= BYTES_PER_PULSE) {
+      pulse();
+    }
+    return row;
+  }
 
-@Override public void pulse() { bytesSincePulse = 0; watcher.onPulse(); }
+  @Override
+  public void pulse() {
+    bytesSincePulse = 0;
+    watcher.onPulse();
+  }
 
-@Override public void checkpoint() { watcher.onCheckpoint(); }
+  @Override
+  public void checkpoint() {
+    watcher.onCheckpoint();
+  }
 
-@Override public void onWorkingBytes(long bytes) { watcher.onWorkingBytes(bytes); }
+  @Override
+  public void onWorkingBytes(long bytes) {
+    watcher.onWorkingBytes(bytes);
+  }
 
-@Override public void onResultBytes(long bytes) { watcher.onResultBytes(bytes); }
+  @Override
+  public void onResultBytes(long bytes) {
+    watcher.onResultBytes(bytes);
+  }
 
   @Override
   public void close() {

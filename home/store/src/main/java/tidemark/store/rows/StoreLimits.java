@@ -22,4 +22,9 @@ public record StoreLimits(
   public static final StoreLimits DEFAULT =
       new StoreLimits(
           600, 2_000, 256 << 10, Runtime.getRuntime().maxMemory() / 4, 300_000_000, 512 << 20);
+
+  /** The memory that all running queries may hold. */
+  public long queryBytes() {
+    return Runtime.getRuntime().maxMemory() / 4;
+  }
 }

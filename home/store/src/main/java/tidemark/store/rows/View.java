@@ -66,9 +66,11 @@ public final class View {
   }
 
   /** Throws if the storage is closing, which waits for all that have a cursor open. */
-public void requireOpen() { var _ = stored.get(Space.META, new byte[1]); }
+  public void requireOpen() {
+    var _ = stored.get(Space.META, new byte[1]);
+  }
 
-public View retain() {
+  public View retain() {
     users.incrementAndGet();
     return this;
   }

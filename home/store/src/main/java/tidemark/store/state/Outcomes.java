@@ -34,20 +34,17 @@ public final class Outcomes {
 
   private static final int SECOND_MICROS = 1_000_000;
   private static final int GRACE_MICROS = 5 * SECOND_MICROS;
-  private static final int MAX_OUTCOME_BYTES = 4 << 20;
+
   private static final int ID_BYTES = 3 * Long.BYTES;
 
   private final Map<Long, Second> seconds = new HashMap<>();
   private long bytes;
 
-  /** Adds an outcome to those of a batch. A huge one leaves only the fact that there was one. */
-  public static void append(ByteWriter out, Write write, long issuedTs, WriteOutcome outcome) {
-    long size = 0;
-    for (WriteOutcome.StepResult result : outcome.results()) {
-      size += result.rows().bytes().length + 32L * result.columns().size() + 4;
-    }
+  /** Adds an outcome to those of a batch. A null one leaves only the fact that there was one. */
+  public static void append(
+      ByteWriter out, Write write, long issuedTs, @Nullable WriteOutcome outcome) {
     ByteWriter encoded = new ByteWriter(32);
-    if (size <= MAX_OUTCOME_BYTES) {
+    if (outcome != null) {
       outcome.writeTo(encoded);
     }
     out.uuid(write.transaction()).int64(write.part()).int64(issuedTs);

@@ -3,10 +3,9 @@ package tidemark.store.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.Frame;
@@ -18,6 +17,7 @@ import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
 import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
@@ -26,10 +26,31 @@ import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.TreeLayer;
 import tidemark.store.rows.View;
+import tidemark.store.rows.Watcher;
 
 /** The ways to read a view. They run on workers. */
 public final class Queries {
-  private static final long TIME_LIMIT_NANOS = 60 * Scheduler.SECONDS;
+  /** The tables as they were from one timestamp through another. */
+  public record Moment(Plans plans, List<Layer> layers, long fromTs, long throughTs) {
+    public Fill read(Call call, Watcher watcher) {
+      try (LayeredRows rows = new LayeredRows(layers, watcher)) {
+        List<Scanned> scanned = new ArrayList<>();
+        return fill(asQuery(plans.plan(call.shape())).execute(call, rows, scanned), scanned);
+      }
+    }
+
+    /** Gives the last page, having handed over the others. */
+    public ResultRows readInPages(
+        Call call, Watcher watcher, int pageBytes, Consumer<ResultRows> pages) {
+      try (LayeredRows rows = new LayeredRows(layers, watcher)) {
+        return asQuery(plans.plan(call.shape())).executeInPages(call, rows, pageBytes, pages);
+      }
+    }
+
+    public Fill fill(ResultRows rows, List<Scanned> scanned) {
+      return new Fill(rows, scanned, plans.catalog().version(), fromTs, throughTs);
+    }
+  }
 
   private Queries() {}
 
@@ -40,14 +61,12 @@ public final class Queries {
     throw new SqlException("25006", "cannot run a statement that writes as a read");
   }
 
-  public static Fill read(Call call, View view, LongSupplier nanos) {
-    return read(call, view, view.layers(), view.progress().lastCommitTs(), view.closedTs(), nanos);
+  public static Moment latest(View view) {
+    return new Moment(view.plans(), view.layers(), view.progress().lastCommitTs(), view.closedTs());
   }
 
-  /**
-   * Reads at a past timestamp: an older snapshot, with the log up to the timestamp laid over it.
-   */
-  public static Fill readPinned(Call call, long ts, View older, View newest, LongSupplier nanos) {
+  /** A past timestamp: an older snapshot, with the log up to the timestamp laid over it. */
+  public static Moment pinned(long ts, View older, View newest) {
     List<Frame> frames = KeptLog.frames(newest, older.closedTs(), ts, Integer.MAX_VALUE);
     if (older.closedTs() < ts && (frames.isEmpty() || frames.getLast().closedTs() < ts)) {
       throw forgottenSnapshot();
@@ -64,7 +83,7 @@ public final class Queries {
     }
     List<Layer> layers = new ArrayList<>(older.layers());
     layers.addFirst(later);
-    return read(call, older, layers, fromTs, ts, nanos);
+    return new Moment(older.plans(), layers, fromTs, ts);
   }
 
   public static SqlException forgottenSnapshot() {
@@ -80,23 +99,6 @@ public final class Queries {
         rows.put(
             StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(change.newRow()));
       }
-    }
-  }
-
-  private static Fill read(
-      Call call, View view, List<Layer> layers, long fromTs, long throughTs, LongSupplier nanos) {
-    long deadlineNanos = nanos.getAsLong() + TIME_LIMIT_NANOS;
-
-    Runnable watch =
-        () -> {
-          if (nanos.getAsLong() > deadlineNanos) {
-            throw StoreErrors.timedOut();
-          }
-        };
-    try (LayeredRows rows = new LayeredRows(layers, () -> {}, watch)) {
-      List<Scanned> scanned = new ArrayList<>();
-      ResultRows result = asQuery(view.plans().plan(call.shape())).execute(call, rows, scanned);
-      return new Fill(result, scanned, view.plans().catalog().version(), fromTs, throughTs);
     }
   }
 

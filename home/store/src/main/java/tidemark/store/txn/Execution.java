@@ -1,7 +1,5 @@
 package tidemark.store.txn;
 
-import tidemark.store.rows.Watcher;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -30,6 +28,7 @@ import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.Vacancies;
 import tidemark.store.rows.View;
+import tidemark.store.rows.Watcher;
 import tidemark.store.state.Queries;
 import tidemark.store.state.Sequences;
 
@@ -39,7 +38,7 @@ public final class Execution implements Workspace {
   public record Earlier(Reading reading, long label) {}
 
   /** Watches a run. Any method may throw {@link Interrupted} or an error to stop it. */
-public interface Observer extends Watcher {
+  public interface Observer extends Watcher {
 
     void onRead(Reading reading);
 
@@ -60,7 +59,9 @@ public interface Observer extends Watcher {
 
   private static final int RANGES_PER_READING = 1_024;
   private static final long MAX_RESULT_BYTES = 64 << 20;
-private static final long SMALL_RESULT_BYTES = 64 << 10;
+
+  /** Results up to this size are made in the sequencer, and need no budget. */
+  public static final long SMALL_RESULT_BYTES = 64 << 10;
 
   private final Request request;
   private final Transaction transaction;
@@ -74,7 +75,7 @@ private static final long SMALL_RESULT_BYTES = 64 << 10;
   private @Nullable SqlException error;
   private @Nullable Call replayable;
   private int lastTableId = -1;
-private long resultBytes;
+  private long resultBytes;
 
   /** During a load, where to read each range. */
   private @Nullable Function<KeyRange, RowSource> sources;
@@ -104,15 +105,17 @@ private long resultBytes;
     request.rewind();
     try (rows) {
       request.write.earlierReads().forEach(this::reread);
-      
+
       for (Write.Step step : request.write.steps()) {
         StepResult result = run(step);
         resultBytes += result.rows().bytes().length;
         if (resultBytes > MAX_RESULT_BYTES) {
           throw StoreErrors.tooLarge("the size of the results", MAX_RESULT_BYTES);
         }
-        if (resultBytes > SMALL_RESULT_BYTES) { observer.onResultBytes(resultBytes); }
-results.add(result);
+        if (resultBytes > SMALL_RESULT_BYTES) {
+          observer.onResultBytes(resultBytes);
+        }
+        results.add(result);
       }
     } catch (Interrupted e) {
       return false;
@@ -204,9 +207,7 @@ results.add(result);
     Call first = step.call();
     List<Scanned> scanned = new ArrayList<>();
     try (LayeredRows snapshot = new LayeredRows(layers);
-        LayeredRows written =
-            new LayeredRows(
-                List.of(transaction.changes().rows()), observer)) {
+        LayeredRows written = new LayeredRows(List.of(transaction.changes().rows()), observer)) {
       // The real clock, even in a simulation: it decides only how a row is found to be absent.
       Vacancies vacancies = new Vacancies(snapshot, System::nanoTime);
       sources = range -> vacancies.isVacant(range) ? written : rows;
@@ -293,11 +294,20 @@ results.add(result);
     rows.checkpoint();
   }
 
-@Override public void pulse() { rows.pulse(); }
+  @Override
+  public void pulse() {
+    rows.pulse();
+  }
 
-@Override public void onWorkingBytes(long bytes) { observer.onWorkingBytes(bytes); }
+  @Override
+  public void onWorkingBytes(long bytes) {
+    observer.onWorkingBytes(bytes);
+  }
 
-@Override public void onResultBytes(long bytes) { observer.onResultBytes(resultBytes + bytes); }
+  @Override
+  public void onResultBytes(long bytes) {
+    observer.onResultBytes(resultBytes + bytes);
+  }
 
   @Override
   public void change(Table table, byte @Nullable [] oldRow, byte @Nullable [] newRow) {

@@ -29,9 +29,27 @@ public final class Request {
   public final List<Reply<WriteOutcome>> replies = new ArrayList<>(1);
   private final Map<Integer, Drawn> drawn = new HashMap<>();
 
+  private Stage stage = Stage.ARRIVED;
+
   public Request(Write write, long issuedTs) {
     this.write = write;
     this.issuedTs = issuedTs;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** Only the sequencer may call it. A step that the table lacks is a bug, and ends the tenure. */
+  public void enter(Stage next) {
+    if (!stage.leadsTo(next)) {
+      throw new IllegalStateException("a write cannot go from " + stage + " to " + next);
+    }
+    stage = next;
+  }
+
+  public boolean isWanted() {
+    return replies.stream().anyMatch(Reply::isWanted);
   }
 
   public Id id() {

@@ -157,6 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     advancing = false;
     channel.config().setAutoRead(closing || waiting.isEmpty());
     long held = waitingBytes + reader.heldBytes() + Clients.unsentBytes(channel);
+    held += query == null ? 0 : query.heldBytes();
     Objects.requireNonNull(account).hold(held + (current == null ? 0 : sizeOf(current)));
   }
 

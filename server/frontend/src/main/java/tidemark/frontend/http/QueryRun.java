@@ -5,15 +5,19 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.LaterRows;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
+import tidemark.sql.Limits;
+import tidemark.sql.ResultRows;
 import tidemark.sql.syntax.Statement;
 
 /** One {@code POST /v1/query}: a session that lasts for one text, like one Query message. */
@@ -26,6 +30,12 @@ final class QueryRun implements Script, HttpConnection.Query {
   private @Nullable SqlException failure;
   private int failingIndex;
   private @Nullable Answer answer;
+
+  /** A large result whose pages are being gathered. */
+  private @Nullable Answer partial;
+
+  private ByteWriter gathered = new ByteWriter(0);
+  private int gatheredRows;
   private ZoneId zone = ZoneOffset.UTC;
 
   QueryRun(Session session, byte[] body) {
@@ -69,7 +79,7 @@ final class QueryRun implements Script, HttpConnection.Query {
     try {
       for (; position < executions.length; position++) {
         Execution execution = bound(position, session.scope());
-        Answer next = execution == null ? null : session.execute(execution, this);
+        Answer next = execution == null ? null : wholeAnswer(execution);
         if (execution == null || next == null) {
           return null;
         }
@@ -84,6 +94,47 @@ final class QueryRun implements Script, HttpConnection.Query {
     } catch (SqlException error) {
       return Json.error(session.abort(error), session.parameters().token());
     }
+  }
+
+  /** Null while it waits. */
+  private @Nullable Answer wholeAnswer(Execution execution) {
+    if (partial == null) {
+      Answer first = session.execute(execution, this);
+      if (first == null || first.later() == null) {
+        return first;
+      }
+      partial = first;
+      gather(first.rows());
+    }
+    LaterRows later = Objects.requireNonNull(partial.later());
+    while (!later.isOver()) {
+      ResultRows page = later.next();
+      if (page == null) {
+        return null;
+      }
+      gather(page);
+    }
+    Answer whole =
+        Answer.selected(partial.columns(), new ResultRows(gatheredRows, gathered.toBytes()), null);
+    partial = null;
+    gathered = new ByteWriter(0);
+    gatheredRows = 0;
+    return whole;
+  }
+
+  private void gather(ResultRows page) {
+    if (gathered.size() + page.bytes().length > Limits.RESULT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the result is larger than %d MiB: read it through the SQL port"
+              .formatted(Limits.RESULT_BYTES >> 20));
+    }
+    gathered.raw(page.bytes());
+    gatheredRows += page.count();
+  }
+
+  long heldBytes() {
+    return gathered.array().length + (answer == null ? 0L : answer.rows().bytes().length);
   }
 
   /** The response shows the last statement that returns rows, or else the last that counts them. */

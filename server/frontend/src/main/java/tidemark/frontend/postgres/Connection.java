@@ -233,7 +233,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
     }
   }
 
-  /** Fails the statement in progress, unless that could pass off a commit as a failure. */
+  /** Fails the statement in progress, or has home decide that if its commit has been sent. */
   void cancel(String cause) {
     if (conversation.isBusy()) {
       cancellation = new SqlException("57014", "canceling statement due to " + cause);
@@ -247,9 +247,12 @@ final class Connection extends ByteToMessageDecoder implements Client {
     cancellation = null;
     if (error != null
         && conversation.isBusy()
-        && conversation.statementNumber() == cancelledStatement
-        && !session.mayHaveCommitted()) {
-      conversation.fail(error);
+        && conversation.statementNumber() == cancelledStatement) {
+      if (session.mayHaveCommitted()) {
+        session.cancelAtHome(error);
+      } else {
+        conversation.fail(error);
+      }
     }
   }
 

@@ -236,6 +236,9 @@ final class Conversation implements Script {
         query = next;
       }
       case Message.Close close -> {
+        if (close.ofPortal) {
+          namespace.finishPortal(close.name);
+        }
         namespace.close(close);
         out.signal('3');
       }
@@ -403,7 +406,9 @@ final class Conversation implements Script {
       if (describes) {
         format.describe(out);
       }
-      if (answer.rows().count() < maxRows && format.writeIfSmall(answer.rows(), out)) {
+      if (answer.later() == null
+          && answer.rows().count() < maxRows
+          && format.writeIfSmall(answer.rows(), out)) {
         portal.finish();
         out.commandComplete(answer.tag(), answer.count());
       } else {

@@ -9,13 +9,12 @@ import tidemark.sql.syntax.Statement;
 
 /** {@code COPY ... TO STDOUT}: a CopyData for each row. */
 final class CopyOut implements Transfer {
-  private final Answer answer;
-  private final ByteReader rows;
+  private final UnsentRows rows;
   private final LineWriter lines;
+  private long sentRows;
 
   CopyOut(Answer answer, Statement.CopyOptions options, ZoneId zone, Output out) {
-    this.answer = answer;
-    rows = new ByteReader(answer.rows().bytes());
+    rows = new UnsentRows(answer);
     lines = new LineWriter(options, answer.columns(), zone);
     out.copyResponse('H', answer.columns().size());
     if (options.header()) {
@@ -26,20 +25,24 @@ final class CopyOut implements Transfer {
 
   @Override
   public Progress proceed(Output out) {
-    while (rows.remaining() > 0) {
+    for (ByteReader row = rows.next(); row != null; row = rows.next()) {
       if (out.size() >= Conversation.CHUNK_BYTES) {
         return Progress.MORE;
       }
-      lines.write(rows, out.begin('d').body());
+      sentRows++;
+      lines.write(row, out.begin('d').body());
       out.end();
     }
+    if (!rows.isOver()) {
+      return Progress.WAITING;
+    }
     out.signal('c');
-    out.commandComplete("COPY", answer.rows().count());
+    out.commandComplete("COPY", sentRows);
     return Progress.DONE;
   }
 
   @Override
   public long heldBytes() {
-    return rows.array().length;
+    return rows.heldBytes();
   }
 }

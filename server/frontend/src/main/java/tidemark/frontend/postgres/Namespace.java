@@ -107,6 +107,16 @@ final class Namespace {
     return portal;
   }
 
+  /**
+   * Stops the query of a portal that is about to be closed. A fork must not, as it shares portals.
+   */
+  void finishPortal(String name) {
+    Portal portal = name.isEmpty() ? unnamedPortal : portals.get(name);
+    if (portal != null) {
+      portal.finish();
+    }
+  }
+
   void close(Message.Close message) {
     if (!message.ofPortal) {
       closeStatement(message.name);

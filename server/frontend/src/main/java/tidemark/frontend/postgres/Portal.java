@@ -2,7 +2,6 @@ package tidemark.frontend.postgres;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Scope;
@@ -28,7 +27,7 @@ final class Portal {
   @Nullable Answer answer;
 
   /** The rows that are still to be sent. */
-  @Nullable ByteReader unsent;
+  @Nullable UnsentRows unsent;
 
   /** The look ahead that last met its Execute. */
   @Nullable Object foreseenBy;
@@ -60,11 +59,14 @@ final class Portal {
 
   void hold(Answer result) {
     answer = result;
-    unsent = new ByteReader(result.rows().bytes());
+    unsent = new UnsentRows(result);
   }
 
   void finish() {
     finished = true;
+    if (unsent != null) {
+      unsent.close();
+    }
     answer = null;
     unsent = null;
   }
@@ -75,6 +77,6 @@ final class Portal {
   }
 
   long heldBytes() {
-    return argumentBytes + (unsent == null ? 0L : unsent.array().length);
+    return argumentBytes + (unsent == null ? 0L : unsent.heldBytes());
   }
 }

@@ -24,12 +24,19 @@ final class ResultSender implements Transfer {
 
   @Override
   public Progress proceed(Output out) {
-    ByteReader rows = Objects.requireNonNull(portal.unsent);
-    for (; rows.remaining() > 0 && sentRows < maxRows; sentRows++) {
+    UnsentRows rows = Objects.requireNonNull(portal.unsent);
+    for (; sentRows < maxRows; sentRows++) {
+      ByteReader row = rows.next();
+      if (row == null && rows.isOver()) {
+        break;
+      }
+      if (row == null) {
+        return Progress.WAITING;
+      }
       if (out.size() >= Conversation.CHUNK_BYTES) {
         return Progress.MORE;
       }
-      format.writeRow(rows, out);
+      format.writeRow(row, out);
     }
     if (sentRows == maxRows) {
       out.signal('s');

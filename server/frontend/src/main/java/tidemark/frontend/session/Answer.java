@@ -15,6 +15,7 @@ import tidemark.sql.ResultRows;
  * @param tag the command tag, without its count
  * @param count the rows that it touched or selected, or {@link #NO_COUNT}
  * @param atHome whether it ran in a transaction at home, which may have committed already
+ * @param later the rest of a large result. The count is then only that of the first rows.
  */
 public record Answer(
     String tag,
@@ -22,8 +23,8 @@ public record Answer(
     List<ResultColumn> columns,
     ResultRows rows,
     boolean atHome,
-    @Nullable SqlException warning) {
-
+    @Nullable SqlException warning,
+    @Nullable LaterRows later) {
   public static final long NO_COUNT = -1;
   private static final ResultRows NO_ROWS = new ResultRows(0, new byte[0]);
 
@@ -32,15 +33,20 @@ public record Answer(
   }
 
   static Answer done(String tag, @Nullable SqlException warning) {
-    return new Answer(tag, NO_COUNT, List.of(), NO_ROWS, false, warning);
+    return new Answer(tag, NO_COUNT, List.of(), NO_ROWS, false, warning, null);
   }
 
   static Answer selected(List<ResultColumn> columns, ResultRows rows) {
-    return new Answer("SELECT", rows.count(), columns, rows, false, null);
+    return selected(columns, rows, null);
+  }
+
+  public static Answer selected(
+      List<ResultColumn> columns, ResultRows rows, @Nullable LaterRows later) {
+    return new Answer("SELECT", rows.count(), columns, rows, false, null, later);
   }
 
   static Answer listed(String tag, List<ResultColumn> columns, List<@Nullable Object[]> rows) {
-    return new Answer(tag, NO_COUNT, columns, encode(rows), false, null);
+    return new Answer(tag, NO_COUNT, columns, encode(rows), false, null, null);
   }
 
   /** Decodes the next row from a reader of {@link ResultRows#bytes}. */

@@ -132,8 +132,15 @@ final class HomeTransaction {
     return committed || (batch != null && batch.ending == Ending.COMMIT);
   }
 
+  void cancel() {
+    if (inFlight != null) {
+      inFlight.abandon();
+    }
+  }
+
   /** Frees what home holds. Nobody waits for that: home drops a silent transaction by itself. */
   void abandon() {
+    cancel();
     if (inFlight == null) {
       if (open) {
         rollBack();

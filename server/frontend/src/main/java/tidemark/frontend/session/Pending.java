@@ -10,6 +10,7 @@ class Pending<T> implements Reply<T> {
   private @Nullable T value;
   private @Nullable SqlException error;
   private @Nullable Runnable waiter;
+  private volatile boolean isAbandoned;
 
   @Override
   public void succeed(T result) {
@@ -21,6 +22,16 @@ class Pending<T> implements Reply<T> {
   public void fail(SqlException failure) {
     error = failure;
     wake();
+  }
+
+  @Override
+  public boolean isWanted() {
+    return !isAbandoned;
+  }
+
+  /** Asks for the work to stop. An outcome still comes. */
+  final void abandon() {
+    isAbandoned = true;
   }
 
   final boolean isDone() {

@@ -8,6 +8,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.origin.RowStream;
 import tidemark.origin.Write;
 import tidemark.results.Source;
 import tidemark.sql.Call;
@@ -38,12 +39,19 @@ final class Reader {
   private long pinnedTs;
   private long earlyBytes;
 
+  /** Rises when every read so far is given up. Other threads look at it. */
+  private volatile int era;
+
+  /** The reads whose later rows may still be asked for. */
+  private final List<Attempt> unfinished = new ArrayList<>(0);
+
   /** One request for a read. */
   final class Attempt extends Pending<ReadResult> {
     private final Read read;
     private boolean early;
     private boolean dropped;
     private int chargedBytes;
+    private final int issuedEra = era;
 
     private Attempt(Read read, boolean early) {
       this.read = read;
@@ -53,12 +61,19 @@ final class Reader {
     @Override
     public void succeed(ReadResult result) {
       int bytes = early ? result.rows().bytes().length : 0;
-      dropped = bytes > MAX_EARLY_BYTES;
-      if (!dropped) {
+      dropped = bytes > MAX_EARLY_BYTES || (early && result.rest() != null);
+      if (dropped) {
+        abandon();
+      } else {
         chargedBytes = bytes;
         earlyBytes += bytes;
         super.succeed(result);
       }
+    }
+
+    @Override
+    public boolean isWanted() {
+      return super.isWanted() && issuedEra == era;
     }
 
     private void claim() {
@@ -68,7 +83,8 @@ final class Reader {
     }
 
     private boolean isOutdated(Parameters parameters) {
-      return read.pinnedTs() != pinnedTs
+      return issuedEra != era
+          || read.pinnedTs() != pinnedTs
           || read.maxStalenessNanos() > parameters.settings().maxStalenessNanos()
           || (read.token() < parameters.token() && mayBeBelow(parameters))
           || (read.token() > parameters.token() && hasFailedOnItsSnapshot());
@@ -120,9 +136,33 @@ final class Reader {
       } else {
         ReadResult result = attempt.get();
         accept(execution, attempt.read.call(), result);
-        return Answer.selected(execution.prepared.columns(), result.rows());
+        return Answer.selected(execution.prepared.columns(), result.rows(), laterRows(attempt));
       }
     }
+  }
+
+  private @Nullable LaterRows laterRows(Attempt attempt) {
+    RowStream rest = attempt.get().rest();
+    if (rest == null) {
+      return null;
+    }
+    unfinished.add(attempt);
+    return new LaterRows(
+        rest,
+        wake,
+        () -> {
+          attempt.abandon();
+          unfinished.remove(attempt);
+        });
+  }
+
+  /**
+   * Stops the work on every read that has been issued. Those whose turn still comes are issued
+   * again.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the session's thread writes it.
+  void abandonAll() {
+    era++;
   }
 
   /** Binds a read on a newer catalog, and keeps it from running under an older one. */
@@ -141,6 +181,7 @@ final class Reader {
   private Attempt issue(Execution execution, Scope in, boolean early) {
     if (execution.attempt != null) {
       execution.attempt.claim();
+      execution.attempt.abandon();
     }
     long nowMicros = ((Query) execution.prepared.plan()).isVolatile() ? in.nowMicros() : 0;
     long staleness = in.parameters.settings().maxStalenessNanos();
@@ -231,6 +272,10 @@ final class Reader {
   }
 
   void endTransaction(boolean committed) {
+    if (!unfinished.isEmpty()) {
+      unfinished.forEach(Attempt::abandon);
+      unfinished.clear();
+    }
     forgetEarlierReads();
     pinnedTs = 0;
     if (!committed) {

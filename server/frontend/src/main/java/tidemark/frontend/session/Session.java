@@ -36,6 +36,9 @@ public final class Session {
   private final Reader reader;
   private @Nullable HomeTransaction home;
 
+  /** What to report if home stops the write that is in flight. */
+  private @Nullable SqlException cancellation;
+
   /** A first part that stops before an error, until that is known to hold at the part's label. */
   private @Nullable Batch split;
 
@@ -73,6 +76,15 @@ public final class Session {
   /** Whether it is too late to cancel: a commit has been sent, and its statements are not over. */
   public boolean mayHaveCommitted() {
     return home != null && home.mayHaveCommitted();
+  }
+
+  /**
+   * Asks home to stop a commit that has been sent. The statement then fails with this error if that
+   * was in time, and otherwise ends as it would have.
+   */
+  public void cancelAtHome(SqlException error) {
+    cancellation = error;
+    Objects.requireNonNull(home).cancel();
   }
 
   public long heldBytes() {
@@ -184,7 +196,12 @@ public final class Session {
    * Fails the transaction, and gives the error to report. Every error but 08007 promises that
    * nothing was committed, so one that comes too late for that is turned into 08007.
    */
-  public SqlException abort(SqlException error) {
+  public SqlException abort(SqlException cause) {
+    SqlException error =
+        cancellation != null && cause.is(SqlState.CANCELLED) ? cancellation : cause;
+    if (error.is(SqlState.CANCELLED)) {
+      reader.abandonAll();
+    }
     noteFailure(error);
     boolean tooLate = mayHaveCommitted();
     boolean explicit = scope.explicit;
@@ -215,6 +232,7 @@ public final class Session {
 
   /** Rolls back whatever is open. */
   public void close() {
+    reader.abandonAll();
     endTransaction(false);
   }
 
@@ -305,6 +323,7 @@ public final class Session {
       home = new HomeTransaction(sessions.backend, sessions.newTransactionId());
       scope.writes = true;
     }
+    cancellation = null;
     home.send(batch, earlierReads, scope.nowMicros(), waitedNanos);
   }
 
@@ -326,7 +345,7 @@ public final class Session {
       return Answer.done(tag);
     }
     return new Answer(
-        tag, result.rowCount(), execution.prepared.columns(), result.rows(), true, null);
+        tag, result.rowCount(), execution.prepared.columns(), result.rows(), true, null, null);
   }
 
   private @Nullable Answer commit(Execution execution) {

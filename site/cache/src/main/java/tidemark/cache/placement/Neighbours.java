@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -44,6 +46,7 @@ public final class Neighbours implements Network.Receiver {
 
   private static final String NOT_READY = "08004";
 
+  private static final int CANCEL = 0xFD;
   private static final int ANSWER = 0xFE;
   private static final int ERROR = 0xFF;
   private static final int MAX_PENDING = 100_000;
@@ -61,18 +64,24 @@ public final class Neighbours implements Network.Receiver {
     }
   }
 
+  private record Asked(String peer, long id) {}
+
   private final Scheduler scheduler;
   private final Network network;
   private final Placement placement;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final PendingRequests<Request<?>> pending;
 
+  /** For each request that this node is answering, whether its asker still wants it. */
+  private final Map<Asked, AtomicBoolean> answering = new HashMap<>();
+
   public Neighbours(
       Scheduler scheduler, Network network, Placement placement, RandomGenerator random) {
     this.scheduler = scheduler;
     this.network = network;
     this.placement = placement;
-    this.pending = new PendingRequests<>(scheduler, random, Request::unanswered, () -> {});
+    this.pending =
+        new PendingRequests<>(scheduler, random, Request::unanswered, this::cancelUnwanted);
     network.listen(Service.SITE, this);
   }
 
@@ -109,11 +118,14 @@ public final class Neighbours implements Network.Receiver {
     long id = in.int64();
     Handler handler = handlers.get(kind);
     if (handler != null) {
-      handler.handle(
-          in,
-          Reply.of(
-              body -> send(from, ANSWER, id, body),
-              error -> send(from, ERROR, id, error::writeTo)));
+      answer(from, id, handler, in);
+      return;
+    }
+    if (kind == CANCEL) {
+      AtomicBoolean isWanted = answering.remove(new Asked(from.name(), id));
+      if (isWanted != null) {
+        isWanted.set(false);
+      }
       return;
     }
     if (kind != ANSWER && kind != ERROR) {
@@ -134,6 +146,37 @@ public final class Neighbours implements Network.Receiver {
         pending.fail(request, error);
       }
     }
+  }
+
+  private void answer(Peer from, long id, Handler handler, ByteReader request) {
+    Asked asked = new Asked(from.name(), id);
+    AtomicBoolean isWanted = new AtomicBoolean(true);
+    BiConsumer<Integer, Consumer<ByteWriter>> end =
+        (kind, body) -> {
+          answering.remove(asked);
+          send(from, kind, id, body);
+        };
+    answering.put(asked, isWanted);
+    try {
+      handler.handle(
+          request,
+          Reply.of(
+              body -> end.accept(ANSWER, body),
+              error -> end.accept(ERROR, error::writeTo),
+              isWanted::get));
+    } catch (SqlException malformed) {
+      answering.remove(asked);
+      throw malformed;
+    }
+  }
+
+  private void cancelUnwanted() {
+    pending.failAll(
+        request -> !request.isWanted(),
+        request -> {
+          send(request.peer, CANCEL, request.id(), _ -> {});
+          return SqlException.cancelled();
+        });
   }
 
   @Override

@@ -2,6 +2,7 @@ package tidemark.cache.read;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRead;
@@ -18,6 +19,11 @@ public final class Demand {
     void deliver(HomeRead.Answer answer, Source source);
 
     void fail(SqlException error);
+
+    /** As {@link Reply#isWanted}. */
+    default boolean isWanted() {
+      return true;
+    }
   }
 
   /** For a refill that nobody waits for. */
@@ -84,7 +90,7 @@ public final class Demand {
     return true;
   }
 
-  HomeRead toRequest() {
+  public HomeRead toRequest() {
     return new HomeRead(call, floor, pinnedTs, /* shared= */ true);
   }
 

@@ -19,6 +19,12 @@ final class Forwarder {
   /** Beyond two trips home, which is what a healthy owner can need. */
   private static final long OWNER_MARGIN_NANOS = 400 * Scheduler.MILLIS;
 
+  /**
+   * How long an owner goes on after its asker has timed out, so that the asker can join its run at
+   * home.
+   */
+  private static final long HANDOVER_NANOS = 200 * Scheduler.MILLIS;
+
   private record OwnerAnswer(Source source, HomeRead.Answer answer) {}
 
   private final Scheduler scheduler;
@@ -40,6 +46,7 @@ final class Forwarder {
         Neighbours.Ask.READ,
         (in, reply) -> {
           HomeRead read = HomeRead.readFrom(in);
+          long wantedUntilNanos = scheduler.nowNanos() + in.varLong() + HANDOVER_NANOS;
           Demand.Sink sink =
               new Demand.Sink() {
                 @Override
@@ -49,7 +56,16 @@ final class Forwarder {
 
                 @Override
                 public void fail(SqlException error) {
-                  reply.fail(error);
+                  // After a pause the asker may still be waiting, and it did not cancel.
+                  reply.fail(
+                      isWanted()
+                          ? error
+                          : new SqlException(Neighbours.NO_ANSWER, "the owner gave up"));
+                }
+
+                @Override
+                public boolean isWanted() {
+                  return reply.isWanted() && scheduler.nowNanos() < wantedUntilNanos;
                 }
               };
           long deadlineNanos = scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
@@ -72,17 +88,17 @@ final class Forwarder {
         Neighbours.Ask.READ,
         out -> {
           demand.toRequest().writeTo(out);
-          out.bool(withProof);
+          out.varLong(Math.max(0, timeoutNanos)).bool(withProof);
         },
         timeoutNanos,
         in -> new OwnerAnswer(in.oneOf(SOURCES), HomeRead.Answer.readFrom(in)),
-        Reply.of(reply -> sink.deliver(reply.answer, reply.source), sink::fail));
+        Reply.of(reply -> sink.deliver(reply.answer, reply.source), sink::fail, sink::isWanted));
   }
 
   void toHome(Demand demand, Demand.Sink sink) {
     home.read(
         demand.toRequest(),
         demand.deadlineNanos,
-        Reply.of(answer -> sink.deliver(answer, Source.HOME), sink::fail));
+        Reply.of(answer -> sink.deliver(answer, Source.HOME), sink::fail, sink::isWanted));
   }
 }

@@ -10,6 +10,7 @@ import tidemark.cache.fetch.CacheParts;
 import tidemark.cache.fetch.Holdings;
 import tidemark.cache.fetch.Popularity;
 import tidemark.cache.placement.Neighbours;
+import tidemark.core.Interest;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -85,13 +86,15 @@ final class Refills {
     }
     boolean shareable = demand.pinnedTs == 0 && !query.isVolatile();
     Refill refill = shareable ? running.get(key) : null;
-    if (refill != null && refill.mayServe(demand)) {
+    if (refill != null
+        && refill.mayServe(demand)
+        && refill.interest.tryJoin(demand.sink::isWanted)) {
       refill.add(demand);
       return;
     }
     Peer owner = demand.mayHop ? owner(held, query, demand.call) : null;
     boolean keeps = shareable && (owner == null || popularity.sight(key.hashCode()) >= HOT);
-    refill = new Refill(held, query, key, owner, keeps);
+    refill = new Refill(held, query, key, owner, keeps, new Interest(demand.sink::isWanted));
     refill.add(demand);
     if (shareable) {
       running.put(key, refill);
@@ -124,9 +127,17 @@ final class Refills {
     final ResultKey key;
     final @Nullable Peer owner;
     final boolean keeps;
+    final Interest interest;
     final List<Demand> waiters = new ArrayList<>(1);
 
-    Refill(Holdings held, Query query, ResultKey key, @Nullable Peer owner, boolean keeps) {
+    Refill(
+        Holdings held,
+        Query query,
+        ResultKey key,
+        @Nullable Peer owner,
+        boolean keeps,
+        Interest interest) {
+      this.interest = interest;
       this.held = held;
       this.query = query;
       this.key = key;
@@ -201,6 +212,11 @@ final class Refills {
     }
 
     @Override
+    public boolean isWanted() {
+      return interest.isWanted();
+    }
+
+    @Override
     public void fail(SqlException error) {
       finish();
       Demand sender = waiters.getFirst();
@@ -219,7 +235,7 @@ final class Refills {
     /** An error stands for another read only if that one could have met the same snapshot. */
     private static boolean appliesTo(Demand waiter, Demand sender, SqlException error) {
       return switch (error.state()) {
-        case SqlState.OVERLOADED, SqlState.READ_REFUSED -> true;
+        case SqlState.OVERLOADED, SqlState.READ_REFUSED, SqlState.NEEDS_PAGES -> true;
         case SqlState.INVALID_PARAMETER_VALUE -> waiter.floor.equals(sender.floor);
         default -> waiter.floor.ts() <= sender.floor.ts();
       };

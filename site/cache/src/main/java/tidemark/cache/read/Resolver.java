@@ -68,6 +68,10 @@ public final class Resolver {
   }
 
   public void resolve(Demand demand) {
+    if (!demand.sink.isWanted()) {
+      demand.sink.fail(SqlException.cancelled());
+      return;
+    }
     Holdings held = holdings;
     if (held == null || !demand.floor.proved() || !held.isIn(demand.floor.history())) {
       forwarder.toHome(demand, demand.sink);

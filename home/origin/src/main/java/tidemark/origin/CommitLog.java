@@ -1,0 +1,46 @@
+package tidemark.origin;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.log.Frame;
+import tidemark.sql.catalog.Catalog;
+
+/** A replica's log, and what it knows of who leads. It is all that a site's feed needs. */
+public interface CommitLog {
+  /** Follows the log as this replica applies it. */
+  interface LogListener {
+    /** The next frame. It leaves a gap only when the replica has jumped ahead by a snapshot. */
+    void onFrame(Frame frame);
+  }
+
+  /** Null until the replica has recovered far enough to answer. */
+  @Nullable History history();
+
+  /** Why this replica waits and takes no part, in words for an operator; null if it does not. */
+  default @Nullable String obstacle() {
+    return null;
+  }
+
+  /** The name of the replica that is believed to lead, if any. */
+  @Nullable String leader();
+
+  /** The end of the last frame given to listeners. Every later request sees at least this. */
+  long closedTs();
+
+  /** The catalog at {@link #closedTs}. */
+  Catalog catalog();
+
+  void follow(LogListener listener);
+
+  /**
+   * Commits a batch that starts after this call, which proves that this replica still leads, and
+   * gives its closed timestamp once listeners have had it. Calls share batches.
+   */
+  void prove(Reply<Long> reply);
+
+  /**
+   * The log from a timestamp below {@link #closedTs}: at least one batch, and about {@code
+   * maxBytes} at most. Fails with 72000 if that part is no longer kept.
+   */
+  void readLog(long afterTs, int maxBytes, Reply<Frame> reply);
+}
