@@ -15,7 +15,7 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.net.Network;
 import tidemark.net.Peer;
-import tidemark.origin.Database;
+import tidemark.origin.CommitLog;
 import tidemark.sql.catalog.Table;
 
 /**
@@ -43,7 +43,7 @@ final class LogShaper {
 
   private final Scheduler scheduler;
   private final Network network;
-  private final Database database;
+  private final CommitLog database;
   private final Metrics metrics;
   private final FeedLimits limits;
   private final TableWeights weights = new TableWeights();
@@ -53,7 +53,11 @@ final class LogShaper {
   private final TreeMap<Long, Long> closedNanos = new TreeMap<>();
 
   LogShaper(
-      Scheduler scheduler, Network network, Database database, Metrics metrics, FeedLimits limits) {
+      Scheduler scheduler,
+      Network network,
+      CommitLog database,
+      Metrics metrics,
+      FeedLimits limits) {
     this.limits = limits;
     this.scheduler = scheduler;
     this.network = network;

@@ -100,6 +100,7 @@ public final class HomeClient {
   private final Ration ration = new Ration();
   private final Readers readers;
   private final Downloads downloads;
+  private final Interests interests;
   private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
   private long writesSentNanos;
 
@@ -118,6 +119,7 @@ public final class HomeClient {
     this.route = route;
     this.siteSize = siteSize;
     this.readers = new Readers(scheduler, route, network.self().site());
+    this.interests = new Interests(scheduler, network);
     this.downloads = new Downloads(scheduler, network);
     this.pending =
         new PendingRequests<>(
@@ -168,6 +170,7 @@ public final class HomeClient {
       reply.fail(explained(refusal()));
       return;
     }
+    ration.want(nowNanos);
     boolean proved = read.floor().proved();
     if ((isLinkDown() || (!proved && !route.hasFreshProof()))
         && route.roundTripNanos() > 0
@@ -358,7 +361,7 @@ public final class HomeClient {
     }
     Request<?> request = pending.get(id);
     if (status == HomeProtocol.RUNNING) {
-      tellInterest(from, id, request != null && !request.isCancelled);
+      interests.tell(from, id, request != null && !request.isCancelled);
     }
     if (request == null) {
       return;
@@ -386,11 +389,6 @@ public final class HomeClient {
     }
   }
 
-  private void tellInterest(Peer replica, long id, boolean isWanted) {
-    ByteWriter out = new ByteWriter(16).int64(id).int8(HomeProtocol.INTEREST).bool(isWanted);
-    network.send(replica, Service.HOME, Lane.REQUEST, out.toBytes());
-  }
-
   /**
    * A write that has been sent goes on waiting: only its outcome tells whether it stopped in time.
    */
@@ -406,7 +404,7 @@ public final class HomeClient {
     for (Request<?> request : unwanted) {
       request.isCancelled = true;
       if (request.target != null) {
-        tellInterest(request.target, request.id(), false);
+        interests.tell(request.target, request.id(), false);
       }
       if (request.kind != HomeProtocol.WRITE || request.attempts == 0) {
         pending.fail(request, SqlException.cancelled());
@@ -469,6 +467,13 @@ public final class HomeClient {
   }
 
   private void resend(Request<?> request, Peer last, Peer leader) {
+    if (request.isRead()
+        && ration.isLimited(scheduler.nowNanos())
+        && readers.isAnswering(last, resendDelay(request))) {
+      // Home has said that it is busy. A repeat would only add to that.
+      request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+      return;
+    }
     if (!request.isRead() || last.equals(leader) || request.attempts > 1) {
       maybeSend(request, nextTarget(request, leader));
     } else if (readers.isAnswering(last, resendDelay(request))) {

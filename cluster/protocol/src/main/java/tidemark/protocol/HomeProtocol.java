@@ -16,7 +16,10 @@ public final class HomeProtocol {
   public static final int LAYOUT = 4;
   public static final int TIME = 5;
 
-  /** The answer to {@link #RUNNING}. The body says whether the request is still wanted. */
+  /**
+   * The answer to {@link #RUNNING}. It has no id of its own, but lists requests' ids, each with
+   * whether it is still wanted.
+   */
   public static final int INTEREST = 6;
 
   /** A read whose answer is a first page, and the {@link CursorId} of the rest if there is more. */

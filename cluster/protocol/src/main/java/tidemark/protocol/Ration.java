@@ -21,15 +21,20 @@ public final class Ration {
   private long grantedPerSecond = UNLIMITED;
   private long grantedUntilNanos;
 
-  /** Counts a read as wanted, and says whether it may be sent. */
-  boolean tryTake(long nowNanos) {
+  /** Counts a read as wanted, whatever then keeps it from being sent. */
+  void want(long nowNanos) {
     double seconds = (double) (nowNanos - wantedNanos) / Scheduler.SECONDS;
     wantedPerSecond =
         wantedPerSecond * Math.exp(-seconds / AVERAGING_SECONDS) + 1 / AVERAGING_SECONDS;
     wantedNanos = nowNanos;
-    return grantedPerSecond == UNLIMITED
-        || nowNanos >= grantedUntilNanos
-        || allowance.tryTake((double) grantedPerSecond, nowNanos);
+  }
+
+  boolean tryTake(long nowNanos) {
+    return !isLimited(nowNanos) || allowance.tryTake((double) grantedPerSecond, nowNanos);
+  }
+
+  boolean isLimited(long nowNanos) {
+    return grantedPerSecond != UNLIMITED && nowNanos < grantedUntilNanos;
   }
 
   long wantedPerSecond() {

@@ -111,7 +111,7 @@ final class Cursors {
       isAsking = false;
       hasAll = page.isLast();
       send(unconfirmed.getLast());
-      ask();
+      scheduler.execute(this::ask);
     }
 
     private boolean hasIdled(long nanos) {

@@ -3,7 +3,7 @@ package tidemark.home;
 /**
  * How much home does for its caches.
  *
- * @param readsPerSitePerSecond forwarded reads; the excess is refused
+ * @param readsPerSitePerSecond the most forwarded reads; home allows fewer while it is too busy
  * @param fetchBytesPerSitePerSecond rows copied for a site to hold, before compression
  * @param cacheBytes memory for the results that home shares between sites
  * @param wholeResultBytes a larger result is sent in pages, and is neither shared nor kept
@@ -13,14 +13,16 @@ public record HomeLimits(
     long fetchBytesPerSitePerSecond,
     long cacheBytes,
     int wholeResultBytes) {
-  public static final HomeLimits DEFAULT = new HomeLimits(30_000, 128L << 20, 64L << 20);
+  private static final double MAX_FETCH_RANGES_PER_SECOND = 7_500;
+
+  public static final HomeLimits DEFAULT = new HomeLimits(200_000, 128L << 20, 64L << 20);
 
   public HomeLimits(int readsPerSitePerSecond, long fetchBytesPerSitePerSecond, long cacheBytes) {
     this(readsPerSitePerSecond, fetchBytesPerSitePerSecond, cacheBytes, 1 << 20);
   }
 
-  /** A site may fetch ranges besides, at a quarter of the rate of its reads. */
+  /** A site may fetch ranges besides, at a quarter of the rate of its reads, up to a point. */
   double fetchRangesPerSitePerSecond() {
-    return readsPerSitePerSecond / 4.0;
+    return Math.min(readsPerSitePerSecond / 4.0, MAX_FETCH_RANGES_PER_SECOND);
   }
 }

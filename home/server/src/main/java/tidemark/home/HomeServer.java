@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.Allowance;
@@ -65,7 +66,7 @@ public final class HomeServer {
     final LongAdder shed;
     final LongAdder rationed;
 
-    SiteBudget(Metrics metrics, String site, int readsPerSecond) {
+    SiteBudget(Metrics metrics, String site, IntSupplier readsPerSecond) {
       reads = new ReadBudget(readsPerSecond);
       admitted =
           metrics.counter("tidemark_home_requests_total", "Forwarded reads taken on", "site", site);
@@ -93,6 +94,7 @@ public final class HomeServer {
   private final SharedFills fills;
   private final SharedLayouts layouts;
   private final Cursors cursors;
+  private final SiteRate siteRate;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
   private final LeavingReplies leaving;
@@ -115,6 +117,11 @@ public final class HomeServer {
     this.fills = new SharedFills(database, limits.cacheBytes());
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.leaving = new LeavingReplies(scheduler, network);
+    this.siteRate = new SiteRate(scheduler, limits.readsPerSitePerSecond(), this::wishes);
+    metrics.gauge(
+        "tidemark_home_site_read_limit",
+        "Reads a second that each site may now forward",
+        siteRate::perSecond);
     this.cursors = new Cursors(scheduler, this.network, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
@@ -134,11 +141,11 @@ public final class HomeServer {
       cursors.onMessage(from, exchange.id.id(), kind, in);
       return;
     }
-    Exchange known = running.get(exchange.id);
-    if (known != null) {
-      known.onInterest(kind != HomeProtocol.INTEREST || in.bool());
+    if (kind == HomeProtocol.INTEREST) {
+      onInterests(from, in);
+      return;
     }
-    if (known != null || kind == HomeProtocol.INTEREST || leaving.has(from, exchange.id.id())) {
+    if (running.containsKey(exchange.id) || leaving.has(from, exchange.id.id())) {
       return;
     }
     History history = database.history();
@@ -168,6 +175,16 @@ public final class HomeServer {
         layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));
       }
       default -> throw ByteReader.malformed();
+    }
+  }
+
+  private void onInterests(Peer from, ByteReader in) {
+    while (in.remaining() > 0) {
+      Exchange exchange = running.get(new RequestId(from.name(), in.int64()));
+      boolean isWanted = in.bool();
+      if (exchange != null) {
+        exchange.onInterest(isWanted);
+      }
     }
   }
 
@@ -300,6 +317,7 @@ public final class HomeServer {
   }
 
   private boolean admit(Exchange exchange, SiteBudget budget, long wantedPerSecond) {
+    siteRate.onRead();
     if (!budget.reads.admit(exchange.peer.name(), wantedPerSecond, scheduler.nowNanos())) {
       budget.shed.increment();
       exchange.send(exchange.header(HomeProtocol.SHED).varLong(budget.reads.grant()));
@@ -307,15 +325,21 @@ public final class HomeServer {
     }
 
     budget.admitted.increment();
+
     if (budget.reads.grant() != Ration.UNLIMITED) {
       budget.rationed.increment();
     }
     return true;
   }
 
+  private long[] wishes() {
+    long nowNanos = scheduler.nowNanos();
+    return budgets.values().stream().mapToLong(site -> site.reads.wishes(nowNanos).sum()).toArray();
+  }
+
   private SiteBudget budget(Peer peer) {
     return budgets.computeIfAbsent(
-        peer.site(), site -> new SiteBudget(metrics, site, limits.readsPerSitePerSecond()));
+        peer.site(), site -> new SiteBudget(metrics, site, siteRate::perSecond));
   }
 
   /**

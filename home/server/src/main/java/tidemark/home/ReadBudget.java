@@ -2,14 +2,13 @@ package tidemark.home;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.LongStream;
 import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
 import tidemark.protocol.Ration;
 
-/**
- * The reads that one site may forward, and their division among its nodes once they want more. A
- * node that wants less than an equal part gets what it wants, and the others share the rest.
- */
+/** The reads that one site may forward, and their division among its nodes once they want more. */
 final class ReadBudget {
   /** Grants add up to a little less than the budget, so that home need not refuse their jitter. */
   private static final double GRANTED_PART = 0.95;
@@ -22,26 +21,29 @@ final class ReadBudget {
 
   private record Wish(long perSecond, long heardNanos) {}
 
-  private final int perSecond;
+  private final IntSupplier rate;
   private final Allowance allowance = new Allowance();
   private final Map<String, Wish> wishes = new HashMap<>();
   private long grant = Ration.UNLIMITED;
   private long dividedNanos;
+  private int dividedPerSecond;
 
-  ReadBudget(int perSecond) {
-    this.perSecond = perSecond;
+  ReadBudget(IntSupplier rate) {
+    this.rate = rate;
+    this.dividedPerSecond = rate.getAsInt();
   }
 
   /** Whether the site may have one more read, which this node has sent. */
   boolean admit(String node, long wantedPerSecond, long nowNanos) {
+    int perSecond = rate.getAsInt();
     wishes.put(node, new Wish(wantedPerSecond, nowNanos));
     boolean admitted = allowance.tryTake(perSecond, nowNanos);
-    boolean rationed = grant != Ration.UNLIMITED;
+    boolean rationed = grant != Ration.UNLIMITED || perSecond != dividedPerSecond;
     boolean due = nowNanos - dividedNanos >= DIVISION_PERIOD_NANOS;
     if (rationed ? due : allowance.left() < UNTROUBLED_PART * perSecond && (due || !admitted)) {
       dividedNanos = nowNanos;
-      wishes.values().removeIf(wish -> nowNanos - wish.heardNanos > WISH_NANOS);
-      grant = divide();
+      dividedPerSecond = perSecond;
+      grant = FairShare.level(wishes(nowNanos).toArray(), (long) (GRANTED_PART * perSecond));
     }
     return admitted;
   }
@@ -51,16 +53,9 @@ final class ReadBudget {
     return grant;
   }
 
-  private long divide() {
-    long[] wanted = wishes.values().stream().mapToLong(Wish::perSecond).sorted().toArray();
-    long left = (long) (GRANTED_PART * perSecond);
-    for (int i = 0; i < wanted.length; i++) {
-      long equalPart = left / (wanted.length - i);
-      if (wanted[i] > equalPart) {
-        return Math.max(1, equalPart);
-      }
-      left -= wanted[i];
-    }
-    return Ration.UNLIMITED;
+  /** The reads a second that each of the site's nodes would like to send. */
+  LongStream wishes(long nowNanos) {
+    wishes.values().removeIf(wish -> nowNanos - wish.heardNanos > WISH_NANOS);
+    return wishes.values().stream().mapToLong(Wish::perSecond);
   }
 }

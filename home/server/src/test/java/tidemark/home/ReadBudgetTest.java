@@ -8,7 +8,7 @@ import tidemark.core.Scheduler;
 import tidemark.protocol.Ration;
 
 class ReadBudgetTest {
-  private final ReadBudget budget = new ReadBudget(1_000);
+  private final ReadBudget budget = new ReadBudget(() -> 1_000);
   private long nowNanos = 1;
 
   @Test

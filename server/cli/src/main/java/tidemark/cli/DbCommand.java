@@ -39,7 +39,7 @@ final class DbCommand extends NodeCommand {
       names = "--site-reads",
       paramLabel = "N",
       description =
-          "The reads that each site may forward in a second; more are refused. Default: ${DEFAULT-VALUE}.")
+          "The most reads that each site may forward in a second. A busy replica allows fewer by itself. Default: ${DEFAULT-VALUE}.")
   private int readsPerSite = HomeLimits.DEFAULT.readsPerSitePerSecond();
 
   @Option(

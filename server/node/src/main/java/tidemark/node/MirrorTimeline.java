@@ -7,13 +7,14 @@ import java.util.function.Consumer;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.log.Frame;
+import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
-final class MirrorTimeline implements Timeline, Database.LogListener {
+final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private final Scheduler scheduler;
   private final Database database;
   private final Consumer<String> hurryFeed;

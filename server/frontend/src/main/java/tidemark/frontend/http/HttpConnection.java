@@ -52,6 +52,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     @Nullable Response proceed();
 
     void abandon();
+
+    /** The rows that it has gathered for its response. */
+    default long heldBytes() {
+      return 0;
+    }
   }
 
   private final HttpPort port;

@@ -133,7 +133,8 @@ final class QueryRun implements Script, HttpConnection.Query {
     gatheredRows += page.count();
   }
 
-  long heldBytes() {
+  @Override
+  public long heldBytes() {
     return gathered.array().length + (answer == null ? 0L : answer.rows().bytes().length);
   }
 

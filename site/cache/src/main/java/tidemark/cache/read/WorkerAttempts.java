@@ -1,6 +1,7 @@
 package tidemark.cache.read;
 
 import java.util.function.LongPredicate;
+import tidemark.core.Interest;
 import tidemark.core.Scheduler;
 import tidemark.results.Frontier;
 import tidemark.rows.StoredRows;
@@ -20,7 +21,7 @@ final class WorkerAttempts {
     this.shapes = shapes;
   }
 
-  Attempt inMemory(Lookup lookup, Demand demand, boolean wantsGaps) {
+  Attempt inMemory(Lookup lookup, Demand demand, boolean wantsGaps, Interest interest) {
     if (isLate(demand)) {
       return new Attempt.TooLong();
     }
@@ -30,7 +31,7 @@ final class WorkerAttempts {
             ? new Lookup(lookup.held(), newest, lookup.query(), lookup.key(), lookup.kept())
             : lookup;
     LongPredicate brief = Patience.ofLoop(scheduler);
-    LongPredicate patient = Patience.ofWorker(scheduler);
+    LongPredicate patient = patience(interest);
     boolean[] overran = {false};
     LongPredicate noting =
         work -> {
@@ -43,7 +44,7 @@ final class WorkerAttempts {
   }
 
   /** Reads from the disk what memory lacks. A kept result is patched if it can be. */
-  Attempt withDisk(Lookup lookup, Demand demand, boolean wantsGaps) {
+  Attempt withDisk(Lookup lookup, Demand demand, boolean wantsGaps, Interest interest) {
     if (isLate(demand)) {
       return new Attempt.TooLong();
     }
@@ -60,9 +61,12 @@ final class WorkerAttempts {
               }
               return current.settles(demand)
                   ? new Attempt.Answered(current.keptFill(demand))
-                  : runs.run(
-                      current, demand, () -> wantsGaps, Patience.ofWorker(scheduler), stored);
+                  : runs.run(current, demand, () -> wantsGaps, patience(interest), stored);
             });
+  }
+
+  private LongPredicate patience(Interest interest) {
+    return Patience.ofWorker(scheduler).and(_ -> interest.isWanted());
   }
 
   private boolean isLate(Demand demand) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import tidemark.core.Interest;
 import tidemark.core.Scheduler;
 import tidemark.core.Sweeper;
 import tidemark.results.ResultKey;
@@ -31,19 +32,21 @@ final class WorkerRuns {
 
   /** What a worker does. */
   interface Work {
-    Attempt attempt(Lookup lookup, Demand demand, boolean wantsGaps);
+    Attempt attempt(Lookup lookup, Demand demand, boolean wantsGaps, Interest interest);
   }
 
   private static final class Run {
     final ResultKey key;
     final long queuedNanos;
+    final Interest interest;
 
     /** The first of them is the one that is run. */
     final List<Demand> waiters = new ArrayList<>(1);
 
     volatile boolean started;
 
-    Run(ResultKey key, long queuedNanos) {
+    Run(ResultKey key, long queuedNanos, Interest interest) {
+      this.interest = interest;
       this.key = key;
       this.queuedNanos = queuedNanos;
     }
@@ -88,11 +91,11 @@ final class WorkerRuns {
     waiterCount++;
     boolean shareable = demand.pinnedTs == 0 && !lookup.query().isVolatile();
     Run sharing = shareable ? shared.get(lookup.key()) : null;
-    if (sharing != null) {
+    if (sharing != null && sharing.interest.tryJoin(demand.sink::isWanted)) {
       sharing.waiters.add(demand);
       return;
     }
-    Run run = new Run(lookup.key(), scheduler.nowNanos());
+    Run run = new Run(lookup.key(), scheduler.nowNanos(), new Interest(demand.sink::isWanted));
     run.waiters.add(demand);
     if (shareable) {
       shared.put(run.key, run);
@@ -103,7 +106,10 @@ final class WorkerRuns {
     workers.execute(
         () -> {
           run.started = true;
-          Attempt attempt = work.attempt(lookup, demand, wantsGaps);
+          Attempt attempt =
+              run.interest.isWanted()
+                  ? work.attempt(lookup, demand, wantsGaps, run.interest)
+                  : new Attempt.TooLong();
           scheduler.execute(() -> finish(run, attempt));
         });
   }
