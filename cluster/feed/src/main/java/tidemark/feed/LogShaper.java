@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
@@ -46,6 +47,8 @@ final class LogShaper {
   private final CommitLog database;
   private final Metrics metrics;
   private final FeedLimits limits;
+  private final LongAdder patches;
+  private final LongAdder reductions;
   private final TableWeights weights = new TableWeights();
   private final Map<String, Site> sites = new HashMap<>();
 
@@ -63,6 +66,13 @@ final class LogShaper {
     this.network = network;
     this.database = database;
     this.metrics = metrics;
+    patches =
+        metrics.counter(
+            "tidemark_log_patches_total", "Updates logged without their unchanged long values.");
+    reductions =
+        metrics.counter(
+            "tidemark_log_reductions_total",
+            "Times that a site's log was made lighter to fit its link.");
   }
 
   /** Takes note of a new frame, and gives it {@link #trimmed}. */
@@ -92,10 +102,12 @@ final class LogShaper {
     records.replaceAll(
         record ->
             record instanceof RowChange change ? change.trimmed(limits.omittedBytes()) : record);
-    return records.stream()
-            .anyMatch(record -> record instanceof RowChange row && row.patch() != null)
-        ? frame.with(records)
-        : frame;
+    long count =
+        records.stream()
+            .filter(record -> record instanceof RowChange row && row.patch() != null)
+            .count();
+    patches.add(count);
+    return count > 0 ? frame.with(records) : frame;
   }
 
   /** A frame as a site is to get it now. */
@@ -131,9 +143,13 @@ final class LogShaper {
     if (!after.equals(before)) {
       report(relay.site(), after);
     }
-    return after.entrySet().stream()
-        .anyMatch(
-            now -> now.getValue().compareTo(before.getOrDefault(now.getKey(), Detail.ROWS)) > 0);
+    boolean lighter =
+        after.entrySet().stream()
+            .anyMatch(
+                now ->
+                    now.getValue().compareTo(before.getOrDefault(now.getKey(), Detail.ROWS)) > 0);
+    reductions.add(lighter ? 1 : 0);
+    return lighter;
   }
 
   private long lagNanos(long positionTs, long nowNanos) {

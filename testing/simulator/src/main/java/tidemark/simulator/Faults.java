@@ -41,6 +41,7 @@ final class Faults {
     CUT_REPLICA,
     SPLIT_REPLICAS,
     BAD_WEATHER,
+    THIN_LINK,
     SLOW_PARTITIONS,
     LAG_PARTITIONS,
     STALL_LOG,
@@ -158,6 +159,10 @@ final class Faults {
                       && !outside.equals(replica)
                       && cluster.replicas().contains(outside));
       case BAD_WEATHER -> badWeather();
+      case THIN_LINK -> {
+        world.links().setCapacity(site, random.nextLong(1_000, 8_000));
+        yield () -> world.links().setCapacity(site, Long.MAX_VALUE);
+      }
       case SLOW_PARTITIONS -> feedFault(site, new FeedFault(somePartitions(), 0, false));
       case LAG_PARTITIONS -> feedFault(site, new FeedFault(0, somePartitions(), false));
       case STALL_LOG -> feedFault(site, new FeedFault(0, 0, true));

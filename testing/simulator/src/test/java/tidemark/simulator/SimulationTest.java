@@ -51,6 +51,8 @@ class SimulationTest {
             "writes failed with 08007",
             "tidemark_invalidations_total",
             "tidemark_log_gaps_total",
+            "tidemark_log_patches_total",
+            "tidemark_log_reductions_total",
             "tidemark_log_repairs_total",
             "tidemark_rejoins_total")) {
       assertTrue(totals.getOrDefault(what, 0L) >= 10, what + " in " + totals);
