@@ -1,0 +1,172 @@
+package tidemark.passthrough.tunnel;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.net.Peer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+import java.io.ByteArrayOutputStream;
+import java.util.Random;
+import tidemark.testkit.World;
+import tidemark.testkit.Weather;
+import tidemark.testkit.SimNode;
+class TunnelTest {
+  /** One end of a stream, which consumes at once unless it is stuck. */
+  private static final class End implements Stream.Listener {
+    final ByteArrayOutputStream received = new ByteArrayOutputStream();
+    @Nullable Stream stream;
+    boolean isStuck;
+    boolean hasEnded;
+    int interrupts;
+
+    Stream stream() {
+      return Objects.requireNonNull(stream);
+    }
+
+    @Override
+    public void onBytes(byte[] bytes) {
+      received.writeBytes(bytes);
+      if (!isStuck) {
+        stream().consumed(received.size());
+      }
+    }
+
+    @Override
+    public void onConsumed(long totalBytes) {}
+
+    @Override
+    public void onInterrupt() {
+      interrupts++;
+    }
+
+    @Override
+    public void onEnd() {
+      hasEnded = true;
+    }
+  }
+
+  private static final class Rig {
+    final World world;
+    final List<End> accepted = new ArrayList<>();
+    final SiteEnd site;
+    SimNode home;
+
+    Rig(long seed, Weather weather) {
+      world = new World(seed);
+      world.links().setRoundTrip("eu", 80 * MILLIS);
+      world.links().setWeather(Weather.CALM, weather);
+      home = startHome();
+      Peer replica = home.self();
+      SimNode node = world.start("eu-1", "eu");
+      site = new SiteEnd(node, node, List.of(replica), () -> replica, world.newRandom(), () -> {});
+      site.setWanted(true);
+    }
+
+    SimNode startHome() {
+      SimNode node = world.start("db-1", "home");
+      var _ =
+          new HomeEnd(
+              node,
+              node,
+              world.newRandom(),
+              (_, stream) -> {
+                End end = new End();
+                end.stream = stream;
+                accepted.add(end);
+                return end;
+              });
+      return node;
+    }
+
+    End open(byte[] first) {
+      await(site::isReachable);
+      End end = new End();
+      end.stream = site.open(end);
+      end.stream().write(first);
+      return end;
+    }
+
+    void await(BooleanSupplier condition) {
+      assertThat(world.runUntil(condition, 120 * SECONDS)).isTrue();
+    }
+  }
+
+  private static final Weather STORM = new Weather(0.05, 0.05, 0.2, 300 * MILLIS);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void bytesArriveOnceAndInOrderBothWays(long seed) {
+    Rig rig = new Rig(seed, STORM);
+    byte[] bytes = new byte[2 * Stream.WINDOW_BYTES];
+    new Random(seed).nextBytes(bytes);
+    End far = rig.open(bytes);
+    rig.await(() -> !rig.accepted.isEmpty());
+    End home = rig.accepted.getFirst();
+    home.stream().write(bytes);
+    rig.await(() -> home.received.size() + far.received.size() >= 2 * bytes.length);
+    assertThat(home.received.toByteArray()).isEqualTo(bytes);
+    assertThat(far.received.toByteArray()).isEqualTo(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void noStreamStartsTwiceWhateverIsRepeatedOrRestarted(long seed) {
+    Rig rig = new Rig(seed, STORM);
+    Random random = new Random(seed);
+    for (int i = 0; i < 500; i++) {
+      End far = rig.open(Integer.toString(i).getBytes(StandardCharsets.UTF_8));
+      rig.world.after(random.nextLong(2 * SECONDS), far.stream()::close);
+      rig.world.runFor(random.nextLong(100 * MILLIS));
+      if (i % 50 == 49) {
+        rig.home.kill();
+        rig.accepted.forEach(end -> end.hasEnded = true);
+        rig.home = rig.startHome();
+      }
+    }
+    rig.world.runFor(10 * SECONDS);
+    assertThat(rig.accepted)
+        .hasSizeGreaterThan(250)
+        .allMatch(end -> end.hasEnded)
+        .extracting(end -> end.received.toString(StandardCharsets.UTF_8))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStuckReaderStopsTheWriterButNotAnInterrupt() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End far = rig.open(new byte[1]);
+    rig.await(() -> !rig.accepted.isEmpty());
+    End home = rig.accepted.getFirst();
+    home.isStuck = true;
+    far.stream().write(new byte[3 * Stream.WINDOW_BYTES]);
+    far.stream().interrupt();
+    rig.world.runFor(20 * SECONDS);
+    assertThat(home.received.size()).isLessThan(Stream.WINDOW_BYTES * 11 / 10);
+    assertThat(home.interrupts).isEqualTo(1);
+
+    home.isStuck = false;
+    home.stream().consumed(home.received.size());
+    rig.await(() -> home.received.size() > 3 * Stream.WINDOW_BYTES);
+  }
+
+  @Test
+  void aCutEndsBothEndsInTime() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End far = rig.open(new byte[1]);
+    rig.await(() -> !rig.accepted.isEmpty());
+    rig.world.links().cutSite("eu");
+    rig.world.runFor(4_500 * MILLIS);
+    assertThat(far.hasEnded).isTrue();
+    assertThat(rig.site.isReachable()).isFalse();
+    rig.world.runFor(2 * SECONDS);
+    assertThat(rig.accepted.getFirst().hasEnded).isTrue();
+  }
+}

@@ -1,0 +1,89 @@
+package tidemark.e2e.postgres;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
+import java.sql.Connection;
+import java.sql.Statement;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+/**
+ * A real PostgreSQL behind a dev cluster with one far node. The role {@code app} owns the database
+ * {@code shop}, and is no superuser.
+ */
+record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
+  static final String FAR = "eu-1";
+
+  static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema) throws Exception {
+    Postgres server = Postgres.startLogical(Postgres.versions().getLast());
+    try (Connection admin = connect(server.port(), "postgres", "tidemark", "");
+        Statement sql = admin.createStatement()) {
+      sql.execute("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'");
+      sql.execute("CREATE DATABASE shop OWNER app");
+      try (Session owner = new Session(connect(server.port(), "shop", "app", "secret"))) {
+        owner.jdbc().createStatement().execute(schema);
+      }
+      return new Fronted(
+          server,
+          DevCluster.start(
+              dir,
+              "--postgres=postgresql://app:secret@127.0.0.1:" + server.port() + "/shop",
+              "--sites=eu=" + roundTripMillis,
+              "--nodes=1",
+              "--memory=64m",
+              "--db-flag=--pool-size=" + poolSize));
+    } catch (Exception | AssertionError e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  static Connection connect(int port, String database, String user, String password)
+      throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?socketTimeout=60", user, password);
+  }
+
+  int port(String node) {
+    return cluster.node(node).sqlPort();
+  }
+
+  Session far() throws SQLException {
+    return new Session(connect(port(FAR), "shop", "app", "secret"));
+  }
+
+  /** As the superuser, straight at PostgreSQL. */
+  Session admin() throws SQLException {
+    return new Session(connect(server.port(), "shop", "tidemark", ""));
+  }
+
+  /** Runs statements as the superuser, and gives the rows of the last. */
+  String direct(String sql) throws SQLException {
+    try (Session admin = admin();
+        Statement statement = admin.jdbc().createStatement()) {
+      if (sql.startsWith("SELECT")) {
+        return admin.read(sql);
+      }
+      statement.execute(sql);
+      return "";
+    }
+  }
+
+  /** Waits until the far node answers a query without PostgreSQL. */
+  void awaitLocal(String sql) throws Exception {
+    try (Session session = far()) {
+      Eventually.expect(
+          "the site to answer " + sql,
+          () -> session.read(sql) != null && !session.source().equals("postgres"));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+    server.close();
+  }
+}

@@ -1,0 +1,158 @@
+package tidemark.e2e.postgres;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tidemark.core.ByteWriter;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Message;
+import java.io.DataInputStream;
+import java.io.BufferedInputStream;
+import java.net.Socket;
+/** A client that sends any messages, and gives each answer as a line that can be compared. */
+final class RawClient implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream in;
+
+  /** What the ParameterStatus messages have said. */
+  final Map<String, String> parameters = new TreeMap<>();
+
+  /** The status in the last ReadyForQuery. */
+  char status;
+
+  RawClient(int port, String user, String... options) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(60_000);
+    socket.setTcpNoDelay(true);
+    in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    byte[] startup =
+        Message.of(
+                '?',
+                out -> {
+                  out.bigEndian(3 << 16, 4);
+                  List.of("user", user, "database", "shop").forEach(it -> Message.put(out, it));
+                  List.of(options).forEach(it -> Message.put(out, it));
+                  out.int8(0);
+                })
+            .bytes();
+    socket.getOutputStream().write(startup, 1, startup.length - 1);
+    for (Message reply = read(); reply.type() != 'Z'; reply = read()) {
+      if (reply.type() == 'E') {
+        throw new IOException(reply.field('C') + " " + reply.field('M'));
+      }
+      if (reply.type() == 'R' && reply.body().getInt() != 0) {
+        send(Message.of('p', out -> Message.put(out, "secret")));
+      }
+    }
+  }
+
+  static Message query(String sql) {
+    return Message.query(Message.fromText(sql));
+  }
+
+  static Message parse(String name, String sql) {
+    return Message.parse(name, Message.fromText(sql), List.of());
+  }
+
+  static Message bind(String portal, String statement, String... values) {
+    return Message.of(
+        'B',
+        out -> {
+          Message.put(Message.put(out, portal), statement).bigEndian(0, 2);
+          out.bigEndian(values.length, 2);
+          for (String value : values) {
+            byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+            out.bigEndian(bytes.length, 4).raw(bytes);
+          }
+          out.bigEndian(0, 2);
+        });
+  }
+
+  static Message execute(String portal, int maxRows) {
+    return Message.of('E', out -> Message.put(out, portal).bigEndian(maxRows, 4));
+  }
+
+  static Message copyData(String text) {
+    return Message.of('d', out -> out.raw(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static Message copyDone() {
+    return Message.of('c', _ -> {});
+  }
+
+  void send(Message... messages) throws IOException {
+    ByteWriter all = new ByteWriter();
+    for (Message message : messages) {
+      all.raw(message.bytes());
+    }
+    socket.getOutputStream().write(all.toBytes());
+  }
+
+  /** Sends messages, and gives the answers up to the ReadyForQuery of the last Sync or Query. */
+  List<String> exchange(Message... messages) throws IOException {
+    send(messages);
+    List<String> lines = new ArrayList<>();
+    for (Message message : messages) {
+      if (Awaited.endsGroup(message.type())) {
+        lines.addAll(until("Z"));
+      }
+    }
+    return lines;
+  }
+
+  List<String> run(String sql) throws IOException {
+    return exchange(query(sql));
+  }
+
+  /** The answers up to one of these types, without those about Tidemark's own parameters. */
+  List<String> until(String types) throws IOException {
+    List<String> lines = new ArrayList<>();
+    Message reply;
+    do {
+      reply = read();
+      String line = lineOf(reply);
+      if (!line.startsWith("S tidemark.")) {
+        lines.add(line);
+      }
+    } while (types.indexOf(reply.type()) < 0);
+    return lines;
+  }
+
+  Message read() throws IOException {
+    char type = (char) in.readUnsignedByte();
+    byte[] body = in.readNBytes(in.readInt() - 4);
+    Message reply = Message.of(type, out -> out.raw(body));
+    if (type == 'S') {
+      ByteBuffer fields = reply.body();
+      parameters.put(Message.string(fields), Message.string(fields));
+    } else if (type == 'Z') {
+      status = reply.status();
+    }
+    return reply;
+  }
+
+  private static String lineOf(Message reply) {
+    // A site gives these two itself, and has no line of PostgreSQL's source to name.
+    boolean isAlsoOurs =
+        "NE".indexOf(reply.type()) >= 0
+            && (reply.field('C').equals("25P01") || reply.field('M').startsWith("cached plan"));
+    if (isAlsoOurs) {
+      return reply.type() + " " + reply.field('C') + " " + reply.field('M');
+    }
+    // A notification starts with the process that sent it.
+    int start = Message.HEADER_BYTES + (reply.type() == 'A' ? 4 : 0);
+    String body =
+        new String(reply.bytes(), start, reply.bytes().length - start, StandardCharsets.ISO_8859_1);
+    return reply.type() + " " + body.replace('\0', '|');
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

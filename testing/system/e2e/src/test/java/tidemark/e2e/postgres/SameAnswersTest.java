@@ -1,0 +1,358 @@
+package tidemark.e2e.postgres;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.Message;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.copyData;
+import static tidemark.e2e.postgres.RawClient.copyDone;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.passthrough.wire.Message.FLUSH;
+import static tidemark.passthrough.wire.Message.SYNC;
+import static tidemark.passthrough.wire.Message.about;
+import java.util.Random;
+/**
+ * Has one conversation with PostgreSQL and again with a far site, and demands the same bytes. The
+ * pool has two connections, and strangers take both whenever the session lets go of its own.
+ */
+class SameAnswersTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE item (id int PRIMARY KEY, name text NOT NULL CHECK (name <> 'bad'));
+      CREATE SEQUENCE counter;
+      CREATE FUNCTION enter(tenant text) RETURNS text LANGUAGE plpgsql AS $$
+        BEGIN
+          RAISE NOTICE 'entering %', tenant USING HINT = 'a hint', DETAIL = 'a detail';
+          RETURN set_config('app.tenant', tenant, false);
+        END $$;
+      CREATE FUNCTION hold() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(7)';
+      CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$;
+      CREATE TABLE closed (id int);
+      CREATE TRIGGER refuse BEFORE INSERT ON closed EXECUTE FUNCTION refuse();
+      """;
+
+  private static final String FRESH_ROWS =
+      "DELETE FROM item; INSERT INTO item VALUES (1, 'one'), (2, 'two'), (3, 'three');"
+          + " ALTER SEQUENCE counter RESTART";
+
+  private static final List<String> STATEMENTS =
+      List.of(
+          "SELECT * FROM item ORDER BY id",
+          "SELECT name FROM item WHERE id = 2",
+          "SELECT count(*) FROM item",
+          "SELECT 1",
+          "SELECT 1 / (id - 2) FROM item ORDER BY id",
+          "SELECT nothing FROM item",
+          "SELEC",
+          "",
+          "UPDATE item SET name = name || '+' WHERE id = 2",
+          "INSERT INTO item VALUES (4, 'four') RETURNING *",
+          "INSERT INTO item VALUES (5, 'bad')",
+          "DELETE FROM item WHERE id = 4",
+          "BEGIN",
+          "BEGIN READ ONLY",
+          "BEGIN ISOLATION LEVEL REPEATABLE READ",
+          "COMMIT",
+          "COMMIT",
+          "ROLLBACK",
+          "ROLLBACK",
+          "SAVEPOINT s",
+          "ROLLBACK TO s",
+          "SET TimeZone = 'Asia/Tokyo'",
+          "SET LOCAL TimeZone = 'Europe/Paris'",
+          "SET work_mem = '5MB'",
+          "SET statement_timeout = 60000",
+          "SET application_name = 'other'",
+          "SET search_path = nowhere",
+          "RESET search_path",
+          "RESET ALL",
+          "SHOW TimeZone",
+          "SHOW work_mem",
+          "SHOW statement_timeout",
+          "SHOW transaction_isolation",
+          "SELECT enter('acme')",
+          "SELECT coalesce(current_setting('app.tenant', true), '')",
+          "DEALLOCATE a",
+          "DEALLOCATE ALL",
+          "DISCARD ALL",
+          "COPY (SELECT * FROM item ORDER BY id) TO STDOUT");
+
+  /** One side of a comparison. */
+  private interface Conversation {
+    void have(Talk talk) throws Exception;
+  }
+
+  private record Talk(RawClient client, List<String> heard, boolean isFronted) {
+    void say(Message... messages) throws IOException {
+      heard.addAll(client.exchange(messages));
+      for (int i = 0; isFronted && i < 2; i++) {
+        try (RawClient stranger = new RawClient(fronted.port("db-1"), "app")) {
+          assertThat(stranger.run(STRANGERS_VIEW)).anyMatch(line -> line.endsWith("clean"));
+        }
+      }
+    }
+
+    void run(String... texts) throws IOException {
+      for (String sql : texts) {
+        say(query(sql));
+      }
+    }
+
+    void await(String types, Message... messages) throws IOException {
+      client.send(messages);
+      heard.addAll(client.until(types));
+    }
+  }
+
+  private static final String STRANGERS_VIEW =
+      """
+      SELECT CASE WHEN current_setting('work_mem') = '4MB' AND current_user = 'app'
+        AND coalesce(current_setting('app.tenant', true), '') = ''
+        AND NOT EXISTS (SELECT FROM pg_prepared_statements) AND to_regclass('pg_temp.item') IS NULL
+        THEN 'clean' END
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 2, 2, SCHEMA);
+    // The raw client knows no SCRAM.
+    Path rules = fronted.server().data().resolve("pg_hba.conf");
+    Files.writeString(rules, "host shop app 127.0.0.1/32 password\n" + Files.readString(rules));
+    fronted.direct("SELECT pg_reload_conf()");
+    fronted.direct("CREATE ROLE clerk; GRANT clerk TO app");
+    fronted.awaitLocal("SELECT count(*) FROM item");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static void same(Conversation conversation) throws Exception {
+    List<String> direct = hear(conversation, fronted.server().port());
+    List<String> far = hear(conversation, fronted.port(Fronted.FAR));
+    int agreed = Arrays.mismatch(direct.toArray(), far.toArray());
+    if (agreed >= 0) {
+      assertThat(around(far, agreed)).isEqualTo(around(direct, agreed));
+    }
+  }
+
+  private static String around(List<String> lines, int index) {
+    return String.join("\n", lines.subList(Math.max(0, index - 60), Math.min(lines.size(), index + 3)));
+  }
+
+  private static List<String> hear(Conversation conversation, int port) throws Exception {
+    try (RawClient client = new RawClient(port, "app", "application_name", "test")) {
+      List<String> heard = new ArrayList<>();
+      client.parameters.forEach(
+          (name, value) -> {
+            if (!name.startsWith("tidemark.")) {
+              heard.add(name + "=" + value);
+            }
+          });
+      client.run(FRESH_ROWS);
+      conversation.have(new Talk(client, heard, port != fronted.server().port()));
+      client.run("ROLLBACK");
+      client.run("DISCARD ALL");
+      return heard;
+    }
+  }
+
+  @Test
+  void errorsAndNoticesKeepEveryField() throws Exception {
+    same(
+        talk ->
+            talk.run(
+                "INSERT INTO item VALUES (1, 'again')",
+                "INSERT INTO item VALUES (9, 'bad')",
+                "SELECT enter('é')",
+                "SELECT id FROM item WHERE",
+                "SELECT 1; SELECT 1 / 0; SELECT 2"));
+  }
+
+  @Test
+  void settingsFollowTheSessionFromConnectionToConnection() throws Exception {
+    same(
+        talk ->
+            talk.run(
+                "SET work_mem = '7MB'",
+                "SELECT enter('it''s é')",
+                "SELECT set_config('app.user', '5', false)",
+                "SET DateStyle = German",
+                "SET ROLE clerk",
+                "SELECT current_user, current_setting('work_mem'), current_setting('app.tenant'),"
+                    + " current_setting('app.user'), date '2020-02-01'",
+                "SELECT * FROM item",
+                "RESET ROLE; SET client_encoding = LATIN1",
+                "SELECT current_setting('app.tenant'), chr(233)",
+                "BEGIN; SET work_mem = '9MB'; ROLLBACK",
+                "SHOW work_mem",
+                "DISCARD ALL",
+                "SELECT current_user, current_setting('work_mem')"));
+  }
+
+  @Test
+  void whatCannotMovePinsTheConnectionUntilItIsGone() throws Exception {
+    same(
+        talk -> {
+          talk.run(
+              "CREATE TEMP TABLE item (other text)",
+              "SELECT * FROM item",
+              "DROP TABLE item",
+              "SELECT * FROM item ORDER BY id",
+              "DECLARE c CURSOR WITH HOLD FOR SELECT id FROM item ORDER BY id",
+              "FETCH 2 FROM c",
+              "FETCH 2 FROM c",
+              "CLOSE c",
+              "PREPARE p(int) AS SELECT $1 + 1",
+              "EXECUTE p(4)",
+              "DEALLOCATE p",
+              "SELECT hold()",
+              "SELECT pg_advisory_unlock(7)",
+              "LISTEN news",
+              "NOTIFY news, 'from me'");
+          fronted.direct("NOTIFY news, 'from another'");
+          talk.await("A");
+          talk.run("UNLISTEN news");
+          Eventually.expect(
+              "the connection to be given back",
+              () ->
+                  fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"lent\"}") == 0);
+        });
+  }
+
+  @Test
+  void preparedStatementsAndPortalsOutliveTheirConnections() throws Exception {
+    same(
+        talk -> {
+          talk.say(parse("w", "UPDATE item SET name = $1 WHERE id = 1"), about('D', 'S', "w"), SYNC);
+          talk.say(parse("r", "SELECT * FROM item WHERE id >= $1 ORDER BY id"), SYNC);
+          talk.say(parse("", "SELECT md5($1)"), SYNC);
+          talk.say(bind("", "", "x"), execute("", 0), SYNC);
+          talk.say(bind("", "w", "new"), execute("", 0), SYNC, bind("", "r", "1"), execute("", 0), SYNC);
+          talk.say(parse("w", "SELECT 1"), SYNC);
+          talk.run("BEGIN");
+          talk.say(bind("p", "r", "1"), execute("p", 2), SYNC);
+          talk.say(execute("p", 2), about('C', 'P', "p"), SYNC);
+          talk.run("COMMIT", "EXECUTE r(3)", "DEALLOCATE w");
+          talk.say(bind("", "w", "gone"), execute("", 0), SYNC);
+          talk.await("Tn", parse("f", "DELETE FROM item WHERE id = $1"), about('D', 'S', "f"), FLUSH);
+          talk.say(bind("", "f", "3"), execute("", 0), SYNC);
+        });
+  }
+
+  @Test
+  void aStatementWhoseColumnsChangeFailsInsteadOfMisleading() throws Exception {
+    same(
+        talk -> {
+          talk.run("CREATE TABLE wide AS SELECT 1 AS a");
+          talk.say(parse("s", "SELECT * FROM wide"), about('D', 'S', "s"), SYNC);
+          talk.run("ALTER TABLE wide ADD b int", "BEGIN");
+          talk.say(bind("", "s"), execute("", 0), SYNC);
+          talk.run("SELECT 1", "ROLLBACK");
+          talk.say(bind("", "s"), execute("", 0), SYNC);
+          talk.run("DROP TABLE wide");
+        });
+  }
+
+  @Test
+  void copyRunsBothWaysInBothProtocols() throws Exception {
+    String many =
+        IntStream.range(10, 60_000)
+            .mapToObj(id -> id + "\t" + "x".repeat(100) + "\n")
+            .collect(Collectors.joining());
+    same(
+        talk -> {
+          talk.await("G", query("COPY item FROM STDIN"));
+          talk.await("Z", copyData(many), copyData("7\tse"), copyData("ven\n"), copyDone());
+          talk.run("COPY (SELECT * FROM item ORDER BY id) TO STDOUT", "DELETE FROM item WHERE id > 7");
+          talk.await("G", parse("", "COPY item FROM STDIN"), bind("", ""), execute("", 0), SYNC);
+          talk.say(copyData("8\teight\n"), copyDone(), SYNC);
+          talk.await("G", query("COPY item FROM STDIN"));
+          talk.await("Z", copyData("1\tagain\n"), copyData(many), copyDone());
+          talk.await("G", parse("", "COPY item FROM STDIN"), bind("", ""), execute("", 0), SYNC);
+          talk.say(Message.of('f', out -> Message.put(out, "changed my mind")), SYNC);
+          talk.await("Z", query("COPY closed FROM STDIN"), copyData("1\n"), copyDone());
+          talk.run("SELECT * FROM item ORDER BY id");
+        });
+  }
+
+  @Test
+  void messagesLongerThanTheWindowCrossWhole() throws Exception {
+    String value = "0123456789".repeat(600_000);
+    same(
+        talk -> {
+          talk.say(parse("", "SELECT $1 || md5($1)"), bind("", "", value), execute("", 0), SYNC);
+          talk.run("SELECT md5('" + value + "')");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void randomConversationsAgree(long seed) throws Exception {
+    int rounds = Integer.getInteger("tidemark.rounds", 1);
+    for (int round = 0; round < rounds; round++) {
+      long roundSeed = seed + 1_000L * round;
+      same(
+          talk -> {
+            Random random = new Random(roundSeed);
+            for (int step = 0; step < 100; step++) {
+              List<Message> pipeline = new ArrayList<>();
+              for (int groups = 1 + random.nextInt(5) / 3; groups > 0; groups--) {
+                addGroup(random, pipeline);
+              }
+              talk.heard.add(
+                  pipeline.stream()
+                      .map(it -> new String(it.bytes(), StandardCharsets.ISO_8859_1))
+                      .map(it -> it.charAt(0) + it.substring(5).replaceAll("[^ -~]+", " "))
+                      .collect(Collectors.joining(" / ", "> ", "")));
+              talk.say(pipeline.toArray(Message[]::new));
+            }
+          });
+    }
+  }
+
+  private static void addGroup(Random random, List<Message> pipeline) {
+    Supplier<String> sql = () -> STATEMENTS.get(random.nextInt(STATEMENTS.size()));
+    if (random.nextInt(3) == 0) {
+      pipeline.add(query(random.nextInt(4) == 0 ? sql.get() + "; " + sql.get() : sql.get()));
+      return;
+    }
+    for (int parts = 1 + random.nextInt(4) / 2; parts > 0; parts--) {
+      String name = List.of("a", "b", "c").get(random.nextInt(3));
+      switch (random.nextInt(7)) {
+        case 0 -> pipeline.addAll(List.of(about('C', 'S', name), parse(name, sql.get())));
+        case 1 -> pipeline.addAll(List.of(parse(name, sql.get()), about('D', 'S', name)));
+        case 2, 3 -> pipeline.addAll(List.of(bind("", name), execute("", 0)));
+        default ->
+            pipeline.addAll(
+                List.of(
+                    parse("", sql.get()),
+                    bind("", ""),
+                    about('D', 'P', ""),
+                    execute("", random.nextInt(5) / 3)));
+      }
+    }
+    pipeline.add(SYNC);
+  }
+}

@@ -1,0 +1,320 @@
+package tidemark.e2e.postgres;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.tunnel.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.PreparedStatement;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import tidemark.harness.Session;
+/** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
+class SessionsTest {
+  private static final int POOL_SIZE = 4;
+  private static final String NAME = "SELECT name FROM item WHERE id = 1";
+  private static final Duration PROMISED = Duration.ofSeconds(10);
+
+  private static Fronted fronted;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            40,
+            POOL_SIZE,
+            """
+            CREATE TABLE item (id int PRIMARY KEY, name text);
+            INSERT INTO item VALUES (1, 'one'), (2, 'two');
+            CREATE TABLE event (id serial PRIMARY KEY, what text);
+            CREATE VIEW names AS SELECT name FROM item;
+            """);
+  }
+
+  @BeforeEach
+  void awaitHealth() throws Exception {
+    fronted.cluster().fault("heal");
+    Eventually.expect(
+        "a write to go through",
+        () -> {
+          try (Session session = fronted.far()) {
+            return session.write("UPDATE item SET name = 'one' WHERE id = 1") > 0;
+          }
+        });
+    fronted.awaitLocal(NAME);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static void assertFails(String state, ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .satisfies(
+            thrown -> {
+              Throwable cause = thrown instanceof ExecutionException ? thrown.getCause() : thrown;
+              assertThat(((SQLException) cause).getSQLState()).as("%s", cause).isEqualTo(state);
+            });
+  }
+
+  private static Connection logIn(String user, String password) throws SQLException {
+    return Fronted.connect(fronted.port(Fronted.FAR), "shop", user, password);
+  }
+
+  private static double loans() throws Exception {
+    return fronted.cluster().metric("db-1", "tidemark_pool_loans_total");
+  }
+
+  private static void awaitRunning(String sql) throws Exception {
+    String running =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%s%%'";
+    Eventually.expect(sql + " to run", () -> !fronted.direct(running.formatted(sql)).equals("0"));
+  }
+
+  @Test
+  void postgresDecidesWhoLogsInAndWithWhichSettings() throws Exception {
+    fronted.direct("CREATE ROLE reader LOGIN PASSWORD 'p''é'; ALTER ROLE reader SET work_mem = '9MB'");
+    assertFails("28P01", () -> logIn("reader", "wrong"));
+    assertFails("28P01", () -> logIn("nobody", "wrong"));
+    assertFails("3D000", () -> Fronted.connect(fronted.port(Fronted.FAR), "none", "app", "secret"));
+    try (Session reader = new Session(logIn("reader", "p'é"))) {
+      assertThat(reader.read("SHOW work_mem")).isEqualTo("9MB");
+      assertFails("42501", () -> reader.read(NAME));
+    }
+    try (Stream<Path> files = Files.walk(fronted.cluster().dir())) {
+      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+          .isNotEmpty()
+          .allSatisfy(log -> assertThat(log).content().doesNotContain("p'é", "secret"));
+    }
+  }
+
+  @Test
+  void aChangedPasswordOrNologinActsInTime() throws Exception {
+    fronted.direct("CREATE ROLE ann LOGIN PASSWORD 'old'; CREATE ROLE bob LOGIN PASSWORD 'old'");
+    logIn("bob", "old").close();
+    try (Session open = new Session(logIn("ann", "old"))) {
+      fronted.direct("ALTER ROLE ann PASSWORD 'new'; ALTER ROLE bob NOLOGIN");
+      logIn("ann", "new").close();
+      Thread.sleep(PROMISED);
+      assertFails("28P01", () -> logIn("ann", "old"));
+      assertFails("28000", () -> logIn("bob", "old"));
+      assertThatThrownBy(() -> open.read("SELECT 1")).isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void connectingAndATransactionsFirstReadsLeavePostgresAlone() throws Exception {
+    double before = loans();
+    try (Session session = fronted.far()) {
+      session.jdbc().setAutoCommit(false);
+      assertThat(session.read(NAME)).isEqualTo("one");
+      session.jdbc().commit();
+      assertThat(session.read(NAME)).isEqualTo("one");
+      assertThat(loans()).isEqualTo(before);
+      session.write("UPDATE item SET name = 'mine' WHERE id = 1");
+      assertThat(session.read(NAME)).isEqualTo("mine");
+      assertThat(session.source()).isEqualTo("postgres");
+      session.jdbc().rollback();
+      assertThat(fronted.direct(NAME)).isEqualTo("one");
+    }
+  }
+
+  @Test
+  void aRepeatableReadKeepsOneSnapshot() throws Exception {
+    try (Session session = fronted.far()) {
+      session.jdbc().setAutoCommit(false);
+      session.jdbc().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      assertThat(session.read(NAME)).isEqualTo("one");
+      fronted.direct("UPDATE item SET name = 'later' WHERE id = 1");
+      assertThat(session.read("SELECT name FROM names WHERE name <> 'two'")).isEqualTo("one");
+    }
+  }
+
+  @Test
+  void tokensCoverWritesMadeHereAndStraightToPostgres() throws Exception {
+    try (Session writer = fronted.far();
+        Session reader = fronted.far()) {
+      for (int i = 0; i < 10; i++) {
+        long token = writer.write("UPDATE item SET name = 'w" + i + "' WHERE id = 1");
+        assertThat(writer.snapshot()).isEqualTo(token);
+        assertThat(reader.withToken(token).read(NAME)).isEqualTo("w" + i);
+        fronted.direct("UPDATE item SET name = 'd" + i + "' WHERE id = 1");
+        String position = fronted.direct("SELECT pg_current_wal_insert_lsn()");
+        reader.read("SELECT tidemark.use_token(?)", position);
+        assertThat(reader.read(NAME)).isEqualTo("d" + i);
+      }
+      fronted.direct("UPDATE item SET name = 'seen' WHERE id = 1");
+      assertThat(reader.read("SELECT name FROM names WHERE name <> 'two'")).isEqualTo("seen");
+      assertThat(reader.read("SELECT current_setting('tidemark.source'), current_setting('tidemark.snapshot')"))
+          .isEqualTo("postgres|");
+      assertThat(reader.read(NAME)).isEqualTo("seen");
+      assertFails("22023", () -> reader.withToken(1L << 50).read(NAME));
+    }
+  }
+
+  @Test
+  void manyClientsShareFewConnectionsAndKeepTheirOwnSettings() throws Exception {
+    List<Future<?>> clients = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      String me = "client " + i;
+      clients.add(
+          threads.submit(
+              () -> {
+                try (Session session = fronted.far();
+                    PreparedStatement insert =
+                        session
+                            .jdbc()
+                            .prepareStatement("INSERT INTO event (what) SELECT current_setting('app.me')")) {
+                  session.read("SELECT set_config(?, ?, false)", "app.me", me);
+                  for (int n = 0; n < 7; n++) {
+                    insert.execute();
+                  }
+                }
+                return null;
+              }));
+    }
+    for (Future<?> client : clients) {
+      client.get();
+    }
+    assertThat(
+            fronted.direct(
+                "SELECT count(*), min(n), max(n) FROM (SELECT count(*) AS n FROM event"
+                    + " WHERE what LIKE 'client %' GROUP BY what) AS counts"))
+        .isEqualTo("60|7|7");
+    assertThat(fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"idle\"}"))
+        .isLessThanOrEqualTo(POOL_SIZE);
+  }
+
+  @Test
+  void aFullPoolShedsAndATransactionThatWasShedStaysFailed() throws Exception {
+    List<Session> holders = new ArrayList<>();
+    try (Session late = fronted.far()) {
+      for (int i = 0; i < POOL_SIZE; i++) {
+        holders.add(fronted.far());
+        holders.getLast().read("SELECT pg_advisory_lock(" + i + ")");
+      }
+      late.jdbc().setAutoCommit(false);
+      assertFails("53000", () -> late.write("INSERT INTO event (what) VALUES ('shed')"));
+      holders.removeLast().close();
+      assertFails("25P02", () -> late.write("INSERT INTO event (what) VALUES ('shed')"));
+      late.jdbc().rollback();
+      assertThat(late.read("SELECT count(*) FROM event WHERE md5(what) = md5('shed')")).isEqualTo("0");
+    } finally {
+      for (Session holder : holders) {
+        holder.close();
+      }
+    }
+  }
+
+  @Test
+  void aCancelReachesPostgresAndSparesTheNextStatement() throws Exception {
+    try (Session session = fronted.far();
+        Statement slow = session.jdbc().createStatement()) {
+      Future<?> running = threads.submit(() -> slow.execute("SELECT pg_sleep(50)"));
+      awaitRunning("SELECT pg_sleep(50)");
+      slow.cancel();
+      assertFails("57014", running::get);
+      assertThat(session.read("SELECT 1 FROM pg_sleep(0.2)")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aSiteThatIsCutOffLosesItsLocksAndSaysWhatItKnows() throws Exception {
+    try (Session idle = fronted.far();
+        Session locker = fronted.far();
+        Session writer = fronted.far()) {
+      locker.jdbc().setAutoCommit(false);
+      locker.write("UPDATE item SET name = 'locked' WHERE id = 2");
+      String insert = "INSERT INTO event (what) SELECT md5(pg_sleep(50)::text)";
+      Future<?> writing = threads.submit(() -> writer.write(insert));
+      awaitRunning(insert);
+      fronted.cluster().fault("cut", "eu");
+      Future<?> freed =
+          threads.submit(
+              () ->
+                  fronted.direct(
+                      "SET lock_timeout = '10s'; UPDATE item SET name = 'two' WHERE id = 2;"
+                          + " BEGIN; LOCK event; COMMIT"));
+      assertFails("08007", writing::get);
+      assertFails("53000", () -> idle.write("INSERT INTO event (what) VALUES ('unsent')"));
+      freed.get();
+      assertThatThrownBy(locker.jdbc()::commit).isInstanceOf(SQLException.class);
+      awaitHealth();
+      assertThat(idle.read("SELECT count(*) FROM event WHERE what = 'unsent'")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void idleSessionsOutliveARestartOfHomeAndOfPostgres() throws Exception {
+    try (Session session = fronted.far()) {
+      session.write("SET work_mem = '11MB'");
+      fronted.cluster().fault("kill", "db-1");
+      fronted.server().stop();
+      fronted.server().resume();
+      fronted.cluster().fault("start", "db-1");
+      awaitHealth();
+      assertThat(session.read("SELECT current_setting('work_mem')")).isEqualTo("11MB");
+    }
+  }
+
+  @Test
+  void readsGoToPostgresWhileTheLogIsStalled() throws Exception {
+    try (Session session = fronted.far()) {
+      fronted.cluster().fault("stall", "eu");
+      session.write("UPDATE item SET name = 'stalled' WHERE id = 1");
+      assertThat(session.read(NAME)).isEqualTo("stalled");
+    }
+  }
+
+  @Test
+  void theHttpPortAndAHomeNodeServeTheSameWay() throws Exception {
+    assertThat(post("app:wrong", "{\"sql\": \"SELECT 1\"}").statusCode()).isEqualTo(401);
+    String write =
+        "{\"sql\": \"UPDATE item SET name = $1 WHERE id = ANY($2) RETURNING id, name, true\","
+            + " \"params\": [\"é\", [1]]}";
+    assertThat(post("app:secret", write).body()).contains("\"rows\":[[1,\"é\",true]]");
+    assertThat(post("app:secret", "{\"sql\": \"SELECT min(name) FROM names\"}").body())
+        .contains("\"source\":\"postgres\"", "\"snapshot\":\"\"");
+    assertThat(post("app:secret", "{\"sql\": \"BEGIN; SELECT 1\"}").statusCode()).isEqualTo(400);
+    try (Session home = new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret"))) {
+      home.write("UPDATE item SET name = 'home' WHERE id = 1");
+      assertThat(home.read(NAME)).isEqualTo("home");
+    }
+  }
+
+  private static HttpResponse<String> post(String login, String body) throws Exception {
+    String basic = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(fronted.cluster().url(Fronted.FAR, "/v1/query"))
+              .header("Authorization", "Basic " + basic)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}
