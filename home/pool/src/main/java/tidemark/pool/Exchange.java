@@ -1,5 +1,7 @@
 package tidemark.pool;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -71,8 +73,8 @@ final class Exchange implements ServerConnection.Listener {
 
   private @Nullable Message errorInstead;
 
-  /** The last CommandComplete of a group, which its token is to precede. */
-  private @Nullable Message heldCompletion;
+  /** The last CommandComplete of a group and what follows, which its token is to precede. */
+  private final List<Message> held = new ArrayList<>();
 
   private boolean groupHasEnded;
   private long groups;
@@ -247,8 +249,9 @@ final class Exchange implements ServerConnection.Listener {
     String name = nameIn(parse, 0);
     Runnable remember = () -> connection.statements.put(name, prepare.id());
     if (prepare.isAsked()) {
-      send(parse, new Sent(null, remember));
-    } else if (!Objects.equals(connection.statements.get(name), prepare.id())) {
+      state.noteUnparsed(prepare.id());
+      send(parse, new Sent(null, () -> { remember.run(); state.unparsed.remove(prepare.id()); }));
+    } else if (!state.unparsed.contains(prepare.id()) && !Objects.equals(connection.statements.get(name), prepare.id())) {
       forget(name);
       send(parse, new Sent(_ -> {}, remember));
       if (prepare.resultType() != 0) {
@@ -336,15 +339,17 @@ final class Exchange implements ServerConnection.Listener {
   private void pass(Message message, Sent sent) {
     if (message.type() == 'S') {
       state.noteChange();
-      owner.tell(message);
-      return;
+      if (!held.isEmpty()) {
+        held.add(message);
+        return;
+      }
     }
     releaseCompletion();
     switch (message.type()) {
       case 'C' -> {
         noteTag(Message.string(message.body()));
         if (groupHasEnded) {
-          heldCompletion = message;
+          held.add(message);
           return;
         }
       }
@@ -373,14 +378,13 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   private void releaseCompletion() {
-    if (heldCompletion != null) {
-      owner.tell(heldCompletion);
-      heldCompletion = null;
-    }
+    held.forEach(owner::tell);
+    held.clear();
   }
 
   private void onReady(Message ready) {
     if (ready.status() != 'I') {
+      pool.keep(connection, false);
       finishGroup(ready);
     } else if (errands > 0) {
       settlesAfterErrands = true;

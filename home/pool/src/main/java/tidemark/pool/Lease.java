@@ -184,7 +184,10 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   @Override
   public void onSettled(boolean usedSequences) {
     ServerConnection held = Objects.requireNonNull(connection);
-    if (!Objects.requireNonNull(state).isPinned() && pool.isMirrored(held.login)) {
+    boolean isPinned = Objects.requireNonNull(state).isPinned() || !pool.isMirrored(held.login);
+    if (isPinned) {
+      pool.keep(held, true);
+    } else {
       // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.
       next = next != null ? next : input.next();
       if (next == null) {

@@ -76,6 +76,8 @@ final class Pool {
   private final Map<Borrower, Note.Need> dialling = new HashMap<>();
   private final Map<ServerConnection, Note.Need> lent = new HashMap<>();
 
+  private final Set<ServerConnection> pinned = new HashSet<>();
+
   /** The longest idle first. */
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
 
@@ -90,6 +92,10 @@ final class Pool {
   private int count;
 
   private int size;
+
+  /** How many pinned connections do not count against the size. */
+  private int roomForPinned;
+
   private long highestToken;
   private long nextDialNanos;
   private long nextSearchNanos;
@@ -115,6 +121,7 @@ final class Pool {
     String name = "tidemark_pool_connections";
     metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
     metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
+    metrics.gauge("tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
     metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
@@ -131,6 +138,7 @@ final class Pool {
     String limit = profile.settings().get("max_connections");
     if (fixedSize == 0 && limit != null) {
       size = Math.max(1, Integer.parseInt(limit) / 2);
+      roomForPinned = Integer.parseInt(limit) * 3 / 10;
     }
     initialRoles.put(login.user(), profile.settings().getOrDefault("role", "none"));
   }
@@ -215,6 +223,22 @@ final class Pool {
     scheduler.execute(this::serve);
   }
 
+  /** The connection stays with its session between groups, and so is no longer a mere read's. */
+  void keep(ServerConnection connection, boolean isPinned) {
+    Note.Need need = lent.replace(connection, Note.Need.WRITE);
+    if (need != null && need != Note.Need.WRITE) {
+      taken.merge(need, -1, Integer::sum);
+      taken.merge(Note.Need.WRITE, 1, Integer::sum);
+    }
+    if (isPinned) {
+      pinned.add(connection);
+    }
+  }
+
+  private boolean hasRoom() {
+    return count < size + Math.min(pinned.size(), roomForPinned);
+  }
+
   /** Ends a connection that has something of a session's, and with it that session's locks. */
   void discard(ServerConnection connection, boolean mayBeRunning) {
     endLoan(connection);
@@ -241,6 +265,7 @@ final class Pool {
   }
 
   private void endLoan(ServerConnection connection) {
+    pinned.remove(connection);
     Note.Need need = lent.remove(connection);
     if (need != null) {
       taken.merge(need, -1, Integer::sum);
@@ -264,7 +289,7 @@ final class Pool {
         idle.remove(free);
         queue.remove(next);
         lend(free, next);
-      } else if (count < size && dialling.size() < MAX_DIALLING && mayDial()) {
+      } else if (hasRoom() && dialling.size() < MAX_DIALLING && mayDial()) {
         queue.remove(next);
         dial(next);
       } else {
@@ -310,7 +335,7 @@ final class Pool {
 
   /** Closes a connection of another login, unless room is already on its way. */
   private void makeRoom() {
-    if (count == idle.size() + lent.size() && (count >= size || !mayDial())) {
+    if (count == idle.size() + lent.size() && (!hasRoom() || !mayDial())) {
       idle.stream()
           .filter(each -> each.reservedNanos <= scheduler.nowNanos())
           .findFirst()
@@ -326,7 +351,7 @@ final class Pool {
         connection.session != null
             && connection.session != borrower.opening().session()
             && scheduler.nowNanos() - connection.releasedNanos < RETURN_NANOS;
-    if (mayBeMissed && count == idle.size() + lent.size() && count < size && mayDial()) {
+    if (mayBeMissed && count == idle.size() + lent.size() && hasRoom() && mayDial()) {
       count++;
       dialler.dial(connection.login, Reply.of(spare -> giveBack(spare, false), this::onNoSpare));
     }

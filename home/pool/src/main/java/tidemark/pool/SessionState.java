@@ -1,5 +1,7 @@
 package tidemark.pool;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +19,13 @@ import tidemark.passthrough.wire.Note;
  */
 final class SessionState {
   private static final int MAX_NAMES = 200;
+  private static final int MAX_UNPARSED = 10_000;
 
   /** A late cancel or the session's own timeout can fail a question. */
   private static final int ATTEMPTS = 3;
+
+  /** Statements whose Parse has not succeeded. The site may use one before it learns that. */
+  final SequencedSet<Long> unparsed = new LinkedHashSet<>();
 
   private final Pool pool;
   private final Set<String> routines = new HashSet<>();
@@ -47,6 +53,13 @@ final class SessionState {
     mayHaveChanged |= hint.changesSession() || routines.size() >= MAX_NAMES;
     addSome(hint.routines(), routines);
     addSome(hint.customSettings(), customSettings);
+  }
+
+  void noteUnparsed(long statement) {
+    unparsed.add(statement);
+    if (unparsed.size() > MAX_UNPARSED) {
+      unparsed.removeFirst();
+    }
   }
 
   /** PostgreSQL has reported a new value of a setting. */

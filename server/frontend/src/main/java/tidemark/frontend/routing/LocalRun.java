@@ -64,6 +64,7 @@ final class LocalRun {
 
   private final Map<String, Portal> unexecuted = new HashMap<>();
   private final List<Runnable> onCommit = new ArrayList<>();
+  private int statementsRun;
   private int readsInTransaction;
   private boolean hasSuspended;
 
@@ -107,13 +108,7 @@ final class LocalRun {
   }
 
   void commit() {
-    changed.forEach(
-        (name, statement) -> {
-          namespace.closeHere(name);
-          if (statement != null) {
-            namespace.put(statement);
-          }
-        });
+    changed.forEach(namespace::changeHere);
     onCommit.forEach(Runnable::run);
   }
 
@@ -157,6 +152,7 @@ final class LocalRun {
     if (state.status == 'I') {
       state.endTransaction(true);
       readsInTransaction = 0;
+      statementsRun = 0;
     }
     State shown = state;
     steps.add(Step.of(out -> reporter.ready(shown, out)));
@@ -363,6 +359,7 @@ final class LocalRun {
 
   private void run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
     state.raiseToken(routing.resolve(planned.parsed.token()));
+    statementsRun++;
     Statement statement = planned.parsed.statement();
     if (planned.verdict != null) {
       ResultRows rows = select(planned.verdict, arguments, request, index);
@@ -443,7 +440,7 @@ final class LocalRun {
         }
         return "RESET";
       }
-      case Statement.Discard(String what) when what.equals("ALL") -> {
+      case Statement.Discard(String what) when what.equals("ALL") && statementsRun == 1 -> {
         session.resetAll();
         deallocateAll();
         onCommit.add(passage::forgetConnection);
@@ -482,7 +479,7 @@ final class LocalRun {
     if (passage.isOpen()) {
       throw because("PostgreSQL may have prepared statements of its own");
     }
-    namespace.all().forEach(statement -> changed.putIfAbsent(statement.name, statement));
+    namespace.names().forEach(name -> changed.put(name, null));
     changed.replaceAll((name, statement) -> name.isEmpty() ? statement : null);
   }
 

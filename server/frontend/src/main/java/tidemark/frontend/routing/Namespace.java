@@ -1,22 +1,41 @@
 package tidemark.frontend.routing;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-
-/** A session's prepared statements. The empty name is the unnamed one. */
+/**
+ * A session's prepared statements. The empty name is the unnamed one. A change that has been sent
+ * to PostgreSQL is taken to succeed, since the next message may follow at once, but counts for good
+ * only when it has been answered.
+ */
 final class Namespace {
   private static final int MAX_CLOSED = 1_000;
 
+  /** A Parse, or with no statement a Close, that awaits its answer. */
+  static final class Change {
+    private final String name;
+    private final @Nullable ClientStatement statement;
+    private final long group;
+
+    private Change(String name, @Nullable ClientStatement statement, long group) {
+      this.name = name;
+      this.statement = statement;
+      this.group = group;
+    }
+  }
+
   private final Map<String, ClientStatement> statements = new HashMap<>();
+  private final Map<String, ArrayDeque<Change>> unanswered = new HashMap<>();
 
   /** Closed in the site, and perhaps still on the session's last connection. */
   private final Set<String> closed = new HashSet<>();
 
   private long lastId;
+  private long group;
   private long heldBytes;
 
   ClientStatement create(String name, Text text) {
@@ -24,31 +43,58 @@ final class Namespace {
   }
 
   @Nullable ClientStatement get(String name) {
-    return statements.get(name);
+    ArrayDeque<Change> changes = unanswered.get(name);
+    return changes != null ? changes.getLast().statement : statements.get(name);
   }
 
-  List<ClientStatement> all() {
-    return List.copyOf(statements.values());
+  Set<String> names() {
+    Set<String> names = new HashSet<>(statements.keySet());
+    names.addAll(unanswered.keySet());
+    names.remove("");
+    return names;
   }
 
-  void put(ClientStatement statement) {
-    remove(statement.name);
-    statements.put(statement.name, statement);
-    heldBytes += statement.heldBytes();
-  }
-
-  @Nullable ClientStatement remove(String name) {
-    ClientStatement removed = statements.remove(name);
-    heldBytes -= removed == null ? 0 : removed.heldBytes();
-    return removed;
-  }
-
-  /** Closes a statement without PostgreSQL's knowing. */
-  void closeHere(String name) {
-    ClientStatement removed = remove(name);
-    if (removed != null && removed.wasSent) {
+  /** Gives a name another statement, or none, without PostgreSQL's knowing. */
+  void changeHere(String name, @Nullable ClientStatement statement) {
+    ClientStatement old = replace(name, statement);
+    if (old != null && old.wasSent) {
       closed.add(name);
     }
+  }
+
+  Change propose(String name, @Nullable ClientStatement statement) {
+    Change change = new Change(name, statement, group);
+    unanswered.computeIfAbsent(name, _ -> new ArrayDeque<>(2)).add(change);
+    return change;
+  }
+
+  /** Does nothing if the change has been settled already. */
+  void settle(Change change, boolean succeeded) {
+    ArrayDeque<Change> changes = unanswered.get(change.name);
+    if (changes != null && changes.remove(change)) {
+      if (changes.isEmpty()) {
+        unanswered.remove(change.name);
+      }
+      // The unnamed statement goes even if its successor fails.
+      if (succeeded || change.name.isEmpty()) {
+        replace(change.name, succeeded ? change.statement : null);
+      }
+    }
+  }
+
+  void endGroup() {
+    group++;
+  }
+
+  /**
+   * Whether what a message does to a name depends on how an earlier group ends. Home itself sees to
+   * the one common case, the use of a statement whose Parse has failed.
+   */
+  boolean isInDoubt(String name, boolean isOnlyUsed) {
+    ArrayDeque<Change> changes = name.isEmpty() ? null : unanswered.get(name);
+    return changes != null
+        && changes.stream()
+            .anyMatch(change -> change.group < group && !(isOnlyUsed && change.statement != null));
   }
 
   boolean hasClosedMany() {
@@ -63,5 +109,13 @@ final class Namespace {
 
   long heldBytes() {
     return heldBytes + 128L * closed.size();
+  }
+
+  private @Nullable ClientStatement replace(String name, @Nullable ClientStatement statement) {
+    ClientStatement old =
+        statement == null ? statements.remove(name) : statements.put(name, statement);
+    heldBytes += statement == null ? 0 : statement.heldBytes();
+    heldBytes -= old == null ? 0 : old.heldBytes();
+    return old;
   }
 }

@@ -17,8 +17,7 @@ import tidemark.passthrough.wire.Message;
 import tidemark.passthrough.wire.Note;
 
 /**
- * Writes a session's messages for home, with the notes that let any connection run them. It takes
- * each message to succeed, since the next may follow at once, and says how to undo that.
+ * Writes a session's messages for home, with the notes that let any connection run them.
  */
 final class Outbound {
   private static final int MAX_PORTALS = 1_000;
@@ -29,13 +28,13 @@ final class Outbound {
    * @param traits of what it runs, if it runs anything
    * @param described the statement that it describes, if that has to be remembered
    * @param leavesOpen whether a transaction is open after it, if all goes well
-   * @param undo what to do if it fails or is skipped
+   * @param changes what it does to prepared statements
    */
   record Sent(
       @Nullable Traits traits,
       @Nullable ClientStatement described,
       boolean leavesOpen,
-      @Nullable Runnable undo) {}
+      List<Namespace.Change> changes) {}
 
   private final Routing routing;
   private final Namespace namespace;
@@ -115,8 +114,8 @@ final class Outbound {
       case 'D' -> describe(request);
       case 'E' -> execute(request, why);
       case 'C' -> close(request);
-      case 'F' -> pass(request, Traits.of("call"), null, null);
-      case 'S' -> pass(request, null, null, null);
+      case 'F' -> pass(request, Traits.of("call"), null, List.of());
+      case 'S' -> pass(request, null, null, List.of());
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
@@ -134,40 +133,31 @@ final class Outbound {
       Request request,
       @Nullable Traits traits,
       @Nullable ClientStatement described,
-      @Nullable Runnable undo) {
+      List<Namespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(request.type, new Sent(traits, described, expectsTransaction, undo));
+    awaited.add(request.type, new Sent(traits, described, expectsTransaction, changes));
   }
 
   private void query(Request request, String why) {
     Text text = request.text();
-    namespace.remove("");
-    Runnable undo = prepareFor(text, why);
+    namespace.settle(namespace.propose("", null), true);
+    List<Namespace.Change> changes = prepareFor(text, why);
     foresee(text.traits(), text.traits().customSettings, text.traits().copies());
     boolean isUnchanged = text.traits().tokenCalls.isEmpty();
     bytes.raw((isUnchanged ? request.message : Message.query(text.forPostgres())).bytes());
-    awaited.add('Q', new Sent(text.traits(), null, expectsTransaction, undo));
+    awaited.add('Q', new Sent(text.traits(), null, expectsTransaction, changes));
   }
 
   private void parse(Request request) {
     ClientStatement statement = namespace.create(request.statement, request.text());
-    ClientStatement taken = statement.name.isEmpty() ? null : namespace.get(statement.name);
-    if (taken != null) {
-      // So that PostgreSQL reports it.
-      occupy(taken.name);
-    } else {
-      namespace.put(statement);
+    List<Namespace.Change> changes = List.of();
+    if (statement.name.isEmpty() || !occupy(statement.name)) {
+      changes = List.of(namespace.propose(statement.name, statement));
       ensured.add(statement);
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
-    Runnable undo =
-        () -> {
-          if (statement.equals(namespace.get(statement.name))) {
-            namespace.remove(statement.name);
-          }
-        };
-    awaited.add('P', new Sent(null, null, expectsTransaction, undo));
+    awaited.add('P', new Sent(null, null, expectsTransaction, changes));
   }
 
   private void bind(Request request) {
@@ -186,7 +176,7 @@ final class Outbound {
       }
       foresee(traits, names, false);
     }
-    pass(request, null, null, null);
+    pass(request, null, null, List.of());
   }
 
   private void describe(Request request) {
@@ -194,55 +184,53 @@ final class Outbound {
         request.isOfPortal ? portals.get(request.portal) : ensure(request.statement);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
-    pass(request, null, matters ? statement : null, null);
+    pass(request, null, matters ? statement : null, List.of());
   }
 
   private void execute(Request request, String why) {
     ClientStatement statement = portals.get(request.portal);
     if (statement == null) {
-      pass(request, Traits.of("fetch"), null, null);
+      pass(request, Traits.of("fetch"), null, List.of());
       return;
     }
     Traits traits = statement.text.traits();
-    Runnable undo = prepareFor(statement.text, why);
+    List<Namespace.Change> changes = prepareFor(statement.text, why);
     if (traits.copies()) {
       foresee(traits, Set.of(), true);
     }
-    pass(request, traits, null, undo);
+    pass(request, traits, null, changes);
   }
 
   private void close(Request request) {
-    ClientStatement closed = request.isOfPortal ? null : namespace.remove(request.statement);
-    pass(request, null, null, closed == null ? null : () -> restore(closed));
+    pass(
+        request,
+        null,
+        null,
+        request.isOfPortal ? List.of() : List.of(namespace.propose(request.statement, null)));
   }
 
-  /** Does for a text what its SQL does to prepared statements, and gives the way to undo that. */
-  private @Nullable Runnable prepareFor(Text text, String why) {
+  /** Readies the prepared statements that a text names, and gives what it does to them. */
+  private List<Namespace.Change> prepareFor(Text text, String why) {
     Traits traits = text.traits();
     routing.reasons.count(text, why);
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     traits.executed.forEach(this::ensure);
-    if (!traits.deallocatesAll && traits.deallocated.isEmpty()) {
-      return null;
-    }
-    List<ClientStatement> dropped =
-        namespace.all().stream()
-            .filter(each -> !each.name.isEmpty())
-            .filter(each -> traits.deallocatesAll || traits.deallocated.contains(each.name))
-            .toList();
-    for (ClientStatement statement : dropped) {
-      namespace.remove(statement.name);
-      if (traits.deallocated.contains(statement.name)) {
-        occupy(statement.name);
-      }
-    }
-    return () -> dropped.forEach(this::restore);
+    traits.deallocated.forEach(this::occupy);
+    return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
+        .stream().map(name -> namespace.propose(name, null)).toList();
   }
 
-  private void restore(ClientStatement statement) {
-    if (namespace.get(statement.name) == null) {
-      namespace.put(statement);
+  /** Whether a group has to wait for the answers to earlier ones. */
+  boolean isInDoubt(List<Request> group) {
+    for (Request request : group) {
+      Text text = textOf(request);
+      boolean namesStatement = "PBD".indexOf(request.type) >= 0 && !request.isOfPortal;
+      if ((namesStatement && namespace.isInDoubt(request.statement, request.type != 'P'))
+          || (text != null && !text.traits().deallocated.isEmpty())) {
+        return true;
+      }
     }
+    return false;
   }
 
   private @Nullable ClientStatement ensure(String name) {
@@ -254,11 +242,19 @@ final class Outbound {
     return statement;
   }
 
-  /** Gives the connection a statement of this name, by a Parse that cannot fail. */
-  private void occupy(String name) {
-    ClientStatement empty = namespace.create(name, new Text("", List.of()));
-    note(new Note.Prepare(empty.id, empty.parse().bytes(), false, 0));
-    ensured.removeIf(each -> each.name.equals(name));
+  /**
+   * If the session has a statement of this name, gives the connection one too, by a Parse that
+   * cannot fail. That is enough for PostgreSQL to drop it, or to say that the name is taken.
+   */
+  private boolean occupy(String name) {
+    ClientStatement taken = namespace.get(name);
+    if (taken != null) {
+      ClientStatement empty = namespace.create(name, new Text("", List.of()));
+      note(new Note.Prepare(empty.id, empty.parse().bytes(), false, 0));
+      taken.wasSent = true;
+      ensured.remove(taken);
+    }
+    return taken != null;
   }
 
   private void foresee(Traits traits, Set<String> customSettings, boolean copies) {

@@ -27,12 +27,8 @@ final class Passage implements Pipe.Listener {
   private static final int MAX_WHOLE_BYTES = 256 << 20;
   private static final int REPORT_BYTES = 128 << 10;
 
-  private static final Pattern WRITES_NOTHING =
-      Pattern.compile(
-          "(BEGIN|START|COMMIT$|ROLLBACK|SAVEPOINT|RELEASE|(RE)?SET|SHOW|DISCARD|DEALLOCATE).*");
-
   private final Router router;
-  private final Awaited<Outbound.Sent> awaited = new Awaited<>(Passage::undo);
+  private final Awaited<Outbound.Sent> awaited = new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
@@ -69,11 +65,8 @@ final class Passage implements Pipe.Listener {
     return new Splitter("DdV", MAX_WHOLE_BYTES);
   }
 
-  private static void undo(Awaited.Request<Outbound.Sent> request) {
-    Runnable undo = request.remark().undo();
-    if (undo != null) {
-      undo.run();
-    }
+  private void settleChanges(Awaited.Request<Outbound.Sent> request, boolean succeeded) {
+    request.remark().changes().forEach(change -> router.namespace.settle(change, succeeded));
   }
 
   boolean isOpen() {
@@ -117,6 +110,10 @@ final class Passage implements Pipe.Listener {
     return outbound.textOf(request);
   }
 
+  boolean isInDoubt(List<Request> group) {
+    return outbound.isInDoubt(group);
+  }
+
   /** Has the pool treat the session as a new one. */
   void forgetConnection() {
     session = router.routing.random.nextLong();
@@ -144,7 +141,10 @@ final class Passage implements Pipe.Listener {
         isInGroup = true;
       }
       outbound.send(request, why);
-      isInGroup &= !Awaited.endsGroup(request.type);
+      if (Awaited.endsGroup(request.type)) {
+        isInGroup = false;
+        router.namespace.endGroup();
+      }
     }
     pipe.write(outbound.take());
   }
@@ -231,12 +231,24 @@ final class Passage implements Pipe.Listener {
     if (sent != null && sent.traits() != null) {
       label(sent.traits(), reply, out);
     }
+    if (request != null && !request.remark().changes().isEmpty()) {
+      String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
+      boolean isDone =
+          "13".indexOf(reply.type()) >= 0 || tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL");
+      if (isDone || reply.type() == 'Z') {
+        settleChanges(request, isDone);
+      }
+    }
     switch (reply.type()) {
       case 'Z' -> {
         onReady(reply.status(), out);
         return;
       }
-      case 'S' -> router.reporter.note(reply);
+      case 'S' -> {
+        if (!router.reporter.passes(reply, router.state.settings.profile)) {
+          return;
+        }
+      }
       case 'E' -> {
         if (reply.isFatal()) {
           onFatal(reply, request);
@@ -244,9 +256,6 @@ final class Passage implements Pipe.Listener {
         }
         hasFailed = true;
         groupHasFailed = true;
-        if (request != null && request.type() == 'Q') {
-          undo(request);
-        }
       }
       default -> {}
     }
@@ -275,7 +284,8 @@ final class Passage implements Pipe.Listener {
       state.source = State.POSTGRES;
       router.reporter.reportLabels(state, out);
     }
-    hasWritten |= !traits.isHarmless() && !tag.isEmpty() && !WRITES_NOTHING.matcher(tag).matches();
+    hasWritten |= !tag.isEmpty() && !traits.isHarmless();
+    hasChanged |= !tag.isEmpty() && traits.writes;
     if (tag.startsWith("SELECT")) {
       state.source = State.POSTGRES;
     } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
@@ -284,7 +294,6 @@ final class Passage implements Pipe.Listener {
       state.token = 0;
       state.setStaleness(router.initial.staleness, false);
     }
-    hasChanged |= hasWritten && !traits.onlyReads;
   }
 
   private void heed(Note note, Output out) {
@@ -305,6 +314,9 @@ final class Passage implements Pipe.Listener {
     isPinned = settled.isPinned() || !state.settings.profile.isMirrored();
     hasTemporaries = settled.hasTemporaries();
     state.raiseToken(settled.token());
+    // The last CommandComplete has yet to come.
+    Awaited.Request<Outbound.Sent> last = awaited.first();
+    hasChanged |= last != null && writes(last);
     if (hasChanged && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();
     }
@@ -359,11 +371,10 @@ final class Passage implements Pipe.Listener {
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
   private void onFatal(Message error, Awaited.@Nullable Request<Outbound.Sent> request) {
-    Traits traits = request == null ? null : request.remark().traits();
     boolean mayHaveCommitted =
         request != null
             && !request.remark().leavesOpen()
-            && (hasChanged || (traits != null && !traits.onlyReads) || request.type() == 'S');
+            && (hasChanged || writes(request) || request.type() == 'S');
     router.end(mayHaveCommitted ? Message.error("FATAL", unknown(error.field('M'))) : error);
   }
 
@@ -390,6 +401,11 @@ final class Passage implements Pipe.Listener {
     }
   }
 
+  private static boolean writes(Awaited.Request<Outbound.Sent> request) {
+    Traits traits = request.remark().traits();
+    return traits != null && traits.writes;
+  }
+
   private static boolean mayDoHarm(Awaited.Request<Outbound.Sent> request) {
     Traits traits = request.remark().traits();
     return traits != null && !traits.isHarmless();
@@ -412,7 +428,7 @@ final class Passage implements Pipe.Listener {
       }
       awaited.onReply(first.endsGroup() ? 'Z' : 'E');
       if (first.endsGroup()) {
-        undo(first);
+        settleChanges(first, false);
         groupHasFailed = false;
         leaveFailed(first.remark().leavesOpen());
         router.reporter.ready(state, out);

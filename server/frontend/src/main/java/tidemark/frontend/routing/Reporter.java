@@ -29,10 +29,17 @@ final class Reporter {
     told.forEach((name, value) -> send(name, value, out));
   }
 
-  /** Notes a ParameterStatus of PostgreSQL's that the client is being sent. */
-  void note(Message status) {
+  /** Whether to send the client a ParameterStatus of PostgreSQL's. */
+  boolean passes(Message status, Profile profile) {
     ByteBuffer body = status.body();
-    remember(Message.string(body), Message.string(body));
+    String name = Message.string(body);
+    String value = Message.string(body);
+    // The connection's own name, to which a reset returns it, is not the session's.
+    if (value.equals(told.get(name)) || (name.equals("application_name") && value.equals(profile.reported().get(name)))) {
+      return false;
+    }
+    remember(name, value);
+    return true;
   }
 
   void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {

@@ -25,6 +25,11 @@ public final class Traits {
           "begin start commit end rollback abort savepoint release show copy fetch move lock notify"
               + " truncate");
 
+  private static final Set<String> OF_SESSION =
+      words(
+          "begin start commit end rollback abort savepoint release show set reset discard deallocate"
+              + " declare fetch move close listen unlisten");
+
   /** Before a parenthesis, these call nothing of the user's. */
   private static final Set<String> NOT_ROUTINES =
       words(
@@ -39,6 +44,9 @@ public final class Traits {
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
   boolean onlyReads = true;
+
+  /** Whether it has a statement that is there to change the database. */
+  boolean writes;
 
   /** Whether it is a query or a mutation, whose result keeps its type. */
   boolean isData;
@@ -230,6 +238,7 @@ public final class Traits {
     private void classify(String verb) {
       traits.isData = QUERIES.contains(verb) || MUTATIONS.contains(verb);
       traits.onlyReads &= (QUERIES.contains(verb) && !mutates) || verb.equals("show");
+      traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;

@@ -117,7 +117,12 @@ final class RawClient implements AutoCloseable {
       reply = read();
       String line = lineOf(reply);
       if (!line.startsWith("S tidemark.")) {
-        lines.add(line);
+        // Parameters are reported in no particular order.
+        int place = lines.size();
+        while (line.startsWith("S ") && place > 0 && lines.get(place - 1).startsWith("S ") && lines.get(place - 1).compareTo(line) > 0) {
+          place--;
+        }
+        lines.add(place, line);
       }
     } while (types.indexOf(reply.type()) < 0);
     return lines;
@@ -137,10 +142,10 @@ final class RawClient implements AutoCloseable {
   }
 
   private static String lineOf(Message reply) {
-    // A site gives these two itself, and has no line of PostgreSQL's source to name.
+    // These may come from the site, or from preparing again, and so name other lines of source.
     boolean isAlsoOurs =
         "NE".indexOf(reply.type()) >= 0
-            && (reply.field('C').equals("25P01") || reply.field('M').startsWith("cached plan"));
+            && (reply.field('C').matches("25P0[12]") || reply.field('M').startsWith("cached plan"));
     if (isAlsoOurs) {
       return reply.type() + " " + reply.field('C') + " " + reply.field('M');
     }

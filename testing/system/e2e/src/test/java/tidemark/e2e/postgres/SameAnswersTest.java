@@ -1,5 +1,7 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.Message;
-import static org.assertj.core.api.Assertions.assertThat;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.copyData;
 import static tidemark.e2e.postgres.RawClient.copyDone;
@@ -59,7 +60,8 @@ class SameAnswersTest {
           "SELECT name FROM item WHERE id = 2",
           "SELECT count(*) FROM item",
           "SELECT 1",
-          "SELECT 1 / (id - 2) FROM item ORDER BY id",
+          "SELECT 1 / (id - 2) FROM item WHERE id = 2",
+"SELECT 1 / (n - 2) FROM generate_series(1, 3) AS n",
           "SELECT nothing FROM item",
           "SELEC",
           "",
@@ -105,7 +107,8 @@ class SameAnswersTest {
       heard.addAll(client.exchange(messages));
       for (int i = 0; isFronted && i < 2; i++) {
         try (RawClient stranger = new RawClient(fronted.port("db-1"), "app")) {
-          assertThat(stranger.run(STRANGERS_VIEW)).anyMatch(line -> line.endsWith("clean"));
+          List<String> seen = stranger.run(STRANGERS_VIEW);
+assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toString);
         }
       }
     }
@@ -153,12 +156,19 @@ class SameAnswersTest {
     List<String> far = hear(conversation, fronted.port(Fronted.FAR));
     int agreed = Arrays.mismatch(direct.toArray(), far.toArray());
     if (agreed >= 0) {
-      assertThat(around(far, agreed)).isEqualTo(around(direct, agreed));
+      fail(
+          "after%s\n  ~~ PostgreSQL said%s\n  ~~ and Tidemark%s"
+              .formatted(
+                  some(direct, agreed - 25, agreed),
+                  some(direct, agreed, agreed + 3),
+                  some(far, agreed, agreed + 3)));
     }
   }
 
-  private static String around(List<String> lines, int index) {
-    return String.join("\n", lines.subList(Math.max(0, index - 60), Math.min(lines.size(), index + 3)));
+  private static String some(List<String> lines, int from, int to) {
+    return lines.subList(Math.max(0, from), Math.min(lines.size(), to)).stream()
+        .map(line -> "\n  ~ " + line.substring(0, Math.min(line.length(), 200)))
+        .collect(Collectors.joining());
   }
 
   private static List<String> hear(Conversation conversation, int port) throws Exception {
