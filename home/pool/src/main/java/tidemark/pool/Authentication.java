@@ -23,7 +23,7 @@ import tidemark.passthrough.wire.Note;
 
 /** The client's side of PostgreSQL's password exchanges: in clear, MD5 and SCRAM (RFC 5802). */
 final class Authentication {
-  private static final int OK = 0;
+  static final int OK = 0;
   private static final int CLEAR = 3;
   private static final int MD5 = 5;
   private static final int SASL = 10;

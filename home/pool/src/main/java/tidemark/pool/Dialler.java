@@ -66,7 +66,12 @@ final class Dialler {
   }
 
   void dial(Login login, Reply<ServerConnection> reply) {
-    new Attempt(login, firstHost, url.hosts().size() - 1, reply).start();
+    dial(login, () -> {}, reply);
+  }
+
+  /** Also says when the password has passed, after which PostgreSQL may still lack room. */
+  void dial(Login login, Runnable onAuthenticated, Reply<ServerConnection> reply) {
+    new Attempt(login, firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
   }
 
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
@@ -111,12 +116,15 @@ final class Dialler {
     private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
+    private final Runnable onAuthenticated;
     private final Reply<ServerConnection> reply;
     private @Nullable ServerConnection connection;
     private @Nullable Authentication authentication;
+    private boolean isAuthenticated;
     private boolean isOver;
 
-    Attempt(Login login, int hostIndex, int hostsLeft, Reply<ServerConnection> reply) {
+    Attempt(Login login, int hostIndex, int hostsLeft, Runnable onAuthenticated, Reply<ServerConnection> reply) {
+      this.onAuthenticated = onAuthenticated;
       this.login = login;
       this.hostIndex = hostIndex;
       this.hostsLeft = hostsLeft;
@@ -233,20 +241,31 @@ final class Dialler {
           () -> Optional.ofNullable(exchange.answer(request)),
           answer -> {
             answer.ifPresent(opened::sendNow);
+            if (request.body().getInt() == Authentication.OK) {
+              admit(exchange);
+            }
             opened.resume();
           });
     }
 
-    private void onReady(ServerConnection opened) {
-      if ("on".equals(opened.reported.get("in_hot_standby"))) {
-        tryNextHost(unreachable("it is a standby"));
-      } else if (requiresPassword
-          && !Objects.requireNonNull(authentication).wasAskedForPassword()) {
+    private void admit(Authentication passed) {
+      if (requiresPassword && !passed.wasAskedForPassword()) {
         fail(
             new SqlException(
                 "28000",
                 "PostgreSQL asks no password of \"%s\" from Tidemark's address: see its pg_hba.conf"
                     .formatted(login.user())));
+      } else {
+        isAuthenticated = true;
+        onAuthenticated.run();
+      }
+    }
+
+    private void onReady(ServerConnection opened) {
+      if ("on".equals(opened.reported.get("in_hot_standby"))) {
+        tryNextHost(unreachable("it is a standby"));
+      } else if (!isAuthenticated) {
+        tryNextHost(unreachable("it skipped the authentication"));
       } else if (!isOver) {
         isOver = true;
         firstHost = hostIndex;
@@ -267,7 +286,7 @@ final class Dialler {
       if (hostsLeft == 0) {
         fail(cause);
       } else if (giveUp()) {
-        new Attempt(login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, reply).start();
+        new Attempt(login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply).start();
       }
     }
 

@@ -78,6 +78,7 @@ final class LoginChecks {
   private final class Check implements Reply<ServerConnection>, ServerConnection.Listener {
     private final Login login;
     private final long startedNanos = pool.scheduler.nowNanos();
+    private boolean isAuthenticated;
     private boolean isOver;
 
     Check(Login login) {
@@ -85,7 +86,7 @@ final class LoginChecks {
     }
 
     void start() {
-      pool.dialler.dial(login, this);
+      pool.dialler.dial(login, () -> isAuthenticated = true, this);
     }
 
     @Override
@@ -129,6 +130,15 @@ final class LoginChecks {
 
     @Override
     public void fail(SqlException error) {
+      Passed before = passed.get(login);
+      if (error.state().equals(Pool.TOO_MANY_CONNECTIONS)) {
+        pool.spareOne();
+        // PostgreSQL counts a role's connections only once it has found that it may log in.
+        if (isAuthenticated && before != null) {
+          admit(new Passed(before.profile, before.server, startedNanos));
+          return;
+        }
+      }
       if (Note.Refused.of(error).endsLogin()) {
         passed.remove(login);
         pool.retire(login);

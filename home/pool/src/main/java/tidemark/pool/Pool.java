@@ -29,6 +29,8 @@ import tidemark.transport.loop.EventLoopScheduler;
  * reads reaches PostgreSQL or keeps a write waiting. Whoever waits too long is shed.
  */
 final class Pool {
+  static final String TOO_MANY_CONNECTIONS = "53300";
+
   private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
   private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
   private static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
@@ -248,6 +250,14 @@ final class Pool {
     }
     // PostgreSQL does not look at its socket while it runs a statement or waits for a lock.
     dialler.cancel(connection, () -> {});
+    scheduler.schedule(
+        RETURN_NANOS,
+        () -> {
+          // The first may have come just before the statement.
+          if (connection.channel.isActive()) {
+            dialler.cancel(connection, () -> {});
+          }
+        });
     connection.close(this::onGone);
   }
 
@@ -255,6 +265,24 @@ final class Pool {
   void retire(Login login) {
     lent.keySet().stream().filter(it -> it.login.equals(login)).forEach(it -> it.isRetired = true);
     idle.stream().filter(it -> it.login.equals(login)).toList().forEach(this::closeIdle);
+  }
+
+  /** Gives up an idle connection, for something that PostgreSQL had no room for. */
+  void spareOne() {
+    if (!idle.isEmpty()) {
+      closeIdle(idle.getFirst());
+    }
+  }
+
+  /** Whether anything would be lost if it stopped now, other than what pins idle sessions. */
+  boolean isBusy() {
+    return lent.size() > pinned.size() || queue.size() > 0 || !dialling.isEmpty();
+  }
+
+  /** Ends every connection, which tells the sessions that have one. */
+  void closeAll() {
+    List.copyOf(lent.keySet()).forEach(connection -> { var _ = connection.channel.close(); });
+    List.copyOf(idle).forEach(this::closeIdle);
   }
 
   void complain(String problem) {
@@ -395,7 +423,7 @@ final class Pool {
   }
 
   private void onDialFailed(Borrower borrower, SqlException error) {
-    boolean isFull = error.state().equals("53300");
+    boolean isFull = error.state().equals(TOO_MANY_CONNECTIONS);
     if (stopsDialling(borrower)) {
       if (isFull && !(lent.isEmpty() && idle.isEmpty())) {
         // Others have taken PostgreSQL's connections, so the pool makes do with what it has.
@@ -422,7 +450,9 @@ final class Pool {
         shed(waiting);
       }
     }
-    while (!idle.isEmpty() && nowNanos - idle.getFirst().releasedNanos > MAX_IDLE_NANOS) {
+    // The sites move on to a new leader, whose pool then needs the room.
+    long maxIdleNanos = timeline.leads() ? MAX_IDLE_NANOS : RETURN_NANOS;
+    while (!idle.isEmpty() && nowNanos - idle.getFirst().releasedNanos > maxIdleNanos) {
       closeIdle(idle.getFirst());
     }
     serve();

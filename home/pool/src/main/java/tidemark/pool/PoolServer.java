@@ -1,6 +1,9 @@
 package tidemark.pool;
 
+import java.util.function.BiFunction;
+import tidemark.passthrough.tunnel.Stream;
 import java.security.SecureRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
@@ -14,7 +17,15 @@ import tidemark.transport.loop.EventLoopScheduler;
 
 /** A home node's pool, on a thread of its own, so that a long {@code COPY} holds up no log. */
 public final class PoolServer implements AutoCloseable {
+  /** By when every site has heard that it is leaving, and what they sent before has come. */
+  private static final long NEWS_NANOS = Scheduler.SECONDS;
+
+  private static final long DRAIN_NANOS = 4 * Scheduler.SECONDS;
+  private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
+
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
+  private final Pool pool;
+  private final HomeEnd tunnel;
 
   /**
    * Call it on the node's thread.
@@ -31,22 +42,25 @@ public final class PoolServer implements AutoCloseable {
       boolean requiresPassword,
       Metrics metrics) {
     Network handedOver = new HandedOverNetwork(node, network, own);
-    own.execute(
-        () -> {
-          Dialler dialler = new Dialler(own, url, requiresPassword);
-          Pool pool = new Pool(own, dialler, timeline, url.database(), size, metrics);
-          LoginChecks checks = new LoginChecks(pool);
-          var _ =
-              new HomeEnd(
-                  own,
-                  handedOver,
-                  new SecureRandom(),
-                  (peer, stream) -> new Lease(pool, checks, peer.site(), stream));
-        });
+    Dialler dialler = new Dialler(own, url, requiresPassword);
+    pool = own.call(() -> new Pool(own, dialler, timeline, url.database(), size, metrics));
+    LoginChecks checks = own.call(() -> new LoginChecks(pool));
+    BiFunction<Peer, Stream, Stream.Listener> accept =
+        (peer, stream) -> new Lease(pool, checks, peer.site(), stream);
+    tunnel = own.call(() -> new HomeEnd(own, handedOver, new SecureRandom(), accept));
   }
 
+  /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */
   @Override
   public void close() {
+    own.execute(tunnel::leave);
+    long startNanos = own.nowNanos();
+    LockSupport.parkNanos(NEWS_NANOS);
+    while (own.call(pool::isBusy) && own.nowNanos() - startNanos < DRAIN_NANOS) {
+      LockSupport.parkNanos(STEP_NANOS);
+    }
+    own.execute(pool::closeAll);
+    LockSupport.parkNanos(STEP_NANOS);
     own.close();
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,11 +67,10 @@ final class SessionSql {
           + named("role", "pg_catalog.current_setting('role')")
           + named("session_authorization", "SESSION_USER::pg_catalog.text");
 
-  /** One row: the position, whether there is a temporary schema, and whether it listens. */
-  static final String GLANCE =
-      POSITION
-          + ", pg_catalog.pg_my_temp_schema() <> 0,"
-          + " EXISTS (SELECT pg_catalog.pg_listening_channels())";
+  private static final String HAS_TEMPORARIES =
+      "EXISTS (SELECT FROM pg_catalog.pg_depend"
+          + " WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass"
+          + " AND refobjid = pg_catalog.pg_my_temp_schema())";
 
   /** Rows of one name each. */
   static final String ALL_CUSTOM_SETTINGS =
@@ -78,6 +78,16 @@ final class SessionSql {
           .formatted(hex("found"), CUSTOM_NAMES, USERS_ROUTINES);
 
   private SessionSql() {}
+
+  /**
+   * One row: the position, whether the session may have temporary objects, and whether it listens.
+   * A connection keeps its temporary schema for good, so from then on that takes a closer look.
+   */
+  static String glance(boolean hasTemporarySchema) {
+    return "%s, %s, EXISTS (SELECT pg_catalog.pg_listening_channels())"
+        .formatted(
+            POSITION, hasTemporarySchema ? HAS_TEMPORARIES : "pg_catalog.pg_my_temp_schema() <> 0");
+  }
 
   /** Brings a connection to a session's settings. Empty if it has them. */
   static String restore(ServerConnection connection, long session, Map<String, String> settings) {
@@ -113,9 +123,7 @@ final class SessionSql {
    */
   static String inspect(Collection<String> customSettings) {
     return """
-        SELECT EXISTS (SELECT FROM pg_catalog.pg_depend
-            WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
-            AND refobjid = pg_catalog.pg_my_temp_schema()),
+        SELECT %s,
           EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
           OR EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql)
           OR EXISTS (SELECT FROM pg_catalog.pg_locks
@@ -125,11 +133,12 @@ final class SessionSql {
           UNION SELECT pg_catalog.unnest(%s)) AS names
         """
         .formatted(
+            HAS_TEMPORARIES,
             hex("pg_catalog.lower(name)"),
             hex("pg_catalog.current_setting(name, true)"),
             NOT_OF_TRANSACTION,
             array(
-                java.util.stream.Stream.concat(SET_LAST.stream(), customSettings.stream())
+                Stream.concat(SET_LAST.stream(), customSettings.stream())
                     .toList()));
   }
 

@@ -79,7 +79,7 @@ final class SessionState {
   /** Looks at the session after a transaction. */
   void review(ServerConnection connection, LongUnaryOperator tokenOf, Reply<Note.Settled> reply) {
     String sql =
-        SessionSql.GLANCE + (routines.isEmpty() ? "" : ";" + SessionSql.routines(routines));
+        SessionSql.glance(connection.hasTemporarySchema) + (routines.isEmpty() ? "" : ";" + SessionSql.routines(routines));
     routines.clear();
     ask(
         connection,
@@ -89,12 +89,13 @@ final class SessionState {
         rows -> {
           List<@Nullable String> first = rows.getFirst();
           long token = tokenOf.applyAsLong(position(first));
-          connection.hasTemporarySchema = "t".equals(first.get(1));
+          boolean mayHaveTemporaries = "t".equals(first.get(1));
+          connection.hasTemporarySchema |= mayHaveTemporaries;
           listens = "t".equals(first.get(2));
           addSome(names(rows.subList(1, rows.size())), customSettings);
           if (mayHaveChanged || rows.size() > 1) {
             findCustomSettings(connection, token, reply);
-          } else if (connection.hasTemporarySchema && !hasTemporaries) {
+          } else if (mayHaveTemporaries != hasTemporaries) {
             // A trigger may have made one.
             inspect(connection, token, reply);
           } else {

@@ -5,6 +5,9 @@ public interface Timeline {
   /** The newest timestamp that the sites have been sent. */
   long closedTs();
 
+  /** Whether this is the replica that the sites prefer. */
+  boolean leads();
+
   /** The token that covers every commit before a position of PostgreSQL's log. */
   long tokenOf(long position);
 

@@ -22,16 +22,23 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   /** The sites for which a seal is about to be asked. */
   private final Set<String> due = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean leads;
   private volatile long closedTs;
   private volatile Origin origin = new Origin("", 0, Definitions.NONE);
 
   /** Call it on the scheduler's thread. */
-  MirrorTimeline(Scheduler scheduler, Database database, Consumer<String> hurryFeed) {
+  MirrorTimeline(Scheduler scheduler, Database database, String self, Consumer<String> hurryFeed) {
     this.scheduler = scheduler;
     this.database = database;
     this.hurryFeed = hurryFeed;
     database.follow(this);
     catchUp();
+    scheduler.repeat(100 * Scheduler.MILLIS, () -> leads = self.equals(database.leader()));
+  }
+
+  @Override
+  public boolean leads() {
+    return leads;
   }
 
   @Override

@@ -18,8 +18,9 @@ sealed interface Frame {
    * Home's answer to it.
    *
    * @param epoch names home's memory of the caller, and is never used again once that is lost
+   * @param isLeaving whether it wants no more streams
    */
-  record Pong(long caller, long sentNanos, long epoch) implements Frame {}
+  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving) implements Frame {}
 
   /**
    * A stream's next bytes, and what its sender has had from the other end.
@@ -44,7 +45,7 @@ sealed interface Frame {
               .varLong(ping.sentNanos)
               .varLong(ping.nextStream)
               .list(ping.open, (stream, to) -> to.varLong(stream));
-      case Pong pong -> out.int8('o').int64(pong.caller).varLong(pong.sentNanos).int64(pong.epoch);
+      case Pong pong -> out.int8('o').int64(pong.caller).varLong(pong.sentNanos).int64(pong.epoch).bool(pong.isLeaving);
       case Segment segment ->
           out.int8('s')
               .int64(segment.epoch)
@@ -62,7 +63,7 @@ sealed interface Frame {
     ByteReader in = new ByteReader(message);
     return switch (in.int8()) {
       case 'i' -> new Ping(in.int64(), in.varLong(), in.varLong(), in.list(ByteReader::varLong));
-      case 'o' -> new Pong(in.int64(), in.varLong(), in.int64());
+      case 'o' -> new Pong(in.int64(), in.varLong(), in.int64(), in.bool());
       case 's' ->
           new Segment(
               in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());

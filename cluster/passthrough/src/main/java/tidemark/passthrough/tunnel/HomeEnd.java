@@ -31,6 +31,7 @@ public final class HomeEnd implements Network.Receiver {
   private final BiFunction<Peer, Stream, Stream.Listener> accept;
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
+  private boolean isLeaving;
 
   public HomeEnd(
       Scheduler scheduler,
@@ -43,6 +44,11 @@ public final class HomeEnd implements Network.Receiver {
     this.accept = accept;
     network.listen(Service.POSTGRES, this);
     scheduler.repeat(Stream.TICK_NANOS, () -> List.copyOf(byCaller.values()).forEach(Link::tick));
+  }
+
+  /** Has the sites open no more streams here, from their next ping on. */
+  public void leave() {
+    isLeaving = true;
   }
 
   @Override
@@ -93,7 +99,7 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
-      send(new Frame.Pong(caller, ping.sentNanos(), epoch), Lane.REQUEST);
+      send(new Frame.Pong(caller, ping.sentNanos(), epoch, isLeaving), Lane.REQUEST);
     }
 
     private boolean isLeftOut(long stream) {

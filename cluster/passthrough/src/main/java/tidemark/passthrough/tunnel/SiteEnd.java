@@ -142,7 +142,7 @@ public final class SiteEnd implements Network.Receiver {
           && pong.sentNanos() > answeredPingNanos) {
         answeredPingNanos = pong.sentNanos();
         heardNanos = scheduler.nowNanos();
-        isSuspect = false;
+        isSuspect = pong.isLeaving();
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
           endAll();

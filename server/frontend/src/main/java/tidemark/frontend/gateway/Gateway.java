@@ -94,7 +94,7 @@ public final class Gateway {
   /** Only a pool answers, so that settles the mode too. */
   private void onReachable() {
     mode = Mode.POSTGRES;
-    isReachable = true;
+    isReachable = tunnel.isReachable();
     List.copyOf(unopened).forEach(Pipe::tryToOpen);
   }
 

@@ -66,6 +66,7 @@ final class LocalRun {
   private final List<Runnable> onCommit = new ArrayList<>();
   private int statementsRun;
   private int readsInTransaction;
+  private boolean hasMetQuery;
   private boolean hasSuspended;
 
   LocalRun(Router router, State before, @Nullable RuntimeException impatience) {
@@ -153,6 +154,7 @@ final class LocalRun {
       state.endTransaction(true);
       readsInTransaction = 0;
       statementsRun = 0;
+      hasMetQuery = false;
     }
     State shown = state;
     steps.add(Step.of(out -> reporter.ready(shown, out)));
@@ -250,6 +252,7 @@ final class LocalRun {
 
   private Verdict verdictOn(
       Statement.Plannable query, Text text, @Nullable ClientStatement prepared) {
+    hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
     boolean isTableless = query.kind() == Statement.Kind.TABLELESS_SELECT;
     if (isTableless && (text.traits().namesOurs || text.traits().callsSetConfig)) {
       return routing.verdicts.onOwn(query.shape(), state.settings.view(routing.verdicts));
@@ -421,7 +424,7 @@ final class LocalRun {
   private String command(Statement statement) {
     switch (statement) {
       case Statement.Begin begin -> {
-        if (readsInTransaction > 0 || !state.settings.equals(settingsAtStart)) {
+        if (hasMetQuery || !state.settings.equals(settingsAtStart)) {
           throw because("its transaction began before its BEGIN");
         }
         session.begin(begin.modes());

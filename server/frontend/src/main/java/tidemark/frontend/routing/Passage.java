@@ -245,9 +245,8 @@ final class Passage implements Pipe.Listener {
         return;
       }
       case 'S' -> {
-        if (!router.reporter.passes(reply, router.state.settings.profile)) {
-          return;
-        }
+        router.reporter.pass(reply, router.initial.settings, out);
+        return;
       }
       case 'E' -> {
         if (reply.isFatal()) {

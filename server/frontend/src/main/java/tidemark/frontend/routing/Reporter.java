@@ -29,17 +29,15 @@ final class Reporter {
     told.forEach((name, value) -> send(name, value, out));
   }
 
-  /** Whether to send the client a ParameterStatus of PostgreSQL's. */
-  boolean passes(Message status, Profile profile) {
+  /** Passes on a ParameterStatus of PostgreSQL's. */
+  void pass(Message status, Settings initial, Output out) {
     ByteBuffer body = status.body();
     String name = Message.string(body);
     String value = Message.string(body);
-    // The connection's own name, to which a reset returns it, is not the session's.
-    if (value.equals(told.get(name)) || (name.equals("application_name") && value.equals(profile.reported().get(name)))) {
-      return false;
-    }
-    remember(name, value);
-    return true;
+    // A reset returns the connection to its own name, which is not the one the session began with.
+    boolean isReset =
+        name.equals("application_name") && value.equals(initial.profile.reported().get(name));
+    report(name, isReset ? initial.changed.getOrDefault(name, value) : value, out);
   }
 
   void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
@@ -75,19 +73,21 @@ final class Reporter {
               (name, initial) -> {
                 String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
                 String value = changed == null ? initial : Message.fromText(changed);
-                if (!OF_ROLE.contains(name) && !value.equals(told.get(name))) {
-                  remember(name, value);
-                  send(name, value, out);
-                }
+                if (!OF_ROLE.contains(name)) {
+report(name, value, out);
+}
               });
     }
     out.readyForQuery(state.status);
   }
 
-  private void remember(String name, String value) {
-    Map<String, String> more = new HashMap<>(told);
-    more.put(name, value);
-    told = Map.copyOf(more);
+  private void report(String name, String value, Output out) {
+    if (!value.equals(told.get(name))) {
+      Map<String, String> more = new HashMap<>(told);
+      more.put(name, value);
+      told = Map.copyOf(more);
+      send(name, value, out);
+    }
   }
 
   private static void send(String name, String value, Output out) {

@@ -22,6 +22,9 @@ final class RawClient implements AutoCloseable {
   /** What the ParameterStatus messages have said. */
   final Map<String, String> parameters = new TreeMap<>();
 
+  /** Set if its tables are new, so that their numbers cannot be compared. */
+  boolean makesTables;
+
   /** The status in the last ReadyForQuery. */
   char status;
 
@@ -141,7 +144,10 @@ final class RawClient implements AutoCloseable {
     return reply;
   }
 
-  private static String lineOf(Message reply) {
+  private String lineOf(Message reply) {
+    if (reply.type() == 'T' && makesTables) {
+      return "T " + reply.resultType();
+    }
     // These may come from the site, or from preparing again, and so name other lines of source.
     boolean isAlsoOurs =
         "NE".indexOf(reply.type()) >= 0

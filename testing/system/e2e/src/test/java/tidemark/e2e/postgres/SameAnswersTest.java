@@ -225,6 +225,7 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
   void whatCannotMovePinsTheConnectionUntilItIsGone() throws Exception {
     same(
         talk -> {
+          talk.client().makesTables = true;
           talk.run(
               "CREATE TEMP TABLE item (other text)",
               "SELECT * FROM item",
@@ -275,6 +276,7 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
   void aStatementWhoseColumnsChangeFailsInsteadOfMisleading() throws Exception {
     same(
         talk -> {
+          talk.client().makesTables = true;
           talk.run("CREATE TABLE wide AS SELECT 1 AS a");
           talk.say(parse("s", "SELECT * FROM wide"), about('D', 'S', "s"), SYNC);
           talk.run("ALTER TABLE wide ADD b int", "BEGIN");

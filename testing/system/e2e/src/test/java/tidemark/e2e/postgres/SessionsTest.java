@@ -53,7 +53,7 @@ class SessionsTest {
             CREATE TABLE item (id int PRIMARY KEY, name text);
             INSERT INTO item VALUES (1, 'one'), (2, 'two');
             CREATE TABLE event (id serial PRIMARY KEY, what text);
-            CREATE VIEW names AS SELECT name FROM item;
+            CREATE VIEW names AS SELECT name FROM item WHERE random() >= 0;
             """);
   }
 
@@ -277,6 +277,42 @@ class SessionsTest {
       fronted.cluster().fault("start", "db-1");
       awaitHealth();
       assertEquals("11MB", session.read("SELECT current_setting('work_mem')"));
+    }
+  }
+
+  @Test
+  void aHomeNodeThatIsStoppedLeavesNoWriteInDoubt() throws Exception {
+    try (Session session = fronted.far()) {
+      Future<?> stopping =
+          threads.submit(
+              () -> {
+                fronted.cluster().fault("stop", "db-1");
+                fronted.cluster().fault("start", "db-1");
+                return null;
+              });
+      int confirmed = 0;
+      while (!stopping.isDone()) {
+        try {
+          session.write("INSERT INTO event (what) VALUES ('draining')");
+          confirmed++;
+        } catch (SQLException refused) {
+          assertEquals("53000", refused.getSQLState());
+        }
+      }
+      stopping.get();
+      assertEquals(
+          Integer.toString(confirmed),
+          fronted.direct("SELECT count(*) FROM event WHERE what = 'draining'"));
+    }
+  }
+
+  @Test
+  void aRoleAtItsConnectionLimitStillLogsIn() throws Exception {
+    fronted.direct("CREATE ROLE single LOGIN PASSWORD 'one' CONNECTION LIMIT 1");
+    try (Session holder = new Session(logIn("single", "one"))) {
+      holder.read("SELECT pg_advisory_lock(99)");
+      Thread.sleep(PROMISED);
+      logIn("single", "one").close();
     }
   }
 
