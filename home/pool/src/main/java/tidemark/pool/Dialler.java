@@ -123,7 +123,12 @@ final class Dialler {
     private boolean isAuthenticated;
     private boolean isOver;
 
-    Attempt(Login login, int hostIndex, int hostsLeft, Runnable onAuthenticated, Reply<ServerConnection> reply) {
+    Attempt(
+        Login login,
+        int hostIndex,
+        int hostsLeft,
+        Runnable onAuthenticated,
+        Reply<ServerConnection> reply) {
       this.onAuthenticated = onAuthenticated;
       this.login = login;
       this.hostIndex = hostIndex;
@@ -286,7 +291,9 @@ final class Dialler {
       if (hostsLeft == 0) {
         fail(cause);
       } else if (giveUp()) {
-        new Attempt(login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply).start();
+        new Attempt(
+                login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply)
+            .start();
       }
     }
 

@@ -1,8 +1,8 @@
 package tidemark.pool;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -250,8 +250,16 @@ final class Exchange implements ServerConnection.Listener {
     Runnable remember = () -> connection.statements.put(name, prepare.id());
     if (prepare.isAsked()) {
       state.noteUnparsed(prepare.id());
-      send(parse, new Sent(null, () -> { remember.run(); state.unparsed.remove(prepare.id()); }));
-    } else if (!state.unparsed.contains(prepare.id()) && !Objects.equals(connection.statements.get(name), prepare.id())) {
+      send(
+          parse,
+          new Sent(
+              null,
+              () -> {
+                remember.run();
+                state.unparsed.remove(prepare.id());
+              }));
+    } else if (!state.unparsed.contains(prepare.id())
+        && !Objects.equals(connection.statements.get(name), prepare.id())) {
       forget(name);
       send(parse, new Sent(_ -> {}, remember));
       if (prepare.resultType() != 0) {
@@ -372,6 +380,9 @@ final class Exchange implements ServerConnection.Listener {
   private void noteTag(String tag) {
     wrote |= !tag.startsWith("SELECT") && !tag.equals("SHOW") && !tag.equals("SET");
     usedSequences |= tag.startsWith("INSERT");
+    if (tag.equals("CREATE FUNCTION") || tag.equals("CREATE PROCEDURE")) {
+      pool.routines.onRedefined();
+    }
     if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
       connection.statements.clear();
     }

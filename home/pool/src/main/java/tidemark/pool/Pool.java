@@ -48,8 +48,6 @@ final class Pool {
   /** A seal costs PostgreSQL a commit, so reads share one. */
   private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
 
-  private static final long SEARCH_NANOS = 5 * Scheduler.SECONDS;
-
   /** A session that wants a connection. Its need stays the same while it waits. */
   interface Borrower {
     Note.Open opening();
@@ -68,9 +66,7 @@ final class Pool {
   final EventLoopScheduler scheduler;
   final Dialler dialler;
   final Timeline timeline;
-
-  /** The settings with a dot that the user's routines set. */
-  List<String> customSettings = List.of();
+  final Routines routines;
 
   private final String database;
   private final int fixedSize;
@@ -100,7 +96,6 @@ final class Pool {
 
   private long highestToken;
   private long nextDialNanos;
-  private long nextSearchNanos;
   private long nextComplaintNanos;
   private boolean isPacingSeals;
 
@@ -119,11 +114,13 @@ final class Pool {
     this.timeline = timeline;
     this.database = database;
     this.fixedSize = fixedSize;
+    routines = new Routines(scheduler);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     String name = "tidemark_pool_connections";
     metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
     metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
-    metrics.gauge("tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
+    metrics.gauge(
+        "tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
     metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
@@ -151,12 +148,6 @@ final class Pool {
 
   void noteThatSequencesAreRead(Login login) {
     readersOfSequences.add(login.user());
-  }
-
-  boolean claimSearchForCustomSettings() {
-    boolean isDue = scheduler.nowNanos() >= nextSearchNanos;
-    nextSearchNanos = isDue ? scheduler.nowNanos() + SEARCH_NANOS : nextSearchNanos;
-    return isDue;
   }
 
   long tokenOf(long position) {
@@ -211,6 +202,8 @@ final class Pool {
     endLoan(connection);
     long nowNanos = scheduler.nowNanos();
     connection.releasedNanos = nowNanos;
+    connection.isWorthKeeping =
+        usedSequences || connection.statements.keySet().stream().anyMatch(name -> !name.isEmpty());
     connection.reservedNanos =
         usedSequences && readersOfSequences.contains(connection.login.user())
             ? nowNanos + RETURN_NANOS
@@ -281,7 +274,11 @@ final class Pool {
 
   /** Ends every connection, which tells the sessions that have one. */
   void closeAll() {
-    List.copyOf(lent.keySet()).forEach(connection -> { var _ = connection.channel.close(); });
+    List.copyOf(lent.keySet())
+        .forEach(
+            connection -> {
+              var _ = connection.channel.close();
+            });
     List.copyOf(idle).forEach(this::closeIdle);
   }
 
@@ -376,8 +373,8 @@ final class Pool {
     taken.merge(borrower.need(), 1, Integer::sum);
     loans.increment();
     boolean mayBeMissed =
-        connection.session != null
-            && connection.session != borrower.opening().session()
+        connection.isWorthKeeping
+            && !Objects.equals(connection.session, borrower.opening().session())
             && scheduler.nowNanos() - connection.releasedNanos < RETURN_NANOS;
     if (mayBeMissed && count == idle.size() + lent.size() && hasRoom() && mayDial()) {
       count++;

@@ -1,9 +1,8 @@
 package tidemark.pool;
 
-import java.util.function.BiFunction;
-import tidemark.passthrough.tunnel.Stream;
 import java.security.SecureRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
@@ -12,6 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.passthrough.tunnel.Stream;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 

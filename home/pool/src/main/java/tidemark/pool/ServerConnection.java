@@ -65,6 +65,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   boolean isRetired;
   long releasedNanos;
 
+  /** Whether its last session would be better off with it than with another. */
+  boolean isWorthKeeping;
+
   /** Until when only its last session may have it. */
   long reservedNanos;
 

@@ -41,14 +41,25 @@ final class SessionSql {
   private static final String NOT_OF_TRANSACTION =
       "name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')";
 
-  private static final String USERS_ROUTINES =
-      "pg_catalog.pg_proc WHERE oid >= 16384 AND provolatile = 'v'";
+  /**
+   * Rows about the user's volatile routines that meet a condition: a name with a dot that one sets,
+   * or null, and whether one may leave anything in its session. For a routine in C, the source is
+   * its name. The {@code SET} of an {@code UPDATE} does not count.
+   */
+  private static final String ROUTINES =
+      """
+      SELECT DISTINCT %s, pg_catalog.regexp_replace(source, %s, '', 'gi') ~* %s
+      FROM (SELECT coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc) AS source
+        FROM pg_catalog.pg_proc WHERE oid >= 16384 AND provolatile = 'v' AND %%s) AS routines
+      LEFT JOIN LATERAL pg_catalog.regexp_matches(source, %s, 'gi') AS found ON true LIMIT 200
+      """
+          .formatted(
+              hex("found[1]"),
+              text("\\mupdate\\s[^;(]*\\mset\\M"),
+              text("\\m(re)?set[\\s_]|advisory_(un)?lock|\\mprepare\\s|with\\s+hold"),
+              text("(?:set_config\\s*\\(\\s*'+|\\mset\\s+(?:session\\s+)?\"?)(\\w+\\.[\\w.]+)"));
 
-  /** Finds the names with a dot that a routine's source sets. */
-  private static final String CUSTOM_NAMES =
-      "pg_catalog.regexp_matches(prosrc, "
-          + text("(?:set_config\\s*\\(\\s*'+|\\mset\\s+(?:session\\s+)?\"?)(\\w+\\.[\\w.]+)")
-          + ", 'gi')";
+  static final String ALL_ROUTINES = ROUTINES.formatted("true");
 
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
 
@@ -71,11 +82,6 @@ final class SessionSql {
       "EXISTS (SELECT FROM pg_catalog.pg_depend"
           + " WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass"
           + " AND refobjid = pg_catalog.pg_my_temp_schema())";
-
-  /** Rows of one name each. */
-  static final String ALL_CUSTOM_SETTINGS =
-      "SELECT DISTINCT %s FROM (SELECT (%s)[1] AS found FROM %s) AS names LIMIT 200"
-          .formatted(hex("found"), CUSTOM_NAMES, USERS_ROUTINES);
 
   private SessionSql() {}
 
@@ -107,14 +113,21 @@ final class SessionSql {
     return sql.toString();
   }
 
-  /**
-   * A row for each volatile routine of the user's among these names, and in it a custom setting
-   * that it may set, or null.
-   */
   static String routines(Collection<String> names) {
-    return "SELECT %s FROM (SELECT prosrc FROM %s AND proname = ANY (%s::pg_catalog.name[])) AS called"
-            .formatted(hex("found[1]"), USERS_ROUTINES, array(names))
-        + " LEFT JOIN LATERAL %s AS found ON true".formatted(CUSTOM_NAMES);
+    return ROUTINES.formatted("proname = ANY (" + array(names) + "::pg_catalog.name[])");
+  }
+
+  /** The custom settings in rows about routines. */
+  static List<String> namesIn(List<List<@Nullable String>> rows) {
+    return rows.stream()
+        .map(List::getFirst)
+        .filter(Objects::nonNull)
+        .map(SessionSql::unhex)
+        .toList();
+  }
+
+  static boolean anyChangesSessions(List<List<@Nullable String>> rows) {
+    return rows.stream().anyMatch(row -> "t".equals(row.get(1)));
   }
 
   /**
@@ -137,9 +150,7 @@ final class SessionSql {
             hex("pg_catalog.lower(name)"),
             hex("pg_catalog.current_setting(name, true)"),
             NOT_OF_TRANSACTION,
-            array(
-                Stream.concat(SET_LAST.stream(), customSettings.stream())
-                    .toList()));
+            array(Stream.concat(SET_LAST.stream(), customSettings.stream()).toList()));
   }
 
   /** The rows of a name and a value that are not null. */
@@ -154,7 +165,7 @@ final class SessionSql {
     return settings;
   }
 
-  static String unhex(String digits) {
+  private static String unhex(String digits) {
     return new String(HexFormat.of().parseHex(digits), StandardCharsets.UTF_8);
   }
 

@@ -1,11 +1,11 @@
 package tidemark.pool;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -79,7 +79,8 @@ final class SessionState {
   /** Looks at the session after a transaction. */
   void review(ServerConnection connection, LongUnaryOperator tokenOf, Reply<Note.Settled> reply) {
     String sql =
-        SessionSql.glance(connection.hasTemporarySchema) + (routines.isEmpty() ? "" : ";" + SessionSql.routines(routines));
+        SessionSql.glance(connection.hasTemporarySchema)
+            + (routines.isEmpty() ? "" : ";" + SessionSql.routines(routines));
     routines.clear();
     ask(
         connection,
@@ -92,16 +93,27 @@ final class SessionState {
           boolean mayHaveTemporaries = "t".equals(first.get(1));
           connection.hasTemporarySchema |= mayHaveTemporaries;
           listens = "t".equals(first.get(2));
-          addSome(names(rows.subList(1, rows.size())), customSettings);
-          if (mayHaveChanged || rows.size() > 1) {
-            findCustomSettings(connection, token, reply);
-          } else if (mayHaveTemporaries != hasTemporaries) {
-            // A trigger may have made one.
-            inspect(connection, token, reply);
+          List<List<@Nullable String>> called = rows.subList(1, rows.size());
+          addSome(SessionSql.namesIn(called), customSettings);
+          // A trigger may have made a temporary table.
+          mayHaveChanged |=
+              SessionSql.anyChangesSessions(called) || mayHaveTemporaries != hasTemporaries;
+          Runnable conclude = () -> conclude(connection, !called.isEmpty(), token, reply);
+          if ((mayHaveChanged || !called.isEmpty()) && pool.isMirrored(connection.login)) {
+            pool.routines.refresh(connection, conclude);
           } else {
-            reply.succeed(new Note.Settled(token, isPinned(), hasTemporaries, null));
+            conclude.run();
           }
         });
+  }
+
+  private void conclude(
+      ServerConnection connection, boolean calledRoutines, long token, Reply<Note.Settled> reply) {
+    if (mayHaveChanged || (calledRoutines && pool.routines.anyChangesSessions())) {
+      inspect(connection, token, reply);
+    } else {
+      reply.succeed(new Note.Settled(token, isPinned(), hasTemporaries, null));
+    }
   }
 
   static long position(List<@Nullable String> row) {
@@ -109,25 +121,9 @@ final class SessionState {
     return Long.parseLong(halves[0], 16) << 32 | Long.parseLong(halves[1], 16);
   }
 
-  private void findCustomSettings(
-      ServerConnection connection, long token, Reply<Note.Settled> reply) {
-    if (!pool.isMirrored(connection.login) || !pool.claimSearchForCustomSettings()) {
-      inspect(connection, token, reply);
-      return;
-    }
-    connection.query(
-        SessionSql.ALL_CUSTOM_SETTINGS,
-        outcome -> {
-          if (outcome.error() == null) {
-            pool.customSettings = names(outcome.rows());
-          }
-          inspect(connection, token, reply);
-        });
-  }
-
   private void inspect(ServerConnection connection, long token, Reply<Note.Settled> reply) {
     Set<String> names = new HashSet<>(customSettings);
-    names.addAll(pool.customSettings);
+    names.addAll(pool.routines.customSettings());
     settings.keySet().stream().filter(name -> name.contains(".")).forEach(names::add);
     customSettings.clear();
     mayHaveChanged = false;
@@ -149,14 +145,6 @@ final class SessionState {
           connection.settings = settings;
           reply.succeed(new Note.Settled(token, isPinned(), hasTemporaries, told));
         });
-  }
-
-  private static List<String> names(List<List<@Nullable String>> rows) {
-    return rows.stream()
-        .map(List::getFirst)
-        .filter(Objects::nonNull)
-        .map(SessionSql::unhex)
-        .toList();
   }
 
   private static void ask(

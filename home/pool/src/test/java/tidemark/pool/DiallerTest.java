@@ -1,9 +1,16 @@
 package tidemark.pool;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,14 +23,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.Reply;
 import tidemark.passthrough.wire.Login;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.transport.loop.EventLoopScheduler;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.Statement;
 import tidemark.testkit.Postgres;
+import tidemark.transport.loop.EventLoopScheduler;
+
 /** Logs in to a real PostgreSQL in each way that it offers. */
 class DiallerTest {
   private static final String RULES =

@@ -121,7 +121,8 @@ public final class Replica {
                   scheduler,
                   wiring.network(),
                   postgres.url(),
-                  new MirrorTimeline(scheduler, store.database(), settings.self().name(), feed::hurry),
+                  new MirrorTimeline(
+                      scheduler, store.database(), settings.self().name(), feed::hurry),
                   poolSize,
                   settings.secrets() != null,
                   wiring.metrics());

@@ -45,7 +45,12 @@ sealed interface Frame {
               .varLong(ping.sentNanos)
               .varLong(ping.nextStream)
               .list(ping.open, (stream, to) -> to.varLong(stream));
-      case Pong pong -> out.int8('o').int64(pong.caller).varLong(pong.sentNanos).int64(pong.epoch).bool(pong.isLeaving);
+      case Pong pong ->
+          out.int8('o')
+              .int64(pong.caller)
+              .varLong(pong.sentNanos)
+              .int64(pong.epoch)
+              .bool(pong.isLeaving);
       case Segment segment ->
           out.int8('s')
               .int64(segment.epoch)

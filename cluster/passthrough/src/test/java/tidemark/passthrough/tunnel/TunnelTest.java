@@ -4,24 +4,26 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.Set;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
-import static tidemark.core.Scheduler.MILLIS;
-import static tidemark.core.Scheduler.SECONDS;
-import java.io.ByteArrayOutputStream;
-import java.util.Random;
-import tidemark.testkit.World;
-import tidemark.testkit.Weather;
 import tidemark.testkit.SimNode;
+import tidemark.testkit.Weather;
+import tidemark.testkit.World;
+
 class TunnelTest {
   /** One end of a stream, which consumes at once unless it is stuck. */
   private static final class End implements Stream.Listener {
@@ -136,7 +138,11 @@ class TunnelTest {
       }
     }
     rig.world.runFor(10 * SECONDS);
-    List<String> started = rig.accepted.stream().map(end -> end.received.toString(StandardCharsets.UTF_8)).filter(text -> !text.isEmpty()).toList();
+    List<String> started =
+        rig.accepted.stream()
+            .map(end -> end.received.toString(StandardCharsets.UTF_8))
+            .filter(text -> !text.isEmpty())
+            .toList();
     assertTrue(started.size() > 250);
     assertEquals(Set.copyOf(started).size(), started.size());
     assertTrue(rig.accepted.stream().allMatch(end -> end.hasEnded));

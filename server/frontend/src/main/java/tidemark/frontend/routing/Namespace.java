@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A session's prepared statements. The empty name is the unnamed one. A change that has been sent
  * to PostgreSQL is taken to succeed, since the next message may follow at once, but counts for good

@@ -16,9 +16,7 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Message;
 import tidemark.passthrough.wire.Note;
 
-/**
- * Writes a session's messages for home, with the notes that let any connection run them.
- */
+/** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
   private static final int MAX_PORTALS = 1_000;
 

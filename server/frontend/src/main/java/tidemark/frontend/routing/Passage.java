@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.SqlException;
@@ -28,7 +27,8 @@ final class Passage implements Pipe.Listener {
   private static final int REPORT_BYTES = 128 << 10;
 
   private final Router router;
-  private final Awaited<Outbound.Sent> awaited = new Awaited<>(failed -> settleChanges(failed, false));
+  private final Awaited<Outbound.Sent> awaited =
+      new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
@@ -234,7 +234,9 @@ final class Passage implements Pipe.Listener {
     if (request != null && !request.remark().changes().isEmpty()) {
       String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
       boolean isDone =
-          "13".indexOf(reply.type()) >= 0 || tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL");
+          "13".indexOf(reply.type()) >= 0
+              || tag.startsWith("DEALLOCATE")
+              || tag.equals("DISCARD ALL");
       if (isDone || reply.type() == 'Z') {
         settleChanges(request, isDone);
       }

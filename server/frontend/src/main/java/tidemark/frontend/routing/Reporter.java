@@ -74,8 +74,8 @@ final class Reporter {
                 String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
                 String value = changed == null ? initial : Message.fromText(changed);
                 if (!OF_ROLE.contains(name)) {
-report(name, value, out);
-}
+                  report(name, value, out);
+                }
               });
     }
     out.readyForQuery(state.status);

@@ -189,7 +189,8 @@ public final class Router {
       return tryHere(requests, group);
     }
     // Reads that follow a write lose no time by waiting for it, unless another write follows them.
-    boolean waits = (!passage.expectsTransaction() && looksLocal(requests)) || passage.isInDoubt(group);
+    boolean waits =
+        (!passage.expectsTransaction() && looksLocal(requests)) || passage.isInDoubt(group);
     if (waits && !passage.isInGroup()) {
       return false;
     }

@@ -135,6 +135,10 @@ public final class Traits {
 
     private int ownSchemaStart;
     private int statementStart;
+
+    /** Inside {@code BEGIN ATOMIC}, whose {@code END} ends no transaction. */
+    private boolean isInRoutine;
+
     private boolean mutates;
     private boolean setsConfig;
 
@@ -182,6 +186,7 @@ public final class Traits {
         traits.changesSession |=
             last.equals("into") && token.matches("temp|temporary|local|pg_temp");
         traits.defers |= token.equals("deferrable") || token.equals("chain");
+        isInRoutine |= token.equals("atomic") && last.equals("begin");
         ownSchemaStart = token.equals("tidemark") ? lexer.start() : ownSchemaStart;
       } else if (token.equals(".")) {
         traits.namesOurs |= last.equals("tidemark");
@@ -221,7 +226,12 @@ public final class Traits {
     }
 
     private void endStatement(int end) {
-      if (!leading.isEmpty()) {
+      if (isInRoutine) {
+        isInRoutine = !word(0).equals("end");
+        traits.onlyReads = false;
+        traits.writes = true;
+        traits.changesSession = true;
+      } else if (!leading.isEmpty()) {
         classify(leading.getFirst());
         if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
           findDottedNames(

@@ -2,14 +2,15 @@ package tidemark.e2e.postgres;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
-import java.sql.Connection;
-import java.sql.Statement;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
+
 /**
  * A real PostgreSQL behind a dev cluster with one far node. The role {@code app} owns the database
  * {@code shop}, and is no superuser.
@@ -17,7 +18,8 @@ import tidemark.testkit.Postgres;
 record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
   static final String FAR = "eu-1";
 
-  static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema) throws Exception {
+  static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema)
+      throws Exception {
     Postgres server = Postgres.startLogical(Postgres.versions().getLast());
     try (Connection admin = connect(server.port(), "postgres", "tidemark", "");
         Statement sql = admin.createStatement()) {
@@ -44,7 +46,9 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
   static Connection connect(int port, String database, String user, String password)
       throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?socketTimeout=60", user, password);
+        "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?socketTimeout=60",
+        user,
+        password);
   }
 
   int port(String node) {

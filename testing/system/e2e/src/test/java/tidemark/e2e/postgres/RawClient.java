@@ -1,7 +1,10 @@
 package tidemark.e2e.postgres;
 
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,9 +14,7 @@ import java.util.TreeMap;
 import tidemark.core.ByteWriter;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Message;
-import java.io.DataInputStream;
-import java.io.BufferedInputStream;
-import java.net.Socket;
+
 /** A client that sends any messages, and gives each answer as a line that can be compared. */
 final class RawClient implements AutoCloseable {
   private final Socket socket;
@@ -122,7 +123,10 @@ final class RawClient implements AutoCloseable {
       if (!line.startsWith("S tidemark.")) {
         // Parameters are reported in no particular order.
         int place = lines.size();
-        while (line.startsWith("S ") && place > 0 && lines.get(place - 1).startsWith("S ") && lines.get(place - 1).compareTo(line) > 0) {
+        while (line.startsWith("S ")
+            && place > 0
+            && lines.get(place - 1).startsWith("S ")
+            && lines.get(place - 1).compareTo(line) > 0) {
           place--;
         }
         lines.add(place, line);

@@ -1,7 +1,17 @@
 package tidemark.e2e.postgres;
 
-import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.copyData;
+import static tidemark.e2e.postgres.RawClient.copyDone;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.passthrough.wire.Message.FLUSH;
+import static tidemark.passthrough.wire.Message.SYNC;
+import static tidemark.passthrough.wire.Message.about;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,16 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.Message;
-import static tidemark.e2e.postgres.RawClient.bind;
-import static tidemark.e2e.postgres.RawClient.copyData;
-import static tidemark.e2e.postgres.RawClient.copyDone;
-import static tidemark.e2e.postgres.RawClient.execute;
-import static tidemark.e2e.postgres.RawClient.parse;
-import static tidemark.e2e.postgres.RawClient.query;
-import static tidemark.passthrough.wire.Message.FLUSH;
-import static tidemark.passthrough.wire.Message.SYNC;
-import static tidemark.passthrough.wire.Message.about;
-import java.util.Random;
+
 /**
  * Has one conversation with PostgreSQL and again with a far site, and demands the same bytes. The
  * pool has two connections, and strangers take both whenever the session lets go of its own.
@@ -45,6 +47,7 @@ class SameAnswersTest {
           RETURN set_config('app.tenant', tenant, false);
         END $$;
       CREATE FUNCTION hold() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(7)';
+      CREATE FUNCTION outer_enter() RETURNS text RETURN enter('inner');
       CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$;
       CREATE TABLE closed (id int);
       CREATE TRIGGER refuse BEFORE INSERT ON closed EXECUTE FUNCTION refuse();
@@ -61,7 +64,7 @@ class SameAnswersTest {
           "SELECT count(*) FROM item",
           "SELECT 1",
           "SELECT 1 / (id - 2) FROM item WHERE id = 2",
-"SELECT 1 / (n - 2) FROM generate_series(1, 3) AS n",
+          "SELECT 1 / (n - 2) FROM generate_series(1, 3) AS n",
           "SELECT nothing FROM item",
           "SELEC",
           "",
@@ -108,7 +111,7 @@ class SameAnswersTest {
       for (int i = 0; isFronted && i < 2; i++) {
         try (RawClient stranger = new RawClient(fronted.port("db-1"), "app")) {
           List<String> seen = stranger.run(STRANGERS_VIEW);
-assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toString);
+          assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toString);
         }
       }
     }
@@ -213,7 +216,10 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
                 "SELECT current_user, current_setting('work_mem'), current_setting('app.tenant'),"
                     + " current_setting('app.user'), date '2020-02-01'",
                 "SELECT * FROM item",
-                "RESET ROLE; SET client_encoding = LATIN1",
+                "RESET ROLE; DISCARD PLANS",
+                "SELECT outer_enter()",
+                "SELECT current_setting('app.tenant'), enter('é')",
+                "SET client_encoding = LATIN1",
                 "SELECT current_setting('app.tenant'), chr(233)",
                 "BEGIN; SET work_mem = '9MB'; ROLLBACK",
                 "SHOW work_mem",
@@ -248,7 +254,8 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
           Eventually.expect(
               "the connection to be given back",
               () ->
-                  fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"lent\"}") == 0);
+                  fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"lent\"}")
+                      == 0);
         });
   }
 
@@ -256,18 +263,21 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
   void preparedStatementsAndPortalsOutliveTheirConnections() throws Exception {
     same(
         talk -> {
-          talk.say(parse("w", "UPDATE item SET name = $1 WHERE id = 1"), about('D', 'S', "w"), SYNC);
+          talk.say(
+              parse("w", "UPDATE item SET name = $1 WHERE id = 1"), about('D', 'S', "w"), SYNC);
           talk.say(parse("r", "SELECT * FROM item WHERE id >= $1 ORDER BY id"), SYNC);
           talk.say(parse("", "SELECT md5($1)"), SYNC);
           talk.say(bind("", "", "x"), execute("", 0), SYNC);
-          talk.say(bind("", "w", "new"), execute("", 0), SYNC, bind("", "r", "1"), execute("", 0), SYNC);
+          talk.say(
+              bind("", "w", "new"), execute("", 0), SYNC, bind("", "r", "1"), execute("", 0), SYNC);
           talk.say(parse("w", "SELECT 1"), SYNC);
           talk.run("BEGIN");
           talk.say(bind("p", "r", "1"), execute("p", 2), SYNC);
           talk.say(execute("p", 2), about('C', 'P', "p"), SYNC);
           talk.run("COMMIT", "EXECUTE r(3)", "DEALLOCATE w");
           talk.say(bind("", "w", "gone"), execute("", 0), SYNC);
-          talk.await("Tn", parse("f", "DELETE FROM item WHERE id = $1"), about('D', 'S', "f"), FLUSH);
+          talk.await(
+              "Tn", parse("f", "DELETE FROM item WHERE id = $1"), about('D', 'S', "f"), FLUSH);
           talk.say(bind("", "f", "3"), execute("", 0), SYNC);
         });
   }
@@ -288,6 +298,18 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
   }
 
   @Test
+  void aSessionThatAsksForItsLastValueGetsItsOwn() throws Exception {
+    same(
+        talk -> {
+          talk.run("SELECT nextval('counter'), lastval()");
+          for (int i = 0; i < 3; i++) {
+            talk.run(
+                "INSERT INTO item VALUES (10 + nextval('counter'), 'new')", "SELECT lastval()");
+          }
+        });
+  }
+
+  @Test
   void copyRunsBothWaysInBothProtocols() throws Exception {
     String many =
         IntStream.range(10, 60_000)
@@ -297,7 +319,8 @@ assertTrue(seen.stream().anyMatch(line -> line.endsWith("clean")), seen::toStrin
         talk -> {
           talk.await("G", query("COPY item FROM STDIN"));
           talk.await("Z", copyData(many), copyData("7\tse"), copyData("ven\n"), copyDone());
-          talk.run("COPY (SELECT * FROM item ORDER BY id) TO STDOUT", "DELETE FROM item WHERE id > 7");
+          talk.run(
+              "COPY (SELECT * FROM item ORDER BY id) TO STDOUT", "DELETE FROM item WHERE id > 7");
           talk.await("G", parse("", "COPY item FROM STDIN"), bind("", ""), execute("", 0), SYNC);
           talk.say(copyData("8\teight\n"), copyDone(), SYNC);
           talk.await("G", query("COPY item FROM STDIN"));

@@ -5,11 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -17,22 +24,17 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
-import java.util.stream.Stream;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.concurrent.Future;
-import org.junit.jupiter.api.function.Executable;
 import tidemark.harness.Session;
+
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
 class SessionsTest {
   private static final int POOL_SIZE = 4;
@@ -78,7 +80,8 @@ class SessionsTest {
   private static void assertFails(String state, Executable action) {
     Exception thrown = assertThrows(Exception.class, action);
     Throwable cause = thrown instanceof ExecutionException ? thrown.getCause() : thrown;
-    assertEquals(state, assertInstanceOf(SQLException.class, cause).getSQLState(), thrown::toString);
+    assertEquals(
+        state, assertInstanceOf(SQLException.class, cause).getSQLState(), thrown::toString);
   }
 
   private static Connection logIn(String user, String password) throws SQLException {
@@ -97,7 +100,8 @@ class SessionsTest {
 
   @Test
   void postgresDecidesWhoLogsInAndWithWhichSettings() throws Exception {
-    fronted.direct("CREATE ROLE reader LOGIN PASSWORD 'p''é'; ALTER ROLE reader SET work_mem = '9MB'");
+    fronted.direct(
+        "CREATE ROLE reader LOGIN PASSWORD 'p''é'; ALTER ROLE reader SET work_mem = '9MB'");
     assertFails("28P01", () -> logIn("reader", "wrong"));
     assertFails("28P01", () -> logIn("nobody", "wrong"));
     assertFails("3D000", () -> Fronted.connect(fronted.port(Fronted.FAR), "none", "app", "secret"));
@@ -171,7 +175,10 @@ class SessionsTest {
       }
       fronted.direct("UPDATE item SET name = 'seen' WHERE id = 1");
       assertEquals("seen", reader.read("SELECT name FROM names WHERE name <> 'two'"));
-      assertEquals("postgres|", reader.read("SELECT current_setting('tidemark.source'), current_setting('tidemark.snapshot')"));
+      assertEquals(
+          "postgres|",
+          reader.read(
+              "SELECT current_setting('tidemark.source'), current_setting('tidemark.snapshot')"));
       assertEquals("seen", reader.read(NAME));
       assertFails("22023", () -> reader.withToken(1L << 50).read(NAME));
     }
@@ -189,7 +196,8 @@ class SessionsTest {
                     PreparedStatement insert =
                         session
                             .jdbc()
-                            .prepareStatement("INSERT INTO event (what) SELECT current_setting('app.me')")) {
+                            .prepareStatement(
+                                "INSERT INTO event (what) SELECT current_setting('app.me')")) {
                   session.read("SELECT set_config(?, ?, false)", "app.me", me);
                   for (int n = 0; n < 7; n++) {
                     insert.execute();
@@ -201,11 +209,13 @@ class SessionsTest {
     for (Future<?> client : clients) {
       client.get();
     }
-    assertEquals("60|7|7", 
-            fronted.direct(
-                "SELECT count(*), min(n), max(n) FROM (SELECT count(*) AS n FROM event"
-                    + " WHERE what LIKE 'client %' GROUP BY what) AS counts"));
-    assertTrue(fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"idle\"}") <= POOL_SIZE);
+    assertEquals(
+        "60|7|7",
+        fronted.direct(
+            "SELECT count(*), min(n), max(n) FROM (SELECT count(*) AS n FROM event"
+                + " WHERE what LIKE 'client %' GROUP BY what) AS counts"));
+    assertTrue(
+        fronted.cluster().metric("db-1", "tidemark_pool_connections{state=\"idle\"}") <= POOL_SIZE);
   }
 
   @Test
@@ -332,9 +342,13 @@ class SessionsTest {
         "{\"sql\": \"UPDATE item SET name = $1 WHERE id = ANY($2) RETURNING id, name, true\","
             + " \"params\": [\"é\", [1]]}";
     assertTrue(post("app:secret", write).body().contains("\"rows\":[[1,\"é\",true]]"));
-    assertTrue(post("app:secret", "{\"sql\": \"SELECT min(name) FROM names\"}").body().contains("\"source\":\"postgres\""));
+    assertTrue(
+        post("app:secret", "{\"sql\": \"SELECT min(name) FROM names\"}")
+            .body()
+            .contains("\"source\":\"postgres\""));
     assertEquals(400, post("app:secret", "{\"sql\": \"BEGIN; SELECT 1\"}").statusCode());
-    try (Session home = new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret"))) {
+    try (Session home =
+        new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret"))) {
       home.write("UPDATE item SET name = 'home' WHERE id = 1");
       assertEquals("home", home.read(NAME));
     }
