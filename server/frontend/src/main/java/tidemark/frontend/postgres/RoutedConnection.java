@@ -22,7 +22,11 @@ import tidemark.frontend.wire.Output;
 /** Joins a {@link Router} to its client's socket, with back-pressure both ways. */
 final class RoutedConnection extends ChannelInboundHandlerAdapter implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(RoutedConnection.class);
-  private static final int STEPS_PER_TURN = 1024;
+
+  /** After this long, or a chunk of output, the loop's other clients get a turn. */
+  private static final long TURN_NANOS = 300_000;
+
+  private static final int STEPS_PER_LOOK_AT_CLOCK = 8;
 
   /** PostgreSQL runs what a client sent before it left, so that gets a moment to finish. */
   private static final long PARTING_SECONDS = 2;
@@ -122,10 +126,13 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
   }
 
   private void converse(Router session) {
+    long startNanos = System.nanoTime();
     for (int steps = 1;
         (channel.isWritable() || !channel.isActive()) && session.step(out);
         steps++) {
-      if (out.size() >= Router.CHUNK_BYTES || steps == STEPS_PER_TURN) {
+      if (out.size() >= Router.CHUNK_BYTES
+          || (steps % STEPS_PER_LOOK_AT_CLOCK == 0
+              && System.nanoTime() - startNanos > TURN_NANOS)) {
         yieldTurn();
         break;
       }

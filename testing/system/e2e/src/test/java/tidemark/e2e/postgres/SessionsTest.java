@@ -94,8 +94,9 @@ class SessionsTest {
 
   private static void awaitRunning(String sql) throws Exception {
     String running =
-        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%s%%'";
-    Eventually.expect(sql + " to run", () -> !fronted.direct(running.formatted(sql)).equals("0"));
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%s%%'"
+            .formatted(sql);
+    Eventually.expect(sql + " to run", () -> !fronted.direct(running).equals("0"));
   }
 
   @Test
