@@ -13,6 +13,8 @@ import static tidemark.core.DateTimes.MICROS_PER_DAY;
 import static tidemark.core.DateTimes.MICROS_PER_SECOND;
 import static tidemark.core.NumberText.afterDigits;
 
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -47,11 +49,33 @@ final class DateTimeParser {
   }
 
   static long parse(SqlType type, String text, ZoneId zone) {
+    LocalDate plain = type == SqlType.DATE ? plainDate(text) : null;
+    if (plain != null) {
+      return DateTimes.days(plain);
+    }
     List<DateTimeField> fields = DateTimeField.split(text);
     if (fields == null) {
       throw ValueErrors.syntax(type, text);
     }
     return new DateTimeParser(type, text).read(fields, zone);
+  }
+
+  /** Spares nearly every date parameter the splitting. Null unless it is a valid YYYY-MM-DD. */
+  private static @Nullable LocalDate plainDate(String text) {
+    if (text.length() != 10
+        || text.charAt(4) != '-'
+        || text.charAt(7) != '-'
+        || afterDigits(text, 0) != 4
+        || afterDigits(text, 5) != 7
+        || afterDigits(text, 8) != 10) {
+      return null;
+    }
+    int year = Integer.parseInt(text, 0, 4, 10);
+    int month = Integer.parseInt(text, 5, 7, 10);
+    int day = Integer.parseInt(text, 8, 10, 10);
+    return year > 0 && month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day)
+        ? LocalDate.of(year, month, day)
+        : null;
   }
 
   private long read(List<DateTimeField> fields, ZoneId zone) {

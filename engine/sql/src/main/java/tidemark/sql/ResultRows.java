@@ -18,6 +18,8 @@ public final class ResultRows {
   /** Threads may race to set it. Its final fields let each of them see it whole. */
   private @Nullable Rendering rendering;
 
+  private boolean sent;
+
   public ResultRows(int count, byte[] bytes) {
     this.count = count;
     this.bytes = bytes;
@@ -46,13 +48,20 @@ public final class ResultRows {
     return last != null && format.equals(last.format) ? last.bytes : null;
   }
 
+  /** Notes a sending, and tells whether it is the first. Most results are never sent again. */
+  public boolean sendsFirst() {
+    boolean first = !sent;
+    sent = true;
+    return first;
+  }
+
   /**
    * Keeps what a client was sent, so that a repeated hit is one copy.
    *
    * @param format equal for two clients only if they would be sent the same bytes
    */
-  public void remember(Object format, byte[] sent) {
-    rendering = new Rendering(format, sent);
+  public void remember(Object format, byte[] rendered) {
+    rendering = new Rendering(format, rendered);
   }
 
   /** Loads the rendered rows into the CPU's cache. The value means nothing. */

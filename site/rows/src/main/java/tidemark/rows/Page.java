@@ -166,9 +166,9 @@ final class Page {
     entries.reset(data, entries.start, size);
   }
 
-  /** Where a search for a key reads on from. */
-  int markBelow(byte[] key) {
-    return markBelow(key, SortedRun.prefix(key, shared), new Entries());
+  /** Where a search for a key reads on from. It moves the entries that it is lent. */
+  int markBelow(byte[] key, Entries lent) {
+    return markBelow(key, SortedRun.prefix(key, shared), lent);
   }
 
   private int markBelow(byte[] key, long wanted, Entries entry) {

@@ -108,6 +108,7 @@ final class Prefetcher {
   }
 
   private int readPages() {
+    Entries entries = new Entries();
     int sum = 0;
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
@@ -115,7 +116,7 @@ final class Prefetcher {
     }
     for (int i = 0; i < count; i++) {
       Page page = pages[i];
-      positions[i] = page == null ? 0 : page.markBelow(keys[i]);
+      positions[i] = page == null ? 0 : page.markBelow(keys[i], entries);
     }
     for (int i = 0; i < count; i++) {
       Page page = pages[i];

@@ -19,7 +19,7 @@ public final class GivenToken {
   /** Throws 22023 if the text is neither. */
   public static long parse(String text) {
     try {
-      if (!text.isEmpty() && text.chars().allMatch(c -> c >= '0' && c <= '9')) {
+      if (isDigits(text)) {
         long ts = Long.parseLong(text);
         return isPosition(ts) ? Long.MAX_VALUE : ts;
       }
@@ -31,6 +31,14 @@ public final class GivenToken {
       throw malformed(text);
     }
     return POSITION | position;
+  }
+
+  private static boolean isDigits(String text) {
+    int digits = 0;
+    while (digits < text.length() && text.charAt(digits) >= '0' && text.charAt(digits) <= '9') {
+      digits++;
+    }
+    return digits > 0 && digits == text.length();
   }
 
   private static boolean isPosition(long given) {
