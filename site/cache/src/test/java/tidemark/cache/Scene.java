@@ -1,5 +1,7 @@
 package tidemark.cache;
 
+import java.util.function.Function;
+import tidemark.disk.DiskSettings;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -64,7 +66,8 @@ final class Scene {
   private final Map<Integer, CacheNode> caches = new HashMap<>();
   private final Map<Integer, Backend.LoopReader> loops = new HashMap<>();
   private final Map<Integer, RecordedMetrics> metrics = new HashMap<>();
-  private final CacheSettings settings;
+  private final Function<SimNode, DiskSettings> disks;
+ private final CacheSettings settings;
   private final List<Peer> replicas;
   private final Backend direct;
   private final int machines;
@@ -76,6 +79,11 @@ final class Scene {
 
   /** Node {@code n} is on machine {@code n % machines}. */
   Scene(int nodes, int machines, CacheSettings settings, HomeLimits limits) {
+    this(nodes, machines, settings, limits, _ -> null);
+  }
+
+  Scene(int nodes, int machines, CacheSettings settings, HomeLimits limits, Function<SimNode, DiskSettings> disks) {
+    this.disks = disks;
     this.machines = machines;
     this.settings = settings;
     world.links().setRoundTrip(SITE, ROUND_TRIP);
@@ -115,6 +123,10 @@ final class Scene {
   }
 
   void start(int node) {
+ start(node, settings);
+ }
+
+ void start(int node, CacheSettings settings) {
     SimNode process =
         world.start(
             new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
@@ -125,7 +137,7 @@ final class Scene {
     caches.put(
         node,
         new CacheNode(
-            process, process, process, feed, world.newRandom(), metrics(node), settings, null));
+            process, process, process, feed, world.newRandom(), metrics(node), settings, disks.apply(process)));
     loops.put(node, cache(node).newLoopReader());
   }
 

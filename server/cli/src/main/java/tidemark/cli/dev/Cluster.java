@@ -105,6 +105,7 @@ final class Cluster {
     flags.add("--site=" + site);
     int caches = sites.stream().mapToInt(Site::caches).sum();
     Place place = place(name, CACHE, site, CACHE_PORTS);
+    flags.add("--data-dir=" + place.dataDir());
     boolean isPinned = cpuKeys(place).stream().anyMatch(options.cpus::containsKey);
     if (!isPinned && flags.stream().noneMatch(flag -> flag.startsWith("--threads"))) {
       // Half of the machine is left to the database, the links and the clients.

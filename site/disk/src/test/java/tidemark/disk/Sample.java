@@ -1,0 +1,52 @@
+package tidemark.disk;
+
+import java.util.List;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+import tidemark.core.Rows;
+import tidemark.log.RecentChanges;
+import tidemark.origin.Slice;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Definition;
+import tidemark.sql.plan.Plans;
+
+/** A table {@code t} of ids and values. */
+final class Sample {
+  final Catalog catalog;
+  final int indexId;
+
+  Sample() {
+    Call create = call("CREATE TABLE t (id bigint PRIMARY KEY, value bigint)");
+    Definition plan = (Definition) new Plans(Catalog.EMPTY).plan(create.shape());
+    catalog = plan.apply(create, Catalog.EMPTY, null).withVersion(1);
+    indexId = catalog.requireTable("t").indexes().getFirst().id();
+  }
+
+  static Call call(String sql) {
+    return new Call(new Shape(sql, List.of()), Rows.encode(new Object[0]), "UTC", 0);
+  }
+
+  static byte[] row(long id, long value) {
+    return Rows.encode(new Object[] {id, value});
+  }
+
+  static Job keep(Slice slice) {
+    return new Job.Keep(slice, new RecentChanges(slice.snapshotTs(), 1 << 16).now());
+  }
+
+  KeyRange range(long from, long to) {
+    return new KeyRange(indexId, Keys.of(from), Keys.of(to));
+  }
+
+  /** Every id in a range, with the value 0. */
+  Slice slice(long from, long to, long ts) {
+    ByteWriter entries = new ByteWriter();
+    for (long id = from; id < to; id++) {
+      entries.bytes(Keys.of(id)).bytes(row(id, 0));
+    }
+    return new Slice(range(from, to), ts, entries.toBytes());
+  }
+}
