@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum FaultKind {
   KILL_CACHE(Action.KILL, Target.CACHE),
   WIPE_CACHE(Action.WIPE, Target.CACHE),
+  DAMAGE_DISK(Action.DAMAGE, Target.CACHE),
+  SWAP_DISK(Action.SWAP, Target.CACHE),
   STOP_CACHE(Action.STOP, Target.CACHE),
   PAUSE_CACHE(Action.PAUSE, Target.CACHE),
   CUT_CACHE(Action.CUT_NODE, Target.CACHE),
@@ -32,6 +34,8 @@ public enum FaultKind {
   enum Action {
     KILL,
     WIPE,
+    DAMAGE,
+    SWAP,
     STOP,
     PAUSE,
     CUT_NODE,

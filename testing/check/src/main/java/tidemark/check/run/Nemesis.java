@@ -3,12 +3,9 @@ package tidemark.check.run;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,7 +17,6 @@ import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Node;
@@ -145,10 +141,9 @@ public final class Nemesis {
       case STOP -> toEach("stop", victims);
       case PAUSE -> toEach("pause", victims);
       case CUT_NODE -> toEach("cut", victims);
-      case WIPE -> {
-        toEach("kill", victims);
-        empty(dev.dataDir(victims.getFirst().name()));
-      }
+      case WIPE -> killForFolder(victims).empty();
+      case DAMAGE -> killForFolder(victims).damage(random);
+      case SWAP -> killForFolder(victims).swapWithEarlierCopy();
       case CUT_SITE -> dev.fault("cut", site);
       case STALL -> dev.fault("stall", site);
       case SLOW, LAG -> {
@@ -161,9 +156,14 @@ public final class Nemesis {
     }
   }
 
+  private DataFolder killForFolder(List<Endpoint> victims) throws IOException {
+    toEach("kill", victims);
+    return new DataFolder(dev.dataDir(victims.getFirst().name()));
+  }
+
   private void mend(Action action, List<Endpoint> victims) throws IOException {
     switch (action) {
-      case KILL, WIPE, STOP -> toEach("start", victims);
+      case KILL, WIPE, DAMAGE, SWAP, STOP -> toEach("start", victims);
       case PAUSE -> toEach("resume", victims);
       default -> dev.fault("heal");
     }
@@ -217,13 +217,5 @@ public final class Nemesis {
 
   private static List<Endpoint> anyOf(List<Endpoint> nodes, RandomGenerator random) {
     return nodes.isEmpty() ? nodes : List.of(nodes.get(random.nextInt(nodes.size())));
-  }
-
-  private static void empty(Path dir) throws IOException {
-    try (Stream<Path> paths = Files.walk(dir)) {
-      for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 }
