@@ -55,6 +55,11 @@ public interface Backend {
   /** Whether the node can answer reads now. */
   boolean isReady();
 
+  /** Whether it can answer, but still lacks rows that a neighbour has. */
+  default boolean isCold() {
+    return false;
+  }
+
   /** What keeps the node from being ready, if that is known and an operator may have to act. */
   default @Nullable String obstacle() {
     return null;

@@ -237,6 +237,12 @@ public final class CacheNode implements Backend {
     return holdings != null && feed.hasFreshProof();
   }
 
+  @Override
+  public boolean isCold() {
+    Holdings held = holdings;
+    return held != null && held.isColderThanItsSite();
+  }
+
   /** Saves what the disk has been given, and closes it. Any thread may ask. */
   public void close(Runnable done) {
     if (parts.disk() == null) {

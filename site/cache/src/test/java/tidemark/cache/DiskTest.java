@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import tidemark.core.Scheduler;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -98,7 +99,8 @@ class DiskTest {
     assertEquals(0, readAll(0, 40, 100));
     long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 93 AND night = 50");
     assertEquals("[[93, 194]]", text(scene.read(0, cheapest(3, 50), token)));
-    String last = "SELECT hotel, night FROM nights WHERE hotel < 50 ORDER BY hotel DESC, night DESC";
+    String last =
+        "SELECT hotel, night FROM nights WHERE hotel < 50 ORDER BY hotel DESC, night DESC";
     assertEquals("[[46, 59]]", text(scene.read(0, last + " LIMIT 1 OFFSET 180", token)));
 
     assertEquals(databaseReads, scene.databaseReads());
@@ -147,8 +149,6 @@ class DiskTest {
     assertEquals(databaseReads, scene.databaseReads());
   }
 
-  
-
   @Test
   void aNewNodeCopiesFromItsNeighboursDisk() {
     warm(1, SCANT);
@@ -160,6 +160,30 @@ class DiskTest {
 
     assertEquals(0, readAll(1, 40, 100));
     assertEquals(fetched, scene.fetchedRanges());
+  }
+
+  @Test
+  void aColdNodeLeavesClientsToAWarmNeighbourButNotToAColdOne() {
+    warm(1, SCANT);
+    hangs = true;
+    scene.start(1);
+    scene.pass(3_000);
+    assertTrue(scene.cache(1).isReady() && scene.cache(1).isCold());
+    assertFalse(scene.cache(0).isCold());
+
+    scene.start(2);
+    scene.process(0).kill();
+    scene.pass(3_000);
+    assertFalse(scene.cache(1).isCold() || scene.cache(2).isCold());
+  }
+
+  @Test
+  void aNodeIsWarmOnceItHasCopiedItsRows() {
+    warm(1, AMPLE);
+    scene.start(1);
+
+    assertTrue(scene.world.runUntil(() -> scene.cache(1).isReady() && !scene.cache(1).isCold(), 5 * Scheduler.SECONDS));
+    assertEquals(Source.NODE, scene.read(1, cheapest(4, 44), 0).source());
   }
 
   @Test

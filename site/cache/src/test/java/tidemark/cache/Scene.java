@@ -1,7 +1,5 @@
 package tidemark.cache;
 
-import java.util.function.Function;
-import tidemark.disk.DiskSettings;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.ByteReader;
 import tidemark.core.Metrics;
@@ -19,6 +18,7 @@ import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.disk.DiskSettings;
 import tidemark.feed.FeedServer;
 import tidemark.feed.SiteFeed;
 import tidemark.home.HomeLimits;
@@ -67,7 +67,7 @@ final class Scene {
   private final Map<Integer, Backend.LoopReader> loops = new HashMap<>();
   private final Map<Integer, RecordedMetrics> metrics = new HashMap<>();
   private final Function<SimNode, DiskSettings> disks;
- private final CacheSettings settings;
+  private final CacheSettings settings;
   private final List<Peer> replicas;
   private final Backend direct;
   private final int machines;
@@ -82,7 +82,12 @@ final class Scene {
     this(nodes, machines, settings, limits, _ -> null);
   }
 
-  Scene(int nodes, int machines, CacheSettings settings, HomeLimits limits, Function<SimNode, DiskSettings> disks) {
+  Scene(
+      int nodes,
+      int machines,
+      CacheSettings settings,
+      HomeLimits limits,
+      Function<SimNode, DiskSettings> disks) {
     this.disks = disks;
     this.machines = machines;
     this.settings = settings;
@@ -123,10 +128,10 @@ final class Scene {
   }
 
   void start(int node) {
- start(node, settings);
- }
+    start(node, settings);
+  }
 
- void start(int node, CacheSettings settings) {
+  void start(int node, CacheSettings settings) {
     SimNode process =
         world.start(
             new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
@@ -137,7 +142,14 @@ final class Scene {
     caches.put(
         node,
         new CacheNode(
-            process, process, process, feed, world.newRandom(), metrics(node), settings, disks.apply(process)));
+            process,
+            process,
+            process,
+            feed,
+            world.newRandom(),
+            metrics(node),
+            settings,
+            disks.apply(process)));
     loops.put(node, cache(node).newLoopReader());
   }
 

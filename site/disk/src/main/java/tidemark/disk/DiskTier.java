@@ -86,6 +86,7 @@ public final class DiskTier {
   private long handedTs;
 
   private int readsUnderWay;
+  private volatile boolean closing;
   private boolean attached;
   private boolean current;
   private boolean writing;
@@ -108,15 +109,16 @@ public final class DiskTier {
     this.failures =
         metrics.counter(
             "tidemark_disk_failures_total", "Times that the disk failed and was emptied");
-    metrics.gauge("tidemark_disk_bytes", "Space that rows take on the disk", this::bytes);
+    metrics.gauge(
+        "tidemark_disk_bytes", "Space that rows take on the disk", () -> (double) bytes());
     metrics.gauge(
         "tidemark_disk_watermark", "The timestamp of the rows on the disk", this::watermark);
     settings.writer().execute(writer::recover);
     scheduler.repeat(STEP_NANOS, this::step);
   }
 
-  private double bytes() {
-    return (double) report.bytes();
+  public long bytes() {
+    return report.bytes();
   }
 
   private double watermark() {
@@ -245,6 +247,7 @@ public final class DiskTier {
 
   /** Saves what has been written and closes the files. Any thread may ask. */
   public void close(Runnable done) {
+    closing = true;
     settings
         .writer()
         .execute(
@@ -369,7 +372,7 @@ public final class DiskTier {
 
   private Runnable inEpoch(int startedIn, Runnable task) {
     return () -> {
-      if (epoch.get() == startedIn) {
+      if (epoch.get() == startedIn && !closing) {
         task.run();
       }
     };

@@ -40,7 +40,9 @@ class RowKeeperTest {
   private DiskWriter filled(MemoryDisk disk) {
     DiskWriter writer = open(disk, START_TS);
     writer.run(
-        List.of(Sample.keep(sample.slice(0, 20, START_TS)), Sample.keep(sample.slice(30, IDS, START_TS))),
+        List.of(
+            Sample.keep(sample.slice(0, 20, START_TS)),
+            Sample.keep(sample.slice(30, IDS, START_TS))),
         true);
     return writer;
   }
@@ -51,7 +53,9 @@ class RowKeeperTest {
         ts,
         0,
         Rows.ALL_COLUMNS,
-        List.of(new RowChange.IndexKeys(sample.indexId, before == null ? null : key, after == null ? null : key)),
+        List.of(
+            new RowChange.IndexKeys(
+                sample.indexId, before == null ? null : key, after == null ? null : key)),
         before == null ? null : Sample.row(id, before),
         after == null ? null : Sample.row(id, after));
   }
@@ -92,7 +96,8 @@ class RowKeeperTest {
       for (long id = 0; id < IDS; id++) {
         table.put(id, 0L);
       }
-      TreeMap<Long, TreeMap<Long, Long>> states = new TreeMap<>(Map.of(START_TS, new TreeMap<>(table)));
+      TreeMap<Long, TreeMap<Long, Long>> states =
+          new TreeMap<>(Map.of(START_TS, new TreeMap<>(table)));
       List<LogRecord> records = new ArrayList<>();
       long endTs = START_TS + 12;
       for (long ts = START_TS + 1; ts <= endTs; ts++) {
@@ -104,7 +109,8 @@ class RowKeeperTest {
             table.subMap(id, id + 15).replaceAll((_, value) -> value + 1);
           } else {
             Long after = table.containsKey(id) && random.nextBoolean() ? null : ts;
-            records.add(set(ts, id, after == null ? table.remove(id) : table.put(id, after), after));
+            records.add(
+                set(ts, id, after == null ? table.remove(id) : table.put(id, after), after));
           }
         }
         states.put(ts, new TreeMap<>(table));
@@ -132,7 +138,9 @@ class RowKeeperTest {
     summaries.add(addOne(105, 3, 5));
 
     writer.run(
-        List.of(new Job.Apply(Frame.of(START_TS, 105, summaries)), new Job.Repair(Frame.of(START_TS, 103, changes))),
+        List.of(
+            new Job.Apply(Frame.of(START_TS, 105, summaries)),
+            new Job.Repair(Frame.of(START_TS, 103, changes))),
         false);
 
     assertEquals(Map.of(1L, 10L, 2L, HOLE, 3L, HOLE, 4L, 1L), read(writer, sample.range(1, 5)));

@@ -56,7 +56,9 @@ public final class HttpPort extends ChannelInitializer<Channel> {
     if (!clients.isDraining()
         && (security == null || security.users().isReadable())
         && backend.isReady()) {
-      return Response.text(200, "ok");
+      return backend.isCold()
+          ? Json.error(new SqlException("57P03", "the node is still copying rows from its site"), 0)
+          : Response.text(200, "ok");
     }
     String obstacle = backend.obstacle();
     String message = "the node cannot answer reads" + (obstacle == null ? "" : ". " + obstacle);

@@ -127,6 +127,28 @@ public final class HoldingPlan {
     return countsOnDisk ? disk : null;
   }
 
+  /** Whether a block belongs on this node. */
+  boolean includes(IndexPlan index, long blockHash) {
+    return index.share.hasRoomFor(blockHash)
+        && placement.ranksWithin(index.share.copies(), blockHash);
+  }
+
+  /** Whether the disk can be read, and has all that is planned. */
+  boolean isAllOnDisk() {
+    if (disk == null || !disk.isCurrent()) {
+      return false;
+    }
+    for (IndexPlan index : planned) {
+      Blocks blocks = Objects.requireNonNull(index.blocks);
+      for (int block = blocks.count() - 1; block >= 0; block--) {
+        if (includes(index, blocks.hash(block)) && !disk.gaps(blocks.range(block)).isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   boolean fitsInMemory() {
     return fitsInMemory;
   }

@@ -44,6 +44,7 @@ public final class Holdings {
   private final HotRanges hotRanges;
   private final HoleRefresh holeRefresh;
   private final PlanGossip gossip;
+  private final Warmth warmth;
   private long stepDueNanos;
   private long plannedNanos;
   private long holesRefreshedNanos;
@@ -65,6 +66,7 @@ public final class Holdings {
     this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher);
     this.hotRanges = new HotRanges(parts, history.id(), rows, stock);
     this.holeRefresh = new HoleRefresh(parts, rows, stock, plan, fetcher);
+    this.warmth = new Warmth(parts);
     this.gossip = new PlanGossip(parts, history, plan);
     if (parts.disk() != null) {
       parts.disk().onJoin(history.id(), log);
@@ -91,6 +93,11 @@ public final class Holdings {
     try (DiskReader reader = Objects.requireNonNull(parts.disk()).openReader(history.id())) {
       return work.apply(hotRanges.watching(reader));
     }
+  }
+
+  /** Whether it lacks its rows while a neighbour has them. Any thread may ask. */
+  public boolean isColderThanItsSite() {
+    return warmth.defers();
   }
 
   public int holes() {
@@ -136,6 +143,18 @@ public final class Holdings {
     dropEverything();
   }
 
+  private void watchWarmth() {
+    if (warmth.isWarm()) {
+      return;
+    }
+    boolean allFetched = fetchAhead.isSettled() && !fetchAhead.isBusy();
+    if (!plan.planned().isEmpty() && (allFetched || plan.isAllOnDisk())) {
+      warmth.onWarm();
+    } else {
+      warmth.step(rows.bytes() + (parts.disk() == null ? 0 : parts.disk().bytes()));
+    }
+  }
+
   private void upkeep() {
     if (retired) {
       return;
@@ -161,6 +180,7 @@ public final class Holdings {
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     results.setBudget(settings.resultBytes(rows.bytes()));
+    watchWarmth();
     boolean busy =
         pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
     boolean atRest =

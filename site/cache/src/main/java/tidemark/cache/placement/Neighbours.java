@@ -33,6 +33,7 @@ public final class Neighbours implements Network.Receiver {
     READ,
     ROWS,
     PLAN,
+    WARMTH,
     LAYOUT
   }
 

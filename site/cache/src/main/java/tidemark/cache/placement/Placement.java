@@ -55,6 +55,11 @@ public final class Placement {
     return usable.size();
   }
 
+  /** The others that seem to be alive, those on this machine first. */
+  public List<Peer> neighbours() {
+    return usable.subList(1, usable.size());
+  }
+
   public SiteSize siteSize() {
     return new SiteSize(usable.size(), machineEnds.length, machineEnds[0]);
   }

@@ -1,0 +1,89 @@
+package tidemark.cache.fetch;
+
+import java.util.List;
+import tidemark.cache.placement.Neighbours;
+import tidemark.core.ByteReader;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.net.Peer;
+
+/**
+ * Decides when a node that has just joined should be given clients: once it has its rows, or at
+ * once if no neighbour has. It never takes that back, or a cold site's first warm node would get
+ * all of them.
+ */
+final class Warmth {
+  private static final int MAX_ASKED = 8;
+  private static final long PERIOD_NANOS = 500 * Scheduler.MILLIS;
+
+  /** A node that has gained next to no rows for this long is as warm as it will get. */
+  private static final long STALL_NANOS = 30 * Scheduler.SECONDS;
+
+  private static final long PROGRESS_BYTES = 1 << 20;
+
+  private final CacheParts parts;
+  private boolean warm;
+  private volatile boolean defers;
+  private long askDueNanos;
+  private int repliesLeft;
+  private boolean heardOfWarmth;
+  private long progressBytes;
+  private long progressNanos;
+
+  Warmth(CacheParts parts) {
+    this.parts = parts;
+    this.defers = parts.settings().holdRows() && parts.placement().size() > 1;
+    this.progressNanos = parts.scheduler().nowNanos();
+    parts
+        .neighbours()
+        .handle(Neighbours.Ask.WARMTH, (_, reply) -> reply.succeed(out -> out.bool(warm)));
+  }
+
+  boolean isWarm() {
+    return warm;
+  }
+
+  /** Whether clients are better off with a neighbour. Any thread may ask. */
+  boolean defers() {
+    return defers;
+  }
+
+  void onWarm() {
+    warm = true;
+    defers = false;
+  }
+
+  void step(long heldBytes) {
+    long nowNanos = parts.scheduler().nowNanos();
+    if (heldBytes >= progressBytes + PROGRESS_BYTES) {
+      progressBytes = heldBytes;
+      progressNanos = nowNanos;
+    }
+    if (!defers || repliesLeft > 0 || nowNanos < askDueNanos) {
+      return;
+    }
+    List<Peer> asked = parts.placement().neighbours().stream().limit(MAX_ASKED).toList();
+    defers = !asked.isEmpty() && nowNanos - progressNanos < STALL_NANOS;
+    askDueNanos = nowNanos + PERIOD_NANOS;
+    repliesLeft = asked.size();
+    heardOfWarmth = false;
+    for (Peer neighbour : asked) {
+      parts
+          .neighbours()
+          .ask(
+              neighbour,
+              Neighbours.Ask.WARMTH,
+              _ -> {},
+              PERIOD_NANOS,
+              ByteReader::bool,
+              Reply.of(this::onReply, _ -> onReply(false)));
+    }
+  }
+
+  private void onReply(boolean isWarm) {
+    heardOfWarmth |= isWarm;
+    if (--repliesLeft == 0 && !heardOfWarmth) {
+      defers = false;
+    }
+  }
+}
