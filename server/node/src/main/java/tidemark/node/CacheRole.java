@@ -22,7 +22,7 @@ final class CacheRole implements Role {
   private static final int NODES_THAT_REPORT_QUERIES = 4;
 
   /** They mostly wait, so there are more of them than cores. */
-  private static final int MIN_DISK_READERS = 8;
+  private static final int MIN_DISK_READERS = 32;
 
   private static final long DISK_QUEUE_BYTES = 64 << 20;
   private static final long CLOSE_SECONDS = 3;
@@ -60,7 +60,7 @@ final class CacheRole implements Role {
     return new DiskSettings(
         disk,
         scheduler.newWorkers("disk-writer", 1),
-        scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 2 * threads)),
+        scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 4 * threads)),
         DISK_QUEUE_BYTES);
   }
 

@@ -17,13 +17,14 @@ import tidemark.rows.StoredRows;
  * Reads the disk's rows at one timestamp, for one thread that may block. If the disk has nothing to
  * offer, or fails, it finds nothing.
  */
-public final class DiskReader implements StoredRows, AutoCloseable {
+final class DiskReader implements StoredRows, AutoCloseable {
   private final Consumer<RuntimeException> onFailure;
   private final LongAdder allReads;
   private final ByteWriter out = new ByteWriter(512);
-  private @Nullable DiskView view;
+  private final @Nullable DiskView view;
+ private boolean closed;
   private @Nullable Cursor cursor;
-  private int reads;
+  
 
   /** The view must have been retained for it. */
   DiskReader(@Nullable DiskView view, LongAdder allReads, Consumer<RuntimeException> onFailure) {
@@ -32,15 +33,15 @@ public final class DiskReader implements StoredRows, AutoCloseable {
     this.allReads = allReads;
   }
 
-  /** How many ranges it has read. */
-  public int reads() {
-    return reads;
+  /** A reader of the same rows, for another thread. Any thread may ask, at any time. */
+  DiskReader another() {
+    return new DiskReader(view != null && view.retain() ? view : null, allReads, onFailure);
   }
 
   @Override
   public @Nullable Slice read(KeyRange range, boolean descending, int maxBytes) {
     DiskView open = view;
-    if (open == null) {
+    if (open == null || closed) {
       return null;
     }
     Spans coverage = open.contents.coverage();
@@ -57,7 +58,7 @@ public final class DiskReader implements StoredRows, AutoCloseable {
       if (cursor == null) {
         cursor = open.snapshot.cursor();
       }
-      reads++;
+      
       allReads.increment();
       out.clear();
       KeyRange got =
@@ -125,9 +126,7 @@ public final class DiskReader implements StoredRows, AutoCloseable {
       cursor.close();
       cursor = null;
     }
-    if (view != null) {
-      view.release();
-      view = null;
-    }
+    if (view != null && !closed) { view.release(); }
+ closed = true;
   }
 }

@@ -65,6 +65,7 @@ public final class DiskTier {
   private final DiskWriter writer;
   private final LongAdder failures;
   private final LongAdder reads;
+ private final ReadAhead.Pace pace;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
   private @Nullable Joined joined;
   private @Nullable CatchUp catchUp;
@@ -105,7 +106,8 @@ public final class DiskTier {
     this.settings = settings;
     this.pastLog = pastLog;
     this.writer = new DiskWriter(settings.disk(), excludedTables);
-    this.reads = metrics.counter("tidemark_disk_reads_total", "Ranges read from the disk");
+    this.pace = new ReadAhead.Pace(scheduler::nowNanos);
+ this.reads = metrics.counter("tidemark_disk_reads_total", "Ranges read from the disk");
     this.failures =
         metrics.counter(
             "tidemark_disk_failures_total", "Times that the disk failed and was emptied");
@@ -237,7 +239,11 @@ public final class DiskTier {
   }
 
   /** Any thread that may block can ask. The rows are not ahead of any later frontier. */
-  public DiskReader openReader(UUID history) {
+  public ReadAhead openForQuery(UUID history) {
+    return new ReadAhead(openReader(history), readers(), pace);
+  }
+
+  private DiskReader openReader(UUID history) {
     int openedIn = epoch.get();
     return new DiskReader(
         writer.retainView(history),

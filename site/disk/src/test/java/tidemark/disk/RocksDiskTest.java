@@ -1,5 +1,8 @@
 package tidemark.disk;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -76,6 +79,21 @@ class RocksDiskTest {
     Slice last = read(HISTORY, new KeyRange(sample.indexId, Keys.of(0L), Keys.of(9L)), true, 1);
     assertArrayEquals(sample.slice(8, 9, TS).entries(), last.entries());
     assertEquals(sample.slice(8, 9, TS).range(), last.range());
+  }
+
+  @Test
+  void rangesReadAheadByOtherThreadsAreTheSame() {
+    restart(HISTORY, TS);
+    List<KeyRange> ranges = LongStream.range(0, 500).mapToObj(id -> sample.range(10 * id, 10 * id + 5)).toList();
+    DiskReader reader = new DiskReader(writer.retainView(HISTORY), new LongAdder(), failures::add);
+    try (ExecutorService helpers = Executors.newFixedThreadPool(4);
+        ReadAhead ahead = new ReadAhead(reader, helpers, new ReadAhead.Pace(System::nanoTime))) {
+      ahead.expect(ranges, 1 << 20);
+      for (int i = 0; i < 400; i++) {
+        assertArrayEquals(
+            sample.slice(10 * i, 10 * i + 5, TS).entries(), ahead.read(ranges.get(i), false, 1 << 20).entries());
+      }
+    }
   }
 
   @Test

@@ -123,12 +123,19 @@ public final class HeldSnapshot implements RowSource {
 
   @Override
   public boolean prefetches(int indexId) {
-    return rows.isLarge(indexId);
+    return rows.isLarge(indexId) || stored.readsAhead();
   }
 
   @Override
   public void prefetch(List<KeyRange> ranges) {
     prefetched = rows.prefetch(ranges);
+    if (stored.readsAhead()) {
+      stored.expect(ranges.stream().filter(this::lacksStartOf).toList(), Page.TARGET_BYTES);
+    }
+  }
+
+  private boolean lacksStartOf(KeyRange range) {
+    return rows.index(range.indexId()).directory().holder(range.low()) == null;
   }
 
   /** Joins and sorts in memory count against the same allowance as rows read. */

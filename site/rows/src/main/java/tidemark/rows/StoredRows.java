@@ -1,5 +1,6 @@
 package tidemark.rows;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.origin.Slice;
@@ -13,4 +14,12 @@ public interface StoredRows {
    * that end is not stored.
    */
   @Nullable Slice read(KeyRange range, boolean descending, int maxBytes);
+
+  /** Whether {@link #expect} is worth calling. */
+  default boolean readsAhead() {
+    return false;
+  }
+
+  /** A hint that these ranges will be read soon, from their low ends. */
+  default void expect(List<KeyRange> ranges, int maxBytes) {}
 }

@@ -4,7 +4,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import tidemark.core.Scheduler;
-import tidemark.disk.DiskReader;
+import tidemark.disk.ReadAhead;
 import tidemark.disk.DiskTier;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
@@ -90,7 +90,7 @@ public final class Holdings {
    * meanwhile.
    */
   public <T> T withDisk(Function<StoredRows, T> work) {
-    try (DiskReader reader = Objects.requireNonNull(parts.disk()).openReader(history.id())) {
+    try (ReadAhead reader = Objects.requireNonNull(parts.disk()).openForQuery(history.id())) {
       return work.apply(hotRanges.watching(reader));
     }
   }

@@ -49,17 +49,34 @@ final class HotRanges {
 
   /** The same rows, with each read counted. Any thread may ask, and may lose another's counts. */
   StoredRows watching(StoredRows stored) {
-    return (range, descending, maxBytes) -> {
-      Slice slice = stored.read(range, descending, maxBytes);
-      if (slice != null) {
-        byte[] low = slice.range().low();
-        long hash = Keys.hash(low, 0, Keys.firstColumnLength(low, 0, low.length));
-        if (reads.sight((int) hash + range.indexId()) >= HOT) {
-          noted.add(slice.range());
+    return new StoredRows() {
+      @Override
+      public @Nullable Slice read(KeyRange range, boolean descending, int maxBytes) {
+        Slice slice = stored.read(range, descending, maxBytes);
+        if (slice != null) {
+          count(slice.range());
         }
+        return slice;
       }
-      return slice;
+
+      @Override
+      public boolean readsAhead() {
+        return stored.readsAhead();
+      }
+
+      @Override
+      public void expect(List<KeyRange> ranges, int maxBytes) {
+        stored.expect(ranges, maxBytes);
+      }
     };
+  }
+
+  private void count(KeyRange range) {
+    byte[] low = range.low();
+    long hash = Keys.hash(low, 0, Keys.firstColumnLength(low, 0, low.length));
+    if (reads.sight((int) hash + range.indexId()) >= HOT) {
+      noted.add(range);
+    }
   }
 
   void step(DiskTier disk) {
