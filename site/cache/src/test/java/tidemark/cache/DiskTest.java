@@ -208,6 +208,40 @@ class DiskTest {
   }
 
   @Test
+  void aRowThatNeverArrivesIsFetchedOnceAndThenKept() {
+    warm(1, SCANT);
+    scene.feedServer.setFault(Scene.SITE, new FeedFault(0, -1, false));
+    scene.write("UPDATE nights SET price = price + 1 WHERE night = 40");
+    scene.pass(2_500);
+    readAll(0, 40, 101);
+    scene.pass(20_000);
+    crash(0);
+    scene.start(0);
+    scene.pass(3_000);
+
+    assertEquals(0, readAll(0, 40, 101));
+  }
+
+  @Test
+  void wideRowsThatChangeByPatchesStayWholeOnTheDisk() {
+    warm(1, AMPLE);
+    scene.write("CREATE TABLE doc (id int PRIMARY KEY, n int, body text)");
+    long token = scene.write("INSERT INTO doc VALUES (1, 0, '%s')".formatted("x".repeat(5_000)));
+    scene.read(0, "SELECT * FROM doc", token);
+    scene.pass(5_000);
+    scene.write("UPDATE doc SET n = n + 1");
+    scene.write("UPDATE doc SET n = n + 1");
+    scene.pass(1_000);
+    crash(0);
+    long databaseReads = scene.databaseReads();
+    scene.start(0);
+    scene.pass(3_000);
+
+    assertEquals("[[2, 5000]]", text(scene.read(0, "SELECT n, length(body) FROM doc", 0)));
+    assertEquals(databaseReads, scene.databaseReads());
+  }
+
+  @Test
   void aDamagedDiskIsEmptiedAndFilledAgain() {
     warm(1, SCANT);
     disk().damage(scene.world.newRandom());

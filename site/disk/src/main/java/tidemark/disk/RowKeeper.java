@@ -1,5 +1,7 @@
 package tidemark.disk;
 
+import tidemark.log.RowPatch;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -42,7 +44,7 @@ final class RowKeeper {
 
   private final Store store;
   private final UUID history;
-  private final List<Edit> pending = new ArrayList<>();
+  private final PendingEdits pending;
   private long ts;
   private Plans plans;
   private Spans coverage;
@@ -51,6 +53,7 @@ final class RowKeeper {
   /** The store must have these contents. */
   RowKeeper(Store store, Contents contents) {
     this.store = store;
+ this.pending = new PendingEdits(store);
     this.history = contents.history();
     this.ts = contents.ts();
     this.plans = new Plans(contents.catalog());
@@ -103,7 +106,7 @@ final class RowKeeper {
         commit();
       }
       switch (record) {
-        case RowChange change -> KeyChange.forEach(change, this::apply);
+        case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
         case SchemaChange schema ->
             adopt(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
@@ -112,9 +115,37 @@ final class RowKeeper {
     ts = Math.max(ts, frame.closedTs());
   }
 
-  private void apply(KeyChange change) {
+  private void apply(RowChange change) {
+    byte[] patched = patched(change);
+    KeyChange.forEach(change, one -> apply(one, KeyChange.isUnknown(one.after()) ? patched : one.after()));
+  }
+
+  /** The new row, if the change is a patch and any index here has the old one. */
+  private byte[] patched(RowChange change) {
+    RowPatch patch = change.patch();
+    if (patch == null) {
+      return KeyChange.UNKNOWN;
+    }
+    for (RowChange.IndexKeys keys : change.keys()) {
+      byte[] row = keys.oldKey() == null ? KeyChange.UNKNOWN : patch.apply(rowAt(keys.indexId(), keys.oldKey()));
+      if (!KeyChange.isUnknown(row)) {
+        return row;
+      }
+    }
+    return KeyChange.UNKNOWN;
+  }
+
+  private byte[] rowAt(int indexId, byte[] key) {
+    byte[] value = valueAt(indexId, key);
+    return (value == null || Format.rowLength(value) == 0) ? KeyChange.UNKNOWN : Arrays.copyOfRange(value, 1, value.length);
+  }
+
+  private byte @Nullable [] valueAt(int indexId, byte[] key) {
+    return coverage.holder(indexId, key) == null ? null : pending.valueAt(Format.rowKey(indexId, key));
+  }
+
+  private void apply(KeyChange change, byte[] row) {
     if (coverage.holder(change.indexId(), change.key()) != null) {
-      byte[] row = change.after();
       byte[] value =
           KeyChange.isUnknown(row)
               ? Format.hole(change.commitTs())
@@ -185,25 +216,17 @@ final class RowKeeper {
   }
 
   private void repair(Frame repair) {
-    commit();
-    try (Snapshot snapshot = store.snapshot();
-        Cursor cursor = snapshot.cursor()) {
-      for (LogRecord record : repair.records()) {
-        if (record instanceof RowChange row) {
-          KeyChange.forEach(row, change -> fillHole(change, cursor));
-        }
+    for (LogRecord record : repair.records()) {
+      if (record instanceof RowChange row) {
+        KeyChange.forEach(row, this::fillHole);
       }
     }
   }
 
-  private void fillHole(KeyChange change, Cursor cursor) {
-    byte[] key = Format.rowKey(change.indexId(), change.key());
+  private void fillHole(KeyChange change) {
     if (change.after().length > 0
-        && coverage.holder(change.indexId(), change.key()) != null
-        && cursor.seek(key)
-        && Arrays.equals(cursor.key(), key)
-        && Arrays.equals(cursor.value(), Format.hole(change.commitTs()))) {
-      pending.add(new Edit(key, Format.value(change.after())));
+        && Arrays.equals(valueAt(change.indexId(), change.key()), Format.hole(change.commitTs()))) {
+      apply(change, change.after());
     }
   }
 
@@ -230,23 +253,22 @@ final class RowKeeper {
   /** Takes a range out of the saved coverage, so that its rows may be changed piecemeal. */
   private void withdraw(KeyRange range) {
     List<Edit> edits = new ArrayList<>();
-    saveCoverage(savedCoverage.without(range), edits);
+    saveCoverage(savedCoverage.without(range), edits::add);
     store.write(edits);
   }
 
   private void commit() {
-    saveCoverage(coverage, pending);
+    saveCoverage(coverage, pending::add);
     if (!pending.isEmpty()) {
       pending.add(Format.head(history, ts));
-      store.write(pending);
-      pending.clear();
+      pending.write();
     }
   }
 
-  private void saveCoverage(Spans wanted, List<Edit> edits) {
+  private void saveCoverage(Spans wanted, Consumer<Edit> edits) {
     if (!wanted.equals(savedCoverage)) {
-      savedCoverage.notIn(wanted).forEach(span -> edits.add(Format.span(span, false)));
-      wanted.notIn(savedCoverage).forEach(span -> edits.add(Format.span(span, true)));
+      savedCoverage.notIn(wanted).forEach(span -> edits.accept(Format.span(span, false)));
+      wanted.notIn(savedCoverage).forEach(span -> edits.accept(Format.span(span, true)));
       savedCoverage = wanted;
     }
   }

@@ -91,7 +91,8 @@ class RocksDiskTest {
       ahead.expect(ranges, 1 << 20);
       for (int i = 0; i < 400; i++) {
         assertArrayEquals(
-            sample.slice(10 * i, 10 * i + 5, TS).entries(), ahead.read(ranges.get(i), false, 1 << 20).entries());
+            sample.slice(10L * i, 10L * i + 5, TS).entries(),
+            ahead.read(ranges.get(i), false, 1 << 20).entries());
       }
     }
   }
