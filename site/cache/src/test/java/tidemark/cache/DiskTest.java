@@ -1,6 +1,5 @@
 package tidemark.cache;
 
-import tidemark.core.Scheduler;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.core.Scheduler;
 import tidemark.disk.DiskSettings;
 import tidemark.disk.memory.MemoryDisk;
 import tidemark.feed.FeedFault;
@@ -182,7 +182,9 @@ class DiskTest {
     warm(1, AMPLE);
     scene.start(1);
 
-    assertTrue(scene.world.runUntil(() -> scene.cache(1).isReady() && !scene.cache(1).isCold(), 5 * Scheduler.SECONDS));
+    assertTrue(
+        scene.world.runUntil(
+            () -> scene.cache(1).isReady() && !scene.cache(1).isCold(), 5 * Scheduler.SECONDS));
     assertEquals(Source.NODE, scene.read(1, cheapest(4, 44), 0).source());
   }
 

@@ -22,9 +22,8 @@ final class DiskReader implements StoredRows, AutoCloseable {
   private final LongAdder allReads;
   private final ByteWriter out = new ByteWriter(512);
   private final @Nullable DiskView view;
- private boolean closed;
+  private boolean closed;
   private @Nullable Cursor cursor;
-  
 
   /** The view must have been retained for it. */
   DiskReader(@Nullable DiskView view, LongAdder allReads, Consumer<RuntimeException> onFailure) {
@@ -58,7 +57,7 @@ final class DiskReader implements StoredRows, AutoCloseable {
       if (cursor == null) {
         cursor = open.snapshot.cursor();
       }
-      
+
       allReads.increment();
       out.clear();
       KeyRange got =
@@ -126,7 +125,9 @@ final class DiskReader implements StoredRows, AutoCloseable {
       cursor.close();
       cursor = null;
     }
-    if (view != null && !closed) { view.release(); }
- closed = true;
+    if (view != null && !closed) {
+      view.release();
+    }
+    closed = true;
   }
 }

@@ -65,7 +65,7 @@ public final class DiskTier {
   private final DiskWriter writer;
   private final LongAdder failures;
   private final LongAdder reads;
- private final ReadAhead.Pace pace;
+  private final ReadAhead.Pace pace;
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
   private @Nullable Joined joined;
   private @Nullable CatchUp catchUp;
@@ -107,7 +107,7 @@ public final class DiskTier {
     this.pastLog = pastLog;
     this.writer = new DiskWriter(settings.disk(), excludedTables);
     this.pace = new ReadAhead.Pace(scheduler::nowNanos);
- this.reads = metrics.counter("tidemark_disk_reads_total", "Ranges read from the disk");
+    this.reads = metrics.counter("tidemark_disk_reads_total", "Ranges read from the disk");
     this.failures =
         metrics.counter(
             "tidemark_disk_failures_total", "Times that the disk failed and was emptied");

@@ -37,7 +37,8 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
     @Nullable Slice time(StoredRows stored, KeyRange range, boolean descending, int maxBytes) {
       long startNanos = clock.getAsLong();
       Slice slice = stored.read(range, descending, maxBytes);
-      meanNanos += (Math.min(clock.getAsLong() - startNanos, MAX_COUNTED_NANOS) - meanNanos) / MEMORY;
+      meanNanos +=
+          (Math.min(clock.getAsLong() - startNanos, MAX_COUNTED_NANOS) - meanNanos) / MEMORY;
       return slice;
     }
 
@@ -80,7 +81,8 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
 
   @Override
   public @Nullable Slice read(KeyRange range, boolean descending, int maxBytes) {
-    FutureTask<@Nullable Slice> task = descending || expected.isEmpty() ? null : expected.remove(range);
+    FutureTask<@Nullable Slice> task =
+        descending || expected.isEmpty() ? null : expected.remove(range);
     if (task == null) {
       return pace.time(reader, range, descending, maxBytes);
     }
