@@ -56,7 +56,7 @@ final class HotRanges {
         Slice slice = stored.read(range, descending, maxBytes);
         if (slice != null) {
           count(slice.range());
- noteHoles(slice);
+ 
         }
         return slice;
       }
@@ -73,19 +73,7 @@ final class HotRanges {
     };
   }
 
-  /** Holes are fetched only in memory, and from there are mended on the disk. */
-  private void noteHoles(Slice slice) {
-    for (ByteReader in = new ByteReader(slice.entries()); in.remaining() > 0; ) {
-      int keyLength = in.varInt();
-      int keyStart = in.skip(keyLength);
-      int rowLength = in.varInt();
-      in.skip(rowLength);
-      if (rowLength == 0) {
-        byte[] key = Arrays.copyOfRange(slice.entries(), keyStart, keyStart + keyLength);
-        noted.add(KeyRange.prefix(slice.range().indexId(), key));
-      }
-    }
-  }
+  
 
   private void count(KeyRange range) {
     byte[] low = range.low();

@@ -115,6 +115,11 @@ final class Stock {
         && rows.install(slice, round);
   }
 
+  boolean isOnlyOnDisk(KeyRange key) {
+    DiskTier disk = plan.disk();
+    return disk != null && disk.holdsStartOf(key) && !rows.holdsStartOf(key);
+  }
+
   /** A hole in memory has been filled. The disk may have it too, and would keep it for good. */
   void mendOnDisk(KeyRange key) {
     DiskTier disk = plan.disk();
