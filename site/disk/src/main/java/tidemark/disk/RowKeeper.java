@@ -1,13 +1,12 @@
 package tidemark.disk;
 
-import tidemark.log.RowPatch;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -22,6 +21,7 @@ import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.RowPatch;
 import tidemark.log.SchemaChange;
 import tidemark.origin.Slice;
 import tidemark.results.BulkRewrites;
@@ -53,7 +53,7 @@ final class RowKeeper {
   /** The store must have these contents. */
   RowKeeper(Store store, Contents contents) {
     this.store = store;
- this.pending = new PendingEdits(store);
+    this.pending = new PendingEdits(store);
     this.history = contents.history();
     this.ts = contents.ts();
     this.plans = new Plans(contents.catalog());
@@ -117,7 +117,8 @@ final class RowKeeper {
 
   private void apply(RowChange change) {
     byte[] patched = patched(change);
-    KeyChange.forEach(change, one -> apply(one, KeyChange.isUnknown(one.after()) ? patched : one.after()));
+    KeyChange.forEach(
+        change, one -> apply(one, KeyChange.isUnknown(one.after()) ? patched : one.after()));
   }
 
   /** The new row, if the change is a patch and any index here has the old one. */
@@ -127,7 +128,10 @@ final class RowKeeper {
       return KeyChange.UNKNOWN;
     }
     for (RowChange.IndexKeys keys : change.keys()) {
-      byte[] row = keys.oldKey() == null ? KeyChange.UNKNOWN : patch.apply(rowAt(keys.indexId(), keys.oldKey()));
+      byte[] row =
+          keys.oldKey() == null
+              ? KeyChange.UNKNOWN
+              : patch.apply(rowAt(keys.indexId(), keys.oldKey()));
       if (!KeyChange.isUnknown(row)) {
         return row;
       }
@@ -137,11 +141,15 @@ final class RowKeeper {
 
   private byte[] rowAt(int indexId, byte[] key) {
     byte[] value = valueAt(indexId, key);
-    return (value == null || Format.rowLength(value) == 0) ? KeyChange.UNKNOWN : Arrays.copyOfRange(value, 1, value.length);
+    return (value == null || Format.rowLength(value) == 0)
+        ? KeyChange.UNKNOWN
+        : Arrays.copyOfRange(value, 1, value.length);
   }
 
   private byte @Nullable [] valueAt(int indexId, byte[] key) {
-    return coverage.holder(indexId, key) == null ? null : pending.valueAt(Format.rowKey(indexId, key));
+    return coverage.holder(indexId, key) == null
+        ? null
+        : pending.valueAt(Format.rowKey(indexId, key));
   }
 
   private void apply(KeyChange change, byte[] row) {

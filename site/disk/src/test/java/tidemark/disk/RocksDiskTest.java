@@ -1,8 +1,5 @@
 package tidemark.disk;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -18,7 +15,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,7 +84,8 @@ class RocksDiskTest {
   @Test
   void rangesReadAheadByOtherThreadsAreTheSame() {
     restart(HISTORY, TS);
-    List<KeyRange> ranges = LongStream.range(0, 500).mapToObj(id -> sample.range(10 * id, 10 * id + 5)).toList();
+    List<KeyRange> ranges =
+        LongStream.range(0, 500).mapToObj(id -> sample.range(10 * id, 10 * id + 5)).toList();
     DiskReader reader = new DiskReader(writer.retainView(HISTORY), new LongAdder(), failures::add);
     try (ExecutorService helpers = Executors.newFixedThreadPool(4);
         ReadAhead ahead = new ReadAhead(reader, helpers, new ReadAhead.Pace(System::nanoTime))) {

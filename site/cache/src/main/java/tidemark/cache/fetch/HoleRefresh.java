@@ -80,7 +80,8 @@ final class HoleRefresh {
         continue;
       }
       budget--;
-      if (!rows.isHole(key) && !stock.isOnlyOnDisk(key)) { all.remove();
+      if (!rows.isHole(key) && !stock.isOnlyOnDisk(key)) {
+        all.remove();
         continue;
       }
       Peer owner = hole.ownerLacksIt ? null : parts.placement().owner(plan.placementHash(key));

@@ -1,6 +1,5 @@
 package tidemark.cache.fetch;
 
-import tidemark.core.ByteReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -56,7 +55,6 @@ final class HotRanges {
         Slice slice = stored.read(range, descending, maxBytes);
         if (slice != null) {
           count(slice.range());
- 
         }
         return slice;
       }
@@ -72,8 +70,6 @@ final class HotRanges {
       }
     };
   }
-
-  
 
   private void count(KeyRange range) {
     byte[] low = range.low();
