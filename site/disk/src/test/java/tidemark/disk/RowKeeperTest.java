@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -78,7 +79,7 @@ class RowKeeperTest {
     return rows;
   }
 
-  private static void assertHolds(DiskWriter writer, TreeMap<Long, TreeMap<Long, Long>> states) {
+  private static void assertHolds(DiskWriter writer, NavigableMap<Long, Map<Long, Long>> states) {
     DiskWriter.Report report = writer.run(List.of(), false);
     for (KeyRange span : report.coverage().ranges()) {
       Map<Long, Long> expected = new TreeMap<>(states.floorEntry(report.ts()).getValue());
@@ -96,7 +97,7 @@ class RowKeeperTest {
       for (long id = 0; id < IDS; id++) {
         table.put(id, 0L);
       }
-      TreeMap<Long, TreeMap<Long, Long>> states =
+      NavigableMap<Long, Map<Long, Long>> states =
           new TreeMap<>(Map.of(START_TS, new TreeMap<>(table)));
       List<LogRecord> records = new ArrayList<>();
       long endTs = START_TS + 12;
