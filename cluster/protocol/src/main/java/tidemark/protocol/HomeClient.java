@@ -243,6 +243,16 @@ public final class HomeClient {
         reply);
   }
 
+  /** Tells the leader which indexes this site holds and reads, and gives those of all sites. */
+  public void busyIndexes(List<Integer> own, Reply<List<Integer>> reply) {
+    submit(
+        HomeProtocol.BUSY_INDEXES,
+        out -> out.list(own, (id, to) -> to.varLong(id)),
+        in -> in.list(ByteReader::varInt),
+        defaultDeadline(),
+        reply);
+  }
+
   /** A timestamp that the leader closes after this call. */
   public void time(Reply<Long> reply) {
     submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, defaultDeadline(), reply);

@@ -31,6 +31,9 @@ public final class HomeProtocol {
   /** After a cursor's id, nothing. */
   public static final int CLOSE = 9;
 
+  /** The request lists the indexes that its site holds and reads, and the answer those of all. */
+  public static final int BUSY_INDEXES = 10;
+
   public static final int DONE = 0;
 
   /** The body is the error. */

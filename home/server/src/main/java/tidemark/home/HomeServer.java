@@ -93,6 +93,7 @@ public final class HomeServer {
   private final Consumer<String> onAnswered;
   private final SharedFills fills;
   private final SharedLayouts layouts;
+  private final BusyIndexes busyIndexes = new BusyIndexes();
   private final Cursors cursors;
   private final SiteRate siteRate;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
@@ -170,6 +171,17 @@ public final class HomeServer {
       case HomeProtocol.FETCH -> fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
       case HomeProtocol.TIME ->
           database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
+      case HomeProtocol.BUSY_INDEXES -> {
+        List<Integer> all =
+            busyIndexes.exchange(
+                in.list(ByteReader::varInt),
+                id -> database.catalog().index(id) != null,
+                scheduler.nowNanos());
+        exchange
+            .start()
+            .<List<Integer>>replyWith((ids, out) -> out.list(ids, (id, to) -> to.varLong(id)))
+            .succeed(all);
+      }
       case HomeProtocol.LAYOUT -> {
         int indexId = in.varInt();
         layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));

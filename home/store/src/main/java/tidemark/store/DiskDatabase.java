@@ -2,6 +2,7 @@ package tidemark.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -105,11 +107,16 @@ public final class DiskDatabase implements AutoCloseable {
   /** Opens or creates the replica. It blocks, but not until there is a leader. */
   public static DiskDatabase open(StoreSettings settings, Scheduler scheduler, Metrics metrics)
       throws IOException {
+    // The folder may not exist yet.
+    Path existing = settings.directory().toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
     return open(
         settings,
         scheduler,
         metrics,
-        StoreLimits.DEFAULT,
+        StoreLimits.onDisk(existing.toFile().getUsableSpace()),
         settings.directory().toFile()::getUsableSpace);
   }
 

@@ -189,6 +189,16 @@ class DiskTest {
   }
 
   @Test
+  void aNewSiteFetchesWhatSitesHaveHeldBeforeItsFirstRead() {
+    warm(1, AMPLE);
+    crash(0);
+    scene.start(1);
+    scene.pass(6_000);
+
+    assertEquals(Source.NODE, scene.read(1, cheapest(4, 44), 0).source());
+  }
+
+  @Test
   void nodesShareWhatTheirDisksCannotEachHold() {
     diskBytes = 140 << 10;
     warm(3, SCANT);

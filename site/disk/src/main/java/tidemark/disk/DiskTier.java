@@ -22,6 +22,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.disk.DiskWriter.Report;
 import tidemark.log.Frame;
+import tidemark.log.LogPoint;
 import tidemark.origin.Slice;
 import tidemark.results.Frontier;
 import tidemark.results.LogView;
@@ -142,12 +143,15 @@ public final class DiskTier {
     enqueue(new Job.Repair(repair));
   }
 
-  /** Writes rows that are not ahead of the log. Returns false if it has no room for them now. */
+  /** Writes rows. Returns false if they are ahead of the log, or there is no room to queue them. */
   public boolean keep(Slice slice) {
-    if (!isCurrent() || queuedBytes + promisedBytes > settings.queueBytes()) {
+    LogPoint log = Objects.requireNonNull(joined).log.frontier().point();
+    if (!current
+        || slice.snapshotTs() > log.closedTs()
+        || queuedBytes + promisedBytes > settings.queueBytes()) {
       return false;
     }
-    Job job = new Job.Keep(slice, Objects.requireNonNull(joined).log.frontier().point());
+    Job job = new Job.Keep(slice, log);
     promised = promised.with(slice.range());
     promisedBytes += job.bytes();
     flushDueNanos = Math.min(flushDueNanos, scheduler.nowNanos() + FETCHED_FLUSH_NANOS);

@@ -23,6 +23,22 @@ public record StoreLimits(
       new StoreLimits(
           600, 2_000, 256 << 10, Runtime.getRuntime().maxMemory() / 4, 300_000_000, 512 << 20);
 
+  /** Long enough for a cache that was down for hours to keep the rows on its disk. */
+  private static final long DISK_LOG_MICROS = 6 * 3_600_000_000L;
+
+  /**
+   * The defaults for a replica whose disk has this much free, of which the log may take a tenth.
+   */
+  public static StoreLimits onDisk(long freeBytes) {
+    return new StoreLimits(
+        DEFAULT.inlineRows,
+        DEFAULT.bulkRows,
+        DEFAULT.chunkBytes,
+        DEFAULT.transactionBytes,
+        DISK_LOG_MICROS,
+        Math.clamp(freeBytes / 10, DEFAULT.keptLogBytes, 8L << 30));
+  }
+
   /** The memory that all running queries may hold. */
   public long queryBytes() {
     return Runtime.getRuntime().maxMemory() / 4;

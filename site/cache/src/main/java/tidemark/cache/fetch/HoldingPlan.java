@@ -243,6 +243,21 @@ public final class HoldingPlan {
         scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
   }
 
+  /** The planned indexes that are still being read. */
+  List<Integer> busyIndexes() {
+    return planned.stream()
+        .filter(plan -> plan.heat >= MIN_USES)
+        .map(plan -> plan.held.id())
+        .toList();
+  }
+
+  /** Plans the indexes that other sites read, unless this one has a plan of its own. */
+  void startWith(List<Integer> indexIds) {
+    if (planned.isEmpty() && (disk == null || disk.indexes().isEmpty())) {
+      hear(indexIds.stream().map(id -> new PlanGossip.Rumour(id, MIN_USES, 0, null)).toList());
+    }
+  }
+
   /** The indexes whose layout is known. */
   List<Integer> laidOut() {
     return plans.values().stream()

@@ -122,7 +122,6 @@ final class HoleRefresh {
       postpone(hole);
     } else {
       holes.remove(key);
-      stock.mendOnDisk(key);
     }
     return hole;
   }

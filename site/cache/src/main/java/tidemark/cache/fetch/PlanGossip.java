@@ -14,10 +14,12 @@ import tidemark.origin.Layout;
 
 /**
  * Now and then asks a neighbour which indexes are being read. A node that has just joined thus
- * starts to fetch its share before any read reaches it, and without a trip home.
+ * starts to fetch its share before any read reaches it. One node of each site also tells home, and
+ * a new site starts with what home has heard.
  */
 final class PlanGossip {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
+  private static final long HOME_PERIOD_NANOS = 10 * Scheduler.SECONDS;
 
   /**
    * What one node knows of an index.
@@ -45,6 +47,8 @@ final class PlanGossip {
   private final History history;
   private final HoldingPlan plan;
   private long dueNanos;
+  private long homeDueNanos;
+  private boolean hasAskedHome;
 
   PlanGossip(CacheParts parts, History history, HoldingPlan plan) {
     this.parts = parts;
@@ -65,6 +69,26 @@ final class PlanGossip {
 
   void maybeAsk() {
     long nowNanos = parts.scheduler().nowNanos();
+    maybeTellHome(nowNanos);
+    maybeAskNeighbour(nowNanos);
+  }
+
+  private void maybeTellHome(long nowNanos) {
+    if (nowNanos < homeDueNanos
+        || parts.placement().owner(0) != null
+        || parts.home().isLinkDown()) {
+      return;
+    }
+    homeDueNanos = nowNanos + HOME_PERIOD_NANOS;
+    boolean isFirst = !hasAskedHome;
+    hasAskedHome = true;
+    List<Integer> busy = plan.busyIndexes();
+    if (isFirst || !busy.isEmpty()) {
+      parts.home().busyIndexes(busy, Reply.of(isFirst ? plan::startWith : _ -> {}, _ -> {}));
+    }
+  }
+
+  private void maybeAskNeighbour(long nowNanos) {
     Peer neighbour =
         nowNanos < dueNanos ? null : parts.placement().bestNeighbour(Keys.mix(nowNanos));
     if (neighbour == null) {

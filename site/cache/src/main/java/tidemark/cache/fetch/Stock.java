@@ -96,11 +96,18 @@ final class Stock {
   /** Takes in rows that have come from elsewhere. Returns false if it could not. */
   boolean install(Slice slice, int round) {
     DiskTier disk = plan.disk();
-    if (round == HeldRows.UNPLANNED || disk == null) {
+    if (disk == null) {
+      return putInMemory(slice, round);
+    }
+    if (round == HeldRows.UNPLANNED) {
+      // Rows are fetched though the disk has their range only if it has holes there.
+      if (disk.holdsStartOf(slice.range()) && !disk.isBacklogged()) {
+        disk.keep(slice);
+      }
       return putInMemory(slice, round);
     }
     if (!plan.isInMemory(slice.range().indexId())) {
-      return slice.snapshotTs() <= log.provenTs() && disk.keep(slice);
+      return disk.keep(slice);
     }
     boolean installed = putInMemory(slice, round);
     if (installed && !disk.isBacklogged() && !disk.isFull()) {
@@ -118,14 +125,6 @@ final class Stock {
   boolean isOnlyOnDisk(KeyRange key) {
     DiskTier disk = plan.disk();
     return disk != null && disk.holdsStartOf(key) && !rows.holdsStartOf(key);
-  }
-
-  /** A hole in memory has been filled. The disk may have it too, and would keep it for good. */
-  void mendOnDisk(KeyRange key) {
-    DiskTier disk = plan.disk();
-    if (disk != null && disk.holdsStartOf(key)) {
-      rows.copy(List.of(key), 1, /* countsAsUse= */ false).forEach(disk::keep);
-    }
   }
 
   /** Frees the disk of a range that is not planned, if the room is needed. */
