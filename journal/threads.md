@@ -98,5 +98,5 @@ had already brought in: connections' memory was divided evenly among the loops, 
 - Lincheck's model checker cannot follow views of byte arrays, which pages and the log are made of, so
   we use its stress mode. It caught both faults that we planted in the overwrite: no look at the
   timestamp after the copy, and the timestamp raised after the row.
-- Four real threads against a replayed database caught a page read without undoing, but neither of
-  those two, nor logging a change after its page. The window is too short for a test of that size.
+- Four real threads against a replayed database caught a page read without undoing, but not the
+  first of those two, nor logging a change after its page. The window is too short for a test of that size.
