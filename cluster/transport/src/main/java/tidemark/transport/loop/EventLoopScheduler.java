@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -79,7 +80,16 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   /** Threads for work that takes long, under the same rules as {@link #execute}. */
   public Executor newWorkers(String threadName, int count) {
-    Executor pool = Executors.newFixedThreadPool(count, new DefaultThreadFactory(threadName, true));
+    ThreadFactory threads = new DefaultThreadFactory(threadName, true);
+    Executor pool =
+        Executors.newFixedThreadPool(
+            count,
+            work ->
+                threads.newThread(
+                    () -> {
+                      ThreadPriorities.giveWay();
+                      work.run();
+                    }));
     return task -> pool.execute(() -> guarded(task));
   }
 
