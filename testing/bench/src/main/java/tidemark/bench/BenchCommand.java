@@ -231,6 +231,10 @@ public final class BenchCommand implements Callable<Integer> {
             && timeline.isWarm())) {
       timeline.pass("warm-up", () -> {});
     }
+    // A search that began while reads still went home would take their wait for the limit.
+    while (findsRate && timeline.length() < 2 * warmUpSeconds && timeline.readsGoHome()) {
+      timeline.pass("warm-up", () -> {});
+    }
   }
 
   /** Ends with so many seconds at the rate found, and as many at half of it. */

@@ -93,6 +93,10 @@ final class Timeline implements AutoCloseable {
         && !(recent.databaseReadsPerThousand() > WARM_DATABASE_READS_PER_THOUSAND);
   }
 
+  boolean readsGoHome() {
+    return last(2).reads().percentFrom("home") > 100 - WARM_PERCENT_LOCAL;
+  }
+
   Window last(int seconds) {
     return scoreboard.window(length() - seconds, length());
   }

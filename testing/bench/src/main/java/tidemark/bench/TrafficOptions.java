@@ -69,6 +69,12 @@ final class TrafficOptions {
           "Operations that fall due within this time are sent together. A longer one saves the generator CPU, and adds half of itself to each latency. Default: ${DEFAULT-VALUE}.")
   int tickMicros = 50;
 
+  @Option(
+      names = "--spin",
+      description =
+          "Threads that read never sleep, so that waking them is no part of a latency. Each needs a core of its own.")
+  boolean spin;
+
   @Option(names = "--no-check", description = "Does not check answers.")
   boolean noCheck;
 
@@ -125,6 +131,7 @@ final class TrafficOptions {
         pooled ? Tokens.POOLED : Tokens.USER,
         threads,
         Duration.of(tickMicros, ChronoUnit.MICROS),
+        spin,
         new PoolSettings(login, workload.statements(), connectionsPerNode(nodes), pipeline),
         !noCheck);
   }

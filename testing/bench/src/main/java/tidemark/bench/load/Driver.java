@@ -1,8 +1,10 @@
 package tidemark.bench.load;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,9 +55,8 @@ final class Driver {
   private final Share share;
   private final Shared shared;
   private final RandomGenerator random;
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
-  private final EventLoop loop = group.next();
+  private final EventLoopGroup group;
+  private final EventLoop loop;
   private final Set<SitePool> pools;
   private final SitePool readPool;
   private final Client client;
@@ -74,12 +75,17 @@ final class Driver {
       List<Node> readNodes,
       List<Node> writeNodes,
       PoolSettings settings,
+      boolean spins,
       Shared shared,
       RandomGenerator random) {
     this.site = site;
     this.share = share;
     this.shared = shared;
     this.random = random;
+    SelectStrategy strategy =
+        spins ? (poll, _) -> poll.get() : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
+    group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory(0, () -> strategy));
+    loop = group.next();
     readPool = pool(readNodes, settings);
     SitePool writePool = writeNodes.equals(readNodes) ? readPool : pool(writeNodes, settings);
     pools = new HashSet<>(List.of(readPool, writePool));

@@ -105,6 +105,7 @@ public final class Generator implements AutoCloseable {
               entrances,
               writeNodes,
               settings.pools().sharedBy(threads),
+              settings.spins() && reads > 0,
               shared,
               random.split()),
           new Driver.Rates(reads * part, userWrites * part, homeWrites * part));

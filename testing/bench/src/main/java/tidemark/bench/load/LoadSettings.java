@@ -13,6 +13,7 @@ import tidemark.bench.pg.PoolSettings;
  * @param entrances the nodes that it connects to at each of those sites
  * @param threads for each site with users; 0 to choose from the rate
  * @param tick operations that fall due within this of each other share a wake-up
+ * @param spins whether threads that read poll their sockets without sleeping
  */
 public record LoadSettings(
     double readsPerSite,
@@ -23,5 +24,6 @@ public record LoadSettings(
     Tokens tokens,
     int threads,
     Duration tick,
+    boolean spins,
     PoolSettings pools,
     boolean check) {}
