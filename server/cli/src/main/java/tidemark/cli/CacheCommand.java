@@ -80,7 +80,7 @@ final class CacheCommand extends NodeCommand {
 
   @Override
   List<String> jvmOptions() {
-    return JvmOptions.forCache(memoryBytes, 1);
+    return JvmOptions.forCache(memoryBytes, 1, threads);
   }
 
   @Override

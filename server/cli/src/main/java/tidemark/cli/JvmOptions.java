@@ -13,36 +13,43 @@ public final class JvmOptions {
 
   private static final long GIB = 1024 * ByteSize.MIB;
 
+  private static final int LEAST_HELPERS = 2;
+  private static final int MOST_COMPILERS = 4;
+
+  /**
+   * A heap that {@code isClaimed} is touched up to its usual size at the start, since one that
+   * grows under load takes its page faults on the event loops.
+   */
+  private record Heap(long usualBytes, long largestBytes, boolean isClaimed) {}
+
   private JvmOptions() {}
 
-  /** For one of {@code caches} equal caches on this machine. */
-  public static List<String> forCache(long memoryBytes, int caches) {
-    // A concurrent collector needs room to work in beyond what is live.
-    long heapBytes = memoryBytes * 3 / 2 + 512 * ByteSize.MIB;
-    if (memoryBytes >= GIB) {
-      return withHeap(heapBytes, heapBytes * caches <= machineBytes() * 3 / 4 ? heapBytes : 0);
-    }
+  /** For one of {@code caches} equal caches on this machine, which serves from so many threads. */
+  public static List<String> forCache(long memoryBytes, int caches, int threads) {
+    // A concurrent collector needs room to work in beyond what is live. It keeps to the usual size
+    // while it can, and takes more rather than stop a thread.
+    long usualBytes = memoryBytes * 6 / 5 + 384 * ByteSize.MIB;
+    long largestBytes = memoryBytes * 3 / 2 + 512 * ByteSize.MIB;
     // Small caches are often a trial, which should leave most of the machine alone.
-    long claimedBytes = heapBytes - 256 * ByteSize.MIB;
-    return withHeap(heapBytes, claimedBytes * caches <= machineBytes() / 4 ? claimedBytes : 0);
+    long roomBytes = machineBytes() * (memoryBytes >= GIB ? 3 : 1) / 4;
+    return options(
+        new Heap(usualBytes, largestBytes, usualBytes * caches <= roomBytes),
+        Math.max(LEAST_HELPERS, threads / 2));
   }
 
   /** The budget is mostly RocksDB's, outside the heap. The heap takes the writes in progress. */
   public static List<String> forDatabase(long memoryBytes) {
     long heapBytes = memoryBytes + 3 * GIB;
     boolean claims = memoryBytes > GIB && heapBytes <= machineBytes() * 3 / 4;
-    return withHeap(heapBytes, claims ? 3 * GIB : 0);
+    return options(new Heap(claims ? 3 * GIB : heapBytes, heapBytes, claims), LEAST_HELPERS);
   }
 
   private static long machineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
-  /**
-   * {@code claimedBytes} of the heap are touched at the start, since a heap that grows under load
-   * takes its page faults on the event loop.
-   */
-  private static List<String> withHeap(long heapBytes, long claimedBytes) {
+  /** The collector gets up to {@code helpers} threads, and uses as few as keep up. */
+  private static List<String> options(Heap heap, int helpers) {
     List<String> overrides =
         Stream.of(System.getenv().getOrDefault(OVERRIDES, "").split("\\s+", -1))
             .filter(option -> !option.isEmpty())
@@ -50,28 +57,35 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>();
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
-    options.add("-Xmx" + heapBytes / ByteSize.MIB + "m");
+    options.add("-Xmx" + size(heap.largestBytes));
     options.add("-XX:+ExitOnOutOfMemoryError");
     // Writing the counters' file can stall a pause for as long as the disk is busy.
     options.add("-XX:+PerfDisableSharedMem");
-    // The JVM sizes its helpers for the whole machine, but a machine runs one node for each core.
-    options.add("-XX:CICompilerCount=2");
+    options.add("-XX:CICompilerCount=" + Math.min(helpers, MOST_COMPILERS));
     // Less inlining gives code as quick as the default's, for three fifths of the compiler's time.
     options.addAll(
         List.of("-XX:MaxInlineLevel=7", "-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1200"));
     options.add("-XX:+UseCompactObjectHeaders");
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=2"));
+      options.addAll(
+          List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + helpers, "-XX:ParallelGCThreads=2"));
+      // Memory taken beyond the usual size goes back after this many seconds.
+      if (heap.isClaimed) {
+        options.add("-XX:ZUncommitDelay=30");
+      }
     }
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
-      options.addAll(claimedBytes == 0 ? List.of("-XX:InitialHeapSize=64m") : claim(claimedBytes));
+      options.add("-XX:SoftMaxHeapSize=" + size(heap.usualBytes));
+      options.addAll(
+          heap.isClaimed
+              ? List.of("-Xms" + size(heap.usualBytes), "-XX:+AlwaysPreTouch")
+              : List.of("-XX:InitialHeapSize=64m"));
     }
     options.addAll(overrides);
     return options;
   }
 
-  private static List<String> claim(long bytes) {
-    String size = bytes / ByteSize.MIB + "m";
-    return List.of("-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-XX:+AlwaysPreTouch");
+  private static String size(long bytes) {
+    return bytes / ByteSize.MIB + "m";
   }
 }

@@ -34,9 +34,9 @@ public final class ThreadPriorities {
   private static final int SCHED_BATCH = 3;
   private static final int MAX_NICE = 19;
 
-  private static final long TURN_NANOS = Long.getLong("exp.turn", 200) * 1000;
-  private static final int COMPILER_NICE = Integer.getInteger("exp.jit", 10);
-  private static final int COLLECTOR_NICE = Integer.getInteger("exp.gc", 5);
+  private static final long TURN_NANOS = 200_000;
+  private static final int COMPILER_NICE = 10;
+  private static final int COLLECTOR_NICE = 5;
   private static final int WORKER_NICE = 5;
 
   /** Offsets in {@code struct sched_attr}. */
@@ -54,7 +54,7 @@ public final class ThreadPriorities {
               Linker.Option.firstVariadicArg(1));
 
   private static final @Nullable Long SET =
-      System.getProperty("os.name").equals("Linux") && !Boolean.getBoolean("exp.off")
+      System.getProperty("os.name").equals("Linux")
           ? SET_ATTRIBUTES.get(System.getProperty("os.arch"))
           : null;
 
@@ -88,7 +88,7 @@ public final class ThreadPriorities {
     if (threadName.startsWith("C2 Compiler")) {
       return COMPILER_NICE;
     }
-    return threadName.startsWith("ZWorker") || threadName.startsWith("Shenandoah GC") || threadName.startsWith("G1 Conc") || threadName.startsWith("G1 Refine") ? COLLECTOR_NICE : 0;
+    return threadName.startsWith("ZWorker") ? COLLECTOR_NICE : 0;
   }
 
   /** A thread with a shorter turn takes the core as soon as it wakes, from Linux 6.12. */

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import tidemark.cli.JvmOptions;
 import tidemark.cli.Main;
 import tidemark.cli.UserError;
@@ -24,6 +26,7 @@ final class Cluster {
   static final String DB = "db";
   static final String CACHE = "cache";
 
+  private static final Pattern CPU_RANGE = Pattern.compile("(\\d{1,5})(?:-(\\d{1,5}))?");
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
   /** SQL, HTTP and node ports. A replica adds one for Raft and one for backups. */
@@ -106,13 +109,34 @@ final class Cluster {
     int caches = sites.stream().mapToInt(Site::caches).sum();
     Place place = place(name, CACHE, site, CACHE_PORTS);
     flags.add("--data-dir=" + place.dataDir());
-    boolean isPinned = cpuKeys(place).stream().anyMatch(options.cpus::containsKey);
-    if (!isPinned && flags.stream().noneMatch(flag -> flag.startsWith("--threads"))) {
-      // Half of the machine is left to the database, the links and the clients.
-      int share = Runtime.getRuntime().availableProcessors() / 2 / caches;
-      flags.add("--threads=" + Math.clamp(share, 1, MAX_SHARED_THREADS));
+    Optional<String> cpus = pinnedCpus(place);
+    // Half of the machine is left to the database, the links and the clients.
+    int share = Runtime.getRuntime().availableProcessors() / 2 / caches;
+    int threads = cpus.map(Cluster::countCpus).orElse(Math.clamp(share, 1, MAX_SHARED_THREADS));
+    if (cpus.isEmpty() && flags.stream().noneMatch(flag -> flag.startsWith("--threads"))) {
+      flags.add("--threads=" + threads);
     }
-    return add(place, JvmOptions.forCache(options.memoryBytes, caches), flags);
+    return add(place, JvmOptions.forCache(options.memoryBytes, caches, threads), flags);
+  }
+
+  private Optional<String> pinnedCpus(Place place) {
+    return cpuKeys(place).stream()
+        .filter(options.cpus::containsKey)
+        .findFirst()
+        .map(options.cpus::get);
+  }
+
+  /** In a list such as {@code 0-3,8}. What is malformed is left for taskset to refuse. */
+  private static int countCpus(String list) {
+    return CPU_RANGE
+        .matcher(list)
+        .results()
+        .mapToInt(
+            range ->
+                range.group(2) == null
+                    ? 1
+                    : Integer.parseInt(range.group(2)) - Integer.parseInt(range.group(1)) + 1)
+        .sum();
   }
 
   private Place place(String name, String role, String site, int portCount) {
@@ -124,10 +148,7 @@ final class Cluster {
   private NodeProcess add(Place place, List<String> jvmOptions, List<String> flags) {
     // The kernel ends the node with this process, even if it is paused or this one is killed.
     List<String> command = new ArrayList<>(List.of("setpriv", "--pdeathsig", "KILL"));
-    cpuKeys(place).stream()
-        .filter(options.cpus::containsKey)
-        .findFirst()
-        .ifPresent(who -> command.addAll(List.of("taskset", "--cpu-list", options.cpus.get(who))));
+    pinnedCpus(place).ifPresent(cpus -> command.addAll(List.of("taskset", "--cpu-list", cpus)));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
