@@ -102,3 +102,52 @@ select id, (id, a) in ((1, 2), (3, 4), (4, 0)), (id, a) not in ((2, 0)) from t o
 select id, (id, a) in (select id, a from u), (a, id) not in (select a, b from u) from t order by id
 select id from t where row(id, a) > row(1, 5) order by id
 select id from t where (id, a) in (select id from u)
+-- Text and numbers
+select substring(s from 2), substring(s from 0 for 2), substring(s for 1), substring('héllo', 2, 3), substr(s, -1, 3) from t order by id
+select left(s, 1), left('héllo', -2), right('héllo', 2), right(s, -1), position('b' in s), strpos('héllo', 'l') from t order by id
+select trim('  a '), trim(both 'xy' from 'xyaxy'), trim(leading from ' a '), trim(trailing 'b' from s), btrim(s, 'a'), ltrim(' a'), rtrim('a ') from t order by id
+select lpad(s, 5, 'xy'), rpad(s, 1), lpad(id::text, 3, '0'), rpad(s, 4, ''), repeat(s, a), reverse(s), md5(s), ascii(s), octet_length('é') from t order by id
+select replace(s, 'a', 'zz'), replace(s, '', 'z'), split_part('a,b,c', ',', id), split_part('a,b', ',', -1), starts_with(s, 'a') from t order by id
+select concat(id, s, a > 0, null, 1.50), concat_ws('-', s, a, 'x'), concat_ws(null, 1), string_to_array(s, 'b'), string_to_array(s, null), string_to_array('', ',') from t order by id
+select substring('abc', 1, -1)
+select s ~~ 'a%', s !~~ 'a%', s ~~* 'b', s !~~* 'A_' from t order by id
+select mod(id, 3), mod(7.5, 2), id & 6, id | 8::bigint, sign(a - 1), sign(-1.5), trunc(-2.75), trunc(2.759, 2), trunc(1234.5, -2), trunc(id), sqrt(id) from t order by id
+-- Arrays
+select (array[id, a])[2], (array[s])[0], cardinality(array[id, a]), array_length('{}'::int[], 1), array_upper(array[1, 2], 1), array_to_string(array[id, a], '+') from t order by id
+select array[id] || a, a || array[id], array[id] || array[a], array[id] || '{7}', array_append(null::int[], id), array_cat(array[1], null), array_remove(array[id, a], null), array_position(array[2, null, 1], a) from t order by id
+select array[1, 2, null] @> array[a], array[a] <@ '{1,2}', array[s] && array['ab', 'c'], array[id, a] = '{1,2}', array[a] < array[1, 0] from t order by id
+select array[s], count(*) from t group by 1 order by 1
+select id from t where id in (select unnest('{1,3}'::int[])) order by id
+select generate_series(1, 3) as n
+-- Dates, times and intervals
+select interval '1 year 2 mons 3 days 04:05:06.5', interval '-1 day +2 hours', interval '1.5 days', interval '1.5 months', interval '2 weeks ago', interval '90' minute, interval '0'
+select 'P1Y2M3DT4H5M6.5S'::interval, '1 days 0.000000 seconds'::interval, '-00:00:01.25'::interval, '100 hours'::interval, '1 mon -1 day'::interval, '12'::interval, interval '1d2h'
+select interval '1 mon 1 day 1 hour' * 1.5, a * interval '1 day', interval '1 mon' / 7, - interval '1 day', interval '1 day' + '1 hour', interval '1 day' - interval '1 min' from t order by id
+select interval '1 mon' = interval '30 days', interval '25 hours' > '1 day', max(id * interval '1 hour'), count(distinct a * interval '1 day') from t
+select timestamp '2027-03-01 10:00' - timestamp '2027-01-31 12:30', timestamptz '2027-01-01' - date '2027-01-03', timestamp '2027-01-31' + (id || ' months')::interval, date '2027-01-31' - id * interval '1 day', timestamp '2027-01-01' + '1 day' from t order by id
+select date_trunc(s, timestamp '2027-08-19 13:14:15.678901'), date_trunc(s, timestamptz '2027-11-07 06:30Z', 'America/New_York') from unnest(array['milliseconds', 'second', 'minute', 'hour', 'day', 'week', 'month', 'quarter', 'YEAR']) s
+select date_part(s, timestamp '2027-01-03 13:14:15.678901'), date_part(s, date '0044-03-15 BC') from unnest(array['microseconds', 'milliseconds', 'second', 'minute', 'hour', 'day', 'week', 'month', 'quarter', 'year', 'dow', 'isodow', 'doy', 'isoyear', 'epoch']) s
+select extract(year from date '2027-01-03' + id), extract(epoch from date '2027-01-03'), extract(epoch from timestamptz '2027-01-03 01:02:03.5Z'), extract(second from timestamp '2027-01-03 01:02:03.5'), extract('dow' from timestamp '2027-01-03') from t order by id
+select extract(epoch from interval '1 year 2 mons 3 days 4.5 secs'), extract(hour from interval '100 hours'), extract(day from interval '-3 days'), date_part('epoch', interval '1.5 days')
+select timestamptz '2027-07-01 12:00Z' at time zone 'Europe/Paris', timestamp '2027-03-14 02:30' at time zone 'America/New_York', date '2027-01-01' at time zone 'UTC', timezone('Asia/Tokyo', timestamp '2027-01-01')
+select date_trunc('month', date '2027-01-15' + 10 * id), count(*) from t group by date_trunc('month', date '2027-01-15' + 10 * id) order by 1
+select extract(month from date '2027-01-15' + 10 * id), count(*) from t group by extract(month from date '2027-01-15' + 10 * id) order by 1
+select to_char(timestamp '2027-01-03 13:04:05.678', 'YYYY-MM-DD"T"HH24:MI:SS.MS'), to_char(date '2027-09-03', 'FMDD Mon YY, Day FMMonth Dy Q IYYY-IW HH12 AM'), to_timestamp(1800000000.5), make_date(2027, id, 28), date(timestamp '2027-01-03 13:00') from t order by id
+select * from generate_series(date '2027-01-30', date '2027-04-01', interval '1 month') d
+-- JSON
+select '{"b": 1.50, "aa": [1e2, "\u00e9\n", {}], "b": null, "c":true}'::jsonb, ' {"b": 1,  "b":2}'::json, '"x"'::json::jsonb::text
+select '{"a": 1,}'::json
+select j -> 'a', j ->> 'a', j -> 'b' -> 1, j -> 'b' ->> -1, j #> '{b,0}', j #>> array['b', '2', 'c'], j -> 'z', j ->> 'n', json_typeof(j -> 'b'), json_array_length(j -> 'b') from (select '{"a": "x\ty", "b": [1,  [ 2 ], {"c":true}], "n": null}'::json j) x
+select j -> 'a', j ->> 'b', j -> 'a' -> 0, j -> 0, j #>> '{}', jsonb_extract_path_text(j, 'b', '1'), (j -> 'a')::int, (j ->> 'a')::numeric from (select '{"a": 2.5, "b": [1,  [ 2 ]]}'::jsonb j) x
+select j @> '{"a": 1}', j @> '{"b": [[2]]}', j @> '{"b": 2}', j -> 'b' @> '"x"', '{"a": 1}' <@ j, j ? 'a', j -> 'b' ? 'x', j ?| array['z', 'a'], j ?& '{z,a}', j -> 'a' = '1', j <> '{}' from (select '{"a": 1.0, "b": ["x", [2, 3]]}'::jsonb j) x
+select '{"a": 1}'::jsonb || '{"a": 2, "b": 3}', '[1]'::jsonb || '2', '{}'::jsonb || '[3]'::jsonb, count(distinct to_jsonb(s)), count(to_json(s)) from t
+select json_build_object('id', id, 's', s, 1, a > 0, 'n', json_build_array(a, 1.50, array[id], null)), jsonb_build_object('long', s, 'b', id), json_build_array(), to_json(s), array_to_json(array[s]) from t order by id
+select to_json(timestamptz '2027-01-03 01:02:03.5Z'), to_json(timestamp '2027-01-03'), to_jsonb(date '2027-01-03'), to_json('NaN'::float8), to_jsonb(1e30::float8), to_json(interval '1 day'), to_json('a"/\'::text)
+select json_agg(s order by id), jsonb_agg(a order by id), json_agg(array[a] order by id), json_object_agg(id, s order by id), jsonb_object_agg(id, a), json_agg(distinct s), json_agg(t order by id) from t
+select t.id, row_to_json(t), to_jsonb(u), row_to_json(x.*) from t left join u using (id) left join lateral (select null as n where t.a > 0) x on true order by 1
+select coalesce(json_agg(x), '[]') as body, count(x) from (select id, s from t order by id desc) x
+select t.id, coalesce(r.data, '[]'::json) from t left join lateral (select json_agg(json_build_array(y.id, y.b)) as data from (select * from u where u.id >= t.id order by u.id limit 2) y) r on true order by 1
+select t.id, r.data from t left join lateral (select coalesce(jsonb_agg(d), '[]') as data from (select jsonb_build_object('b', x.b) as d from (select u.* from u where u.a = t.a) x) y) r on true order by 1
+select e, e ->> 'a', value from jsonb_array_elements('[{"a": 1}, 2]') e
+select * from json_each_text('{"a": "x", "b": [1], "c": null}'), jsonb_object_keys('{"k": 1}') k, json_array_elements_text('["p"]') with ordinality e order by key
+select jsonb_array_length('{}')

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,11 @@ public final class BinaryFormat {
         || type == SqlType.ENUM) {
       return TextFormat.utf8(bytes, offset, length);
     }
+    if (type.isJson()) {
+      int header = type == SqlType.JSONB ? 1 : 0;
+      require(header == 0 || (length > 0 && bytes[offset] == Jsonb.VERSION), type);
+      return TextFormat.parse(type, bytes, offset + header, length - header, ZoneOffset.UTC);
+    }
     if (type == SqlType.BYTEA) {
       return ByteaText.of(bytes, offset, length);
     }
@@ -48,7 +54,9 @@ public final class BinaryFormat {
           out.bigEndian((Long) value, type.length());
       case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME -> TextFormat.write(out, (String) value);
       case BOOLEAN -> out.bool((Boolean) value);
-      case ENUM -> TextFormat.write(out, (String) value);
+      case ENUM, JSON -> TextFormat.write(out, (String) value);
+      case JSONB -> TextFormat.write(out.int8(Jsonb.VERSION), ((Jsonb) value).text());
+      case INTERVAL -> ((Interval) value).writeTo(out);
       case REAL -> out.bigEndian(Float.floatToIntBits(((Double) value).floatValue()), Float.BYTES);
       case BYTEA -> out.raw(ByteaText.bytes((String) value));
       case TIME -> out.int64((Long) value);
@@ -86,6 +94,7 @@ public final class BinaryFormat {
         long micros = in.getLong();
         yield DateTimes.isFinite(micros) ? DateTimes.checkedTimestamp(micros) : micros;
       }
+      case INTERVAL -> Interval.readFrom(in);
       case UUID -> new UUID(in.getLong(), in.getLong());
       default -> readArray(type, in);
     };

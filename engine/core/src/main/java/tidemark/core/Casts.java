@@ -32,7 +32,10 @@ public final class Casts {
     if (from.isArray() && to.isArray()) {
       return isAssignable(from.element(), to.element());
     }
-    return from == SqlType.UNKNOWN || sameFamily(from, to) || isString(to);
+    return from == SqlType.UNKNOWN
+        || sameFamily(from, to)
+        || isString(to)
+        || (from.isJson() && to.isJson());
   }
 
   /** Whether {@code CAST} can do it. */
@@ -49,6 +52,7 @@ public final class Casts {
     }
     return isAssignable(from, to)
         || isString(from)
+        || (from == SqlType.JSONB && (to.isNumber() || to == SqlType.BOOLEAN))
         || (from == SqlType.INTEGER && to == SqlType.BOOLEAN)
         || (from == SqlType.BOOLEAN && to == SqlType.INTEGER);
   }
@@ -75,6 +79,9 @@ public final class Casts {
     }
     if (value instanceof String text) {
       return TextFormat.parse(to, from == SqlType.BPCHAR ? withoutPadding(text) : text, zone);
+    }
+    if (value instanceof Jsonb json) {
+      return to.isNumber() || to == SqlType.BOOLEAN ? json.scalar(to) : json.text();
     }
     return switch (to) {
       case TEXT, VARCHAR ->

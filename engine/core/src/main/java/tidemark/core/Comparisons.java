@@ -1,6 +1,9 @@
 package tidemark.core;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 
 /** SQL's order and equality, with collation C. They agree with the order of {@link Keys}. */
@@ -18,7 +21,13 @@ public final class Comparisons {
       case Boolean a -> Boolean.compare(a, (Boolean) right);
       case Collated a -> a.order().compare(a.key(), ((Collated) right).key());
       case UUID a -> compareUuids(a, (UUID) right);
-      default -> throw ValueErrors.unsupported("comparing arrays");
+      case Interval a -> a.span().compareTo(((Interval) right).span());
+      // This is not PostgreSQL's order, so plans use it only to find equal values.
+      case Jsonb a -> a.identity().compareTo(((Jsonb) right).identity());
+      case List<?> a ->
+          Arrays.compare(
+              a.toArray(), ((List<?>) right).toArray(), Comparator.nullsLast(Comparisons::compare));
+      default -> throw ValueErrors.unsupported("comparing values of this type");
     };
   }
 
@@ -38,6 +47,10 @@ public final class Comparisons {
     return switch (value) {
       case BigDecimal numeric -> numeric.stripTrailingZeros();
       case Double real -> real + 0.0;
+      case Interval span -> span.span();
+      case Jsonb json -> json.identity();
+      case List<?> list ->
+          list.stream().map(each -> each == null ? null : normalize(each)).toList();
       default -> value;
     };
   }

@@ -37,11 +37,16 @@ public final class DateTimes {
     return date.toEpochDay() - EPOCH_DAY;
   }
 
+  /** The day of a timestamp. */
+  public static LocalDate dateOf(long micros) {
+    return LocalDate.ofEpochDay(Math.floorDiv(micros, MICROS_PER_DAY) + EPOCH_DAY);
+  }
+
   public static boolean isFinite(long value) {
     return value != INFINITY && value != MINUS_INFINITY;
   }
 
-  static long checkedDate(long days) {
+  public static long checkedDate(long days) {
     if (days < FIRST_DAY || days > LAST_DAY) {
       throw ValueErrors.outOfRange(SqlType.DATE);
     }

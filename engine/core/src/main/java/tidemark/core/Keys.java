@@ -28,6 +28,8 @@ public final class Keys {
   private static final int NUMERIC_POSITIVE = 0x3A;
   private static final int TEXT = 0x40;
   private static final int UUID_VALUE = 0x50;
+  private static final int LIST = 0x60;
+  private static final int END_OF_LIST = 0x01;
   private static final int NULL = 0xFE;
 
   private static final int EXPONENT_BYTES = 3;
@@ -57,6 +59,13 @@ public final class Keys {
         out.int8(DOUBLE).int64(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
       }
       case UUID uuid -> out.int8(UUID_VALUE).uuid(uuid);
+      // No index has the rest. They are only hashed and sorted by.
+      case Interval _, Jsonb _ -> append(out, Comparisons.normalize(value));
+      case List<?> list -> {
+        out.int8(LIST);
+        list.forEach(element -> append(out, element));
+        out.int8(END_OF_LIST);
+      }
       default -> throw new IllegalArgumentException("not a key value: " + value.getClass());
     }
   }

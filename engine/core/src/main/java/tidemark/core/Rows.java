@@ -2,6 +2,7 @@ package tidemark.core;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * D0-D4  null, false, true, a double, a UUID
  * D5-D7  a varint length, then longer text, a larger numeric, or a list's elements
  * D8     a varint length, then an opaque value's bytes
+ * D9     a varint length, then an interval in PostgreSQL's binary form
+ * DA     a varint length, then the text of a jsonb value
  * </pre>
  */
 public final class Rows {
@@ -39,6 +42,8 @@ public final class Rows {
   private static final int LARGE_NUMERIC = 0xD6;
   private static final int LIST = 0xD7;
   private static final int OPAQUE = 0xD8;
+  private static final int INTERVAL = 0xD9;
+  private static final int JSONB = 0xDA;
 
   /** The encoded size of a value by its tag, or 0 where the tag does not tell. */
   private static final byte[] SIZES = sizes();
@@ -63,6 +68,8 @@ public final class Rows {
       case Boolean truth -> out.int8(truth ? TRUE : FALSE);
       case Double real -> out.int8(DOUBLE).int64(Double.doubleToLongBits(real));
       case UUID uuid -> out.int8(UUID_VALUE).uuid(uuid);
+      case Interval span -> out.int8(INTERVAL).bytes(span.writeTo(new ByteWriter(16)).toBytes());
+      case Jsonb json -> out.int8(JSONB).bytes(json.text().getBytes(StandardCharsets.UTF_8));
       case Opaque opaque -> out.int8(OPAQUE).bytes(opaque.bytes());
       case List<?> list -> out.int8(LIST).bytes(encode(list.toArray()));
       default -> throw new IllegalArgumentException("not a SQL value: " + value.getClass());
@@ -199,6 +206,8 @@ public final class Rows {
         int scale = (int) body.varLong();
         yield new BigDecimal(new BigInteger(row, body.position(), body.remaining()), scale);
       }
+      case INTERVAL -> Interval.readFrom(ByteBuffer.wrap(row, body.position(), body.remaining()));
+      case JSONB -> new Jsonb((String) sizedValue(LONG_TEXT, body));
       case OPAQUE -> new Opaque(body.raw(body.remaining()));
       case LIST -> Arrays.asList(decode(row, body.position(), body.remaining()));
       default -> throw ByteReader.malformed();

@@ -55,7 +55,16 @@ public enum SqlType {
   REAL_ARRAY(1021, REAL),
   BYTEA_ARRAY(1001, BYTEA),
   TIME_ARRAY(1183, TIME),
-  ENUM_ARRAY(2277, ENUM);
+  ENUM_ARRAY(2277, ENUM),
+  /** Held as an {@link Interval}. In the built-in store no column has this or the next two. */
+  INTERVAL(1186, "interval", "interval", 16),
+  /** Held as its text. */
+  JSON(114, "json", "json", -1),
+  /** Held as a {@link Jsonb}. */
+  JSONB(3802, "jsonb", "jsonb", -1),
+  INTERVAL_ARRAY(1187, INTERVAL),
+  JSON_ARRAY(199, JSON),
+  JSONB_ARRAY(3807, JSONB);
 
   private static final SqlType[] ALL = values();
 
@@ -142,6 +151,20 @@ public enum SqlType {
 
   public boolean isTemporal() {
     return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
+
+  public boolean isJson() {
+    return this == JSON || this == JSONB;
+  }
+
+  /** The type of an array's elements, or else this. */
+  public SqlType scalar() {
+    return element != null ? element : this;
+  }
+
+  /** Whether an index can have its values as keys. */
+  public boolean isIndexable() {
+    return !isArray() && !isJson() && this != INTERVAL;
   }
 
   public boolean isArray() {

@@ -43,6 +43,9 @@ public final class TextFormat {
       case NUMERIC -> NumberText.parseNumeric(text);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, zone);
       case UUID -> parseUuid(text);
+      case INTERVAL -> IntervalText.parse(text);
+      case JSON -> Json.checked(checked(text));
+      case JSONB -> Jsonb.of(Json.checked(checked(text)));
       default -> ArrayText.parse(type.element(), text, zone);
     };
   }
@@ -75,7 +78,9 @@ public final class TextFormat {
     switch (type) {
       case SMALLINT, INTEGER, BIGINT -> NumberText.writeInteger(out, (Long) value);
       case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME, UUID -> write(out, value.toString());
-      case ENUM, BYTEA -> write(out, (String) value);
+      case ENUM, BYTEA, JSON -> write(out, (String) value);
+      case JSONB -> write(out, ((Jsonb) value).text());
+      case INTERVAL -> write(out, IntervalText.format((Interval) value));
       case REAL -> write(out, NumberText.formatReal(((Double) value).floatValue()));
       case TIME -> DateTimeWriter.writeTime(out, (Long) value);
       case OPAQUE -> throw ValueErrors.opaque();

@@ -17,7 +17,7 @@ final class Samples {
   /** Some values of one type that can be in a key. */
   static Arbitrary<Typed> ofOneType(int count) {
     return Arbitraries.of(SqlType.class)
-        .filter(type -> type != SqlType.UNKNOWN && !type.isArray() && !type.isParameterText())
+        .filter(type -> type != SqlType.UNKNOWN && type.isIndexable() && !type.isParameterText())
         .filter(type -> !type.standsForMany())
         .flatMap(type -> of(type).list().ofSize(count).map(values -> new Typed(type, values)));
   }

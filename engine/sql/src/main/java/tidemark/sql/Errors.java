@@ -50,6 +50,12 @@ public final class Errors {
     }
   }
 
+  public static void checkArrayLength(long elements) {
+    if (elements > Limits.ARRAY_ELEMENTS) {
+      throw limit("an array may have " + Limits.ARRAY_ELEMENTS + " elements at most");
+    }
+  }
+
   public static void checkTextLength(long chars) {
     if (chars > Limits.TEXT_CHARS) {
       throw limit("text is longer than " + Limits.TEXT_CHARS + " characters");

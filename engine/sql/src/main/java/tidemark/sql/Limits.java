@@ -28,6 +28,7 @@ public final class Limits {
 
   public static final int NAME_BYTES = 63;
   public static final int RESULT_BYTES = 64 << 20;
+  public static final int ARRAY_ELEMENTS = 100_000;
   public static final int ROW_BYTES = Rows.MAX_BYTES;
   public static final int TEXT_CHARS = 16 << 20;
 

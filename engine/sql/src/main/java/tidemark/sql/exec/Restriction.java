@@ -101,6 +101,7 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
           };
       if (!(inner instanceof Expr.Slot(int slot, SqlType type))
           || !relation.hasSlot(slot)
+          || !type.isIndexable()
           || value.depends(Expr.ON_CHANCE)
           || Expr.slotsOf(List.of(value)).intersects(relation.slots())) {
         return;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.Jsonb;
 import tidemark.core.KeyRange;
 import tidemark.core.Rows;
 import tidemark.core.SqlState;
@@ -221,6 +222,9 @@ public final class Run {
     static long sizeOfValue(@Nullable Object value) {
       if (value instanceof String text) {
         return VALUE_BYTES + text.length();
+      }
+      if (value instanceof Jsonb json) {
+        return VALUE_BYTES + json.text().length();
       }
       if (value instanceof BigDecimal numeric) {
         return VALUE_BYTES + numeric.precision();

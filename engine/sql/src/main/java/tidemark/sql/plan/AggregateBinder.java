@@ -40,14 +40,15 @@ record AggregateBinder(
         kind == Aggregate.Kind.COUNT && call.arguments().equals(List.of(new Node.Star(null)));
     Functions functions =
         new Functions(
-            compilation,
-            call.name(),
-            countsRows ? List.of(Binder.TRUE) : binder.bindAll(call.arguments()));
+            compilation, call.name(), countsRows ? List.of(Binder.TRUE) : binder.arguments(call));
     Expr argument =
         kind == null
             ? filtered(functions.only(SqlType.BOOLEAN))
             : compilation.vetting.aggregated(
                 kind, call.distinct(), filtered(functions.aggregated(kind)), scope);
+    if (call.distinct()) {
+      Coercion.requireComparable(argument);
+    }
     Aggregate.Kind ofBooleans =
         call.name().equals("bool_or") ? Aggregate.Kind.MAX : Aggregate.Kind.MIN;
     return unplaced(kind == null ? ofBooleans : kind, call.distinct(), argument);
@@ -55,7 +56,7 @@ record AggregateBinder(
 
   private Expr collected(Collector collector) {
     Node.FunctionCall call = node.call();
-    List<Expr> given = binder.bindAll(call.arguments());
+    List<Expr> given = binder.arguments(call);
     List<Expr> arguments =
         switch (collector) {
           case ARRAY_AGG -> {
@@ -73,9 +74,30 @@ record AggregateBinder(
             }
             yield compilation.coercion.implicit(given, SqlType.TEXT);
           }
+          case JSON_AGG, JSONB_AGG -> {
+            if (given.size() != 1) {
+              throw Errors.unsupported(call.name() + " of these arguments");
+            }
+            boolean structured =
+                given.getFirst().type().isArray() || LibraryCalls.isRow(given.getFirst());
+            yield List.of(json(given.getFirst()), new Expr.Constant(structured, SqlType.BOOLEAN));
+          }
+          case JSON_OBJECT_AGG, JSONB_OBJECT_AGG -> {
+            if (given.size() != 2
+                || given.getFirst().type().isArray()
+                || given.getFirst().type().isJson()) {
+              throw Errors.unsupported(call.name() + " of these arguments");
+            }
+            yield given.stream().map(compilation.coercion::resolved).map(this::json).toList();
+          }
         };
     SqlType type =
-        collector == Collector.ARRAY_AGG ? given.getFirst().type().array() : SqlType.TEXT;
+        switch (collector) {
+          case ARRAY_AGG -> given.getFirst().type().array();
+          case STRING_AGG -> SqlType.TEXT;
+          case JSON_AGG, JSON_OBJECT_AGG -> SqlType.JSON;
+          case JSONB_AGG, JSONB_OBJECT_AGG -> SqlType.JSONB;
+        };
     List<Command.Sort> sorts = new ArrayList<>(node.order());
     if (call.distinct()) {
       if (!sorts.stream().allMatch(sort -> call.arguments().contains(sort.node()))) {
@@ -85,6 +107,10 @@ record AggregateBinder(
     }
     return new Collected(
         collector, type, arguments, binder.ordering(sorts), call.distinct(), filter());
+  }
+
+  private Expr json(Expr value) {
+    return compilation.vetting.vet(new LibraryCalls(compilation).call("to_json", value), scope);
   }
 
   /** For an aggregate that passes over nulls. */

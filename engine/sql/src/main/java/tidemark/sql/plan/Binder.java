@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -9,8 +10,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
+import tidemark.core.Interval;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
 import tidemark.core.TypeModifier;
 import tidemark.sql.Comparison;
 import tidemark.sql.Errors;
@@ -23,6 +26,7 @@ import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Ordering;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.RowIn;
+import tidemark.sql.exec.RowJson;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.Selection;
@@ -102,6 +106,22 @@ final class Binder {
     return coercion.argument(bind(node), SqlType.BOOLEAN, construct);
   }
 
+  /** Those of a call. A whole row is taken as JSON, where that is what the function makes of it. */
+  List<Expr> arguments(Node.FunctionCall call) {
+    boolean counts = call.name().equals("count") && !call.distinct();
+    List<Expr> arguments = new ArrayList<>();
+    for (Node node : call.arguments()) {
+      RowJson row = counts || LibraryCalls.takesRows(call.name()) ? scope.wholeRow(node) : null;
+      arguments.add(
+          row == null
+              ? bind(node)
+              : counts
+                  ? row.operands().getFirst()
+                  : compilation.vetting.vet(new LibraryCalls(compilation).noted(row), scope));
+    }
+    return arguments;
+  }
+
   /** Binds the terms of an order within the query. */
   Ordering ordering(List<Command.Sort> sorts) {
     List<Expr> values = new ArrayList<>();
@@ -177,7 +197,7 @@ final class Binder {
       case Node.Star _ -> throw Errors.unsupported("* as the argument of anything but count");
       case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
       case Node.Signed node -> signed(node);
-      case Node.Infix node -> strict(infix(node));
+      case Node.Infix node -> infix(node);
       case Node.Compare node -> strict(compare(node));
       case Node.Quantified node -> quantified(node);
       case Node.InList node -> inList(node);
@@ -196,11 +216,11 @@ final class Binder {
       case Node.FunctionCall node -> call(node);
       case Node.AggregateCall node -> aggregate(node);
       case Node.RowIn node -> rowIn(node);
-      case Node.Subscript _ -> throw Errors.unsupported("an array subscript");
+      case Node.Subscript node ->
+          new LibraryCalls(compilation).call("[]", bind(node.array()), bind(node.index()));
       case Node.Case node -> choice(node);
       case Node.ArrayOf node -> array(bindAll(node.elements()));
-      case Node.Interval _ ->
-          throw Errors.unsupported("an interval that is not added to or taken from a time");
+      case Node.Interval node -> interval(node);
       case Node.Subquery node -> subquery(node);
     };
   }
@@ -216,15 +236,21 @@ final class Binder {
   }
 
   private Expr infix(Node.Infix node) {
-    String operator = node.operator();
-    if (node.right() instanceof Node.Interval interval
-        && (operator.equals("+") || operator.equals("-"))) {
-      return operators().shift(bind(node.left()), operator.equals("-"), interval);
+    Expr result = operators().infix(bind(node.left()), node.operator(), bind(node.right()));
+    return result.type().isArray() ? result : strict(result);
+  }
+
+  /** A bare number counts the field that is named after it. */
+  private static Expr interval(Node.Interval node) {
+    String field = Objects.requireNonNullElse(node.field(), "second");
+    boolean isBare = node.text().matches("\\s*[+-]?[\\d.]+\\s*");
+    if (node.field() != null && !isBare && !node.text().matches("(?i)[^:]*[a-z]\\s*")) {
+      throw Errors.unsupported("this form of interval before the name of a field");
     }
-    if (node.left() instanceof Node.Interval interval && operator.equals("+")) {
-      return operators().shift(bind(node.right()), false, interval);
-    }
-    return operators().infix(bind(node.left()), operator, bind(node.right()));
+    Object value =
+        TextFormat.parse(
+            SqlType.INTERVAL, isBare ? node.text() + field : node.text(), ZoneOffset.UTC);
+    return new Expr.Constant(((Interval) value).cutAt(field), SqlType.INTERVAL);
   }
 
   private Expr junction(Node.Junction node) {
@@ -246,7 +272,7 @@ final class Binder {
     }
     boolean isPadded =
         type == SqlType.BPCHAR && items.stream().noneMatch(item -> item.type() == SqlType.TEXT);
-    if (type == null || type.isArray() || isPadded || !sameForAllRows) {
+    if (type == null || type.isArray() || type == SqlType.JSON || isPadded || !sameForAllRows) {
       List<Expr> comparisons = new ArrayList<>();
       for (Expr item : items) {
         comparisons.add(compare(Comparison.EQUAL, bind(node.operand()), item));
@@ -354,7 +380,7 @@ final class Binder {
     if (AggregateBinder.knows(node.name()) || WindowBinder.kindOf(node.name()) != null) {
       return aggregate(new Node.AggregateCall(node, List.of(), null, null));
     }
-    Expr call = new Functions(compilation, node.name(), bindAll(node.arguments())).resolve(scope);
+    Expr call = new Functions(compilation, node.name(), arguments(node)).resolve(scope);
     if (node.distinct()) {
       throw Errors.of("42809", "DISTINCT specified, but %s is not an aggregate", node.name());
     }

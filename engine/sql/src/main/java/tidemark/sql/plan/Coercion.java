@@ -99,11 +99,18 @@ public final class Coercion {
   /** The type in which an operator meets two values. */
   static SqlType operandType(SqlType left, String operator, SqlType right) {
     SqlType common = Casts.commonType(left, right);
+    if (left.isArray() || right.isArray() || (common != null && common.isJson())) {
+      boolean alike = left == right || left == SqlType.UNKNOWN || right == SqlType.UNKNOWN;
+      if (common == null
+          || !alike
+          || !hasEquality(common)
+          || (common.scalar() == SqlType.JSONB && !operator.matches("=|<>"))) {
+        throw Errors.unsupported(
+            "operator %s %s %s".formatted(left.sqlName(), operator, right.sqlName()));
+      }
+    }
     if (common == null) {
       throw noOperator(left, operator, right);
-    }
-    if (common.isArray()) {
-      throw Errors.unsupported("operator " + operator + " on arrays");
     }
     if (left.isParameterText() || right.isParameterText()) {
       return parameterTextType(left, right);
@@ -143,10 +150,13 @@ public final class Coercion {
     return type == SqlType.UNKNOWN ? SqlType.TEXT : type;
   }
 
-  /** Arrays can be passed and returned, but have no order here. */
+  private static boolean hasEquality(SqlType type) {
+    return type.scalar() != SqlType.JSON && type != SqlType.ENUM_ARRAY;
+  }
+
   static Expr requireComparable(Expr value) {
-    if (value.type().isArray()) {
-      throw Errors.unsupported("comparing, sorting or grouping arrays");
+    if (!hasEquality(value.type())) {
+      throw Errors.unsupported("sorting or grouping values of type " + value.type().sqlName());
     }
     // All values of a column are padded alike.
     if (value.type() == SqlType.BPCHAR
@@ -168,6 +178,7 @@ public final class Coercion {
       return typed;
     }
     compilation.usesTimeZone |= Casts.usesTimeZone(typed.type(), type);
+    compilation.writesIntervals |= typed.type().scalar() == SqlType.INTERVAL;
     return new Scalar.Cast(typed, type, target.modifier(), explicit);
   }
 

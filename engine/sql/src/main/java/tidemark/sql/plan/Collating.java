@@ -8,6 +8,7 @@ import tidemark.core.SqlType;
 import tidemark.core.collation.Collation;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.ColumnSource;
+import tidemark.sql.Errors;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.exec.Expr;
@@ -38,6 +39,9 @@ final class Collating {
   /** Values of one type that are compared with each other by order. */
   List<Expr> ordered(List<Expr> values, Scope scope) {
     SqlType type = values.getFirst().type();
+    if (type.scalar().isJson()) {
+      throw Errors.unsupported("ordering values of type " + type.sqlName());
+    }
     if (definitions == null || isOrdered(values.getFirst())) {
       return values;
     }
@@ -46,7 +50,7 @@ final class Collating {
       ServerType labels = compilation.vetting.sharedType(values, scope);
       return wrapped(values, value -> new ServerText.InLabelOrder(value, labels));
     }
-    if (type == SqlType.OPAQUE || type.isArray() || type.catalogName().startsWith("json")) {
+    if (type == SqlType.OPAQUE || type.isArray()) {
       throw Refusal.because("it orders values of a type that sites cannot order");
     }
     if (!isCollatable(type)) {

@@ -36,6 +36,9 @@ public final class Compilation {
   boolean isVolatile;
   boolean usesSession;
 
+  /** Whether it makes text of an interval, which depends on a setting. */
+  boolean writesIntervals;
+
   /** The relations whose scans may be open around the expression that is being bound. */
   int openRelations;
 

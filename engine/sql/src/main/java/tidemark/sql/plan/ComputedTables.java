@@ -9,9 +9,11 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Source;
+import tidemark.sql.function.Library;
 import tidemark.sql.syntax.Command;
 
 /** Binds the relations whose rows are written out or come from a function. */
@@ -51,22 +53,28 @@ record ComputedTables(Compilation compilation, Scope scope) {
   JoinOrder.Input function(Command.TableFunction function, String alias) {
     List<Expr> given = new Binder(compilation, scope, "FROM").bindAll(function.arguments());
     List<ResultColumn> columns = new ArrayList<>();
+    String name = alias.isEmpty() ? function.name() : alias;
     IntFunction<Source> rows;
-    if (function.name().equals("generate_series")) {
+    if (function.name().equals("generate_series")
+        && given.stream()
+            .allMatch(each -> each.type().isInteger() || each.type() == SqlType.UNKNOWN)) {
       List<Expr> bounds = series(given);
-      columns.add(new ResultColumn(alias, bounds.getFirst().type()));
+      columns.add(new ResultColumn(name, bounds.getFirst().type()));
       rows = slot -> Source.series(bounds, slot);
-    } else if (function.name().equals("unnest")
-        && given.size() == 1
-        && given.getFirst().type().isArray()
-        && !given.getFirst().type().standsForMany()) {
-      columns.add(new ResultColumn(alias, given.getFirst().type().element()));
-      rows = slot -> Source.elements(given.getFirst(), slot, 1);
+    } else if (Library.givesRows(function.name())) {
+      Applied call = new LibraryCalls(compilation).call(function.name(), given);
+      compilation.vetting.vet(call, scope);
+      call.builtin()
+          .columns()
+          .forEach(column -> columns.add(column.name().isEmpty() ? column.named(name) : column));
+      rows = slot -> Source.elements(call, slot, call.builtin().columns().size());
     } else {
       throw Errors.unsupported("function " + function.name() + " in FROM");
     }
     if (function.ordinality()) {
       columns.add(new ResultColumn("ordinality", SqlType.BIGINT));
+    } else if (columns.size() == 1) {
+      columns.add(Scope.SCALAR_MARK);
     }
     Relation relation = compilation.relation(columns, alias);
     Source source = rows.apply(relation.firstSlot());

@@ -23,6 +23,7 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.function.Library;
 
 /** Resolves one call of a function, by its name and the types of its arguments. */
 final class Functions {
@@ -77,7 +78,18 @@ final class Functions {
       case "current_user", "session_user", "current_role", "user" ->
           session(Name.CURRENT_USER, taking());
       case "pg_backend_pid" -> session(Name.PG_BACKEND_PID, taking());
-      default -> throw Errors.unsupported("function " + name);
+      case "date" -> {
+        if (arguments.size() != 1 || !firstType().isTemporal()) {
+          throw Errors.unsupported("function date of these arguments");
+        }
+        yield coercion.explicit(arguments.getFirst(), DeclaredType.of(SqlType.DATE));
+      }
+      default -> {
+        if (Library.givesRows(name)) {
+          throw Errors.unsupported("function " + name + " outside FROM");
+        }
+        yield new LibraryCalls(compilation).call(name, arguments);
+      }
     };
   }
 
@@ -91,6 +103,9 @@ final class Functions {
     if (adds && type == UNKNOWN && arguments.size() == 1) {
       throw Errors.of("42725", "function %s(unknown) is not unique", name);
     }
+    if (adds && type == SqlType.INTERVAL) {
+      throw Errors.unsupported(name + " of intervals");
+    }
     boolean accepted =
         adds
             ? type.isNumber()
@@ -98,7 +113,12 @@ final class Functions {
     if (!accepted) {
       throw noSuchFunction();
     }
-    arguments.forEach(Coercion::requireComparable);
+    if (kind != Aggregate.Kind.COUNT) {
+      arguments.forEach(Coercion::requireComparable);
+    }
+    if (type == SqlType.BPCHAR && kind != Aggregate.Kind.COUNT && arguments.size() == 1) {
+      return arguments.getFirst();
+    }
     return only(type == UNKNOWN || type == SqlType.NAME ? TEXT : type);
   }
 
@@ -106,9 +126,7 @@ final class Functions {
   List<Expr> series() {
     SqlType type = INTEGER;
     for (Expr argument : arguments) {
-      if (!argument.type().isInteger() && argument.type() != UNKNOWN) {
-        throw Errors.unsupported("generate_series of type " + argument.type().sqlName());
-      }
+
       type = argument.type() == SqlType.BIGINT ? SqlType.BIGINT : type;
     }
     List<Expr> bounds = arguments.size() == 2 ? taking(type, type) : taking(type, type, type);

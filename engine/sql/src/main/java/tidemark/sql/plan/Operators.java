@@ -1,5 +1,8 @@
 package tidemark.sql.plan;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import tidemark.core.Casts;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -8,8 +11,6 @@ import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
-import tidemark.sql.exec.TimeShift;
-import tidemark.sql.syntax.Node;
 
 /** Chooses the arithmetic or text operator that PostgreSQL would, by the types of its operands. */
 final class Operators {
@@ -29,6 +30,9 @@ final class Operators {
       }
       return coercion.implicit(operand, SqlType.DOUBLE);
     }
+    if (negative && type == SqlType.INTERVAL) {
+      return new LibraryCalls(compilation).call("-", operand);
+    }
     if (!type.isNumber()) {
       String sign = negative ? "-" : "+";
       throw Errors.of("42883", "operator does not exist: %s %s", sign, type.sqlName());
@@ -47,8 +51,11 @@ final class Operators {
           case "*" -> Binary.MULTIPLY;
           case "/" -> Binary.DIVIDE;
           case "%" -> Binary.MODULO;
-          default -> throw Errors.unsupported("operator " + operator);
+          default -> null;
         };
+    if (function == null || !left.type().isIndexable() || !right.type().isIndexable()) {
+      return new LibraryCalls(compilation).call(operator, left, right);
+    }
     if (function == Binary.ADD && right.type().isTemporal() && !left.type().isTemporal()) {
       return temporal(right, operator, left);
     }
@@ -64,21 +71,6 @@ final class Operators {
       throw Coercion.noOperator(left.type(), operator, right.type());
     }
     return function.of(type, coercion.implicit(left, type), coercion.implicit(right, type));
-  }
-
-  /** Adds an interval literal to a date or a time, or subtracts it. */
-  Expr shift(Expr time, boolean subtract, Node.Interval interval) {
-    if (time.type() == SqlType.UNKNOWN) {
-      throw Errors.unsupported("an interval added to a value of no given type");
-    }
-    if (!time.type().isTemporal()) {
-      String sign = subtract ? "-" : "+";
-      throw Errors.of(
-          "42883", "operator does not exist: %s %s interval", time.type().sqlName(), sign);
-    }
-    SqlType type = time.type() == SqlType.DATE ? SqlType.TIMESTAMP : time.type();
-    compilation.usesTimeZone |= type == SqlType.TIMESTAMPTZ;
-    return TimeShift.of(coercion.implicit(time, type), interval, subtract);
   }
 
   private Expr temporal(Expr left, String operator, Expr right) {
@@ -97,14 +89,16 @@ final class Operators {
       throw ambiguous(left, operator, right);
     }
     if (common != null && (!adds || b == SqlType.UNKNOWN)) {
-      throw Errors.unsupported("type interval, apart from an INTERVAL literal added to a time,");
+      return new LibraryCalls(compilation).call(operator, left, right);
     }
     throw Coercion.noOperator(a, operator, b);
   }
 
   private Expr concatenate(Expr left, Expr right) {
-    if (left.type().isArray() || right.type().isArray()) {
-      throw Errors.unsupported("operator || on arrays");
+    Set<SqlType> types = new HashSet<>(List.of(left.type(), right.type()));
+    types.remove(SqlType.UNKNOWN);
+    if (left.type().isArray() || right.type().isArray() || types.equals(Set.of(SqlType.JSONB))) {
+      return new LibraryCalls(compilation).call("||", left, right);
     }
     if (!Casts.isImplicit(left.type(), SqlType.TEXT)
         && !Casts.isImplicit(right.type(), SqlType.TEXT)) {

@@ -69,6 +69,7 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
           (type.isArray() ? type.element() : type).catalogName();
       case Node.NamedCast cast -> NamedCasts.columnName(cast);
       case Node.Case _ -> "case";
+      case Node.Interval _ -> "interval";
       default -> "?column?";
     };
   }

@@ -3,6 +3,7 @@ package tidemark.sql.plan;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
+import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.Names;
 import tidemark.sql.Shape;
@@ -86,6 +87,12 @@ public final class Plans {
           case Command.Ddl ddl -> new DefinitionPlan(ddl, shape.parameterTypes());
         };
     compilation.lookup.requireSchemas(syntax.spelling().qualifiers());
+    if (plan instanceof Mutation
+        && (compilation.writesIntervals
+            || plan.columns().stream()
+                .anyMatch(column -> column.type().scalar() == SqlType.INTERVAL))) {
+      throw Errors.unsupported("the text of an interval in a statement that writes");
+    }
     if (compilation.usesSession && statement.kind() != Statement.Kind.TABLELESS_SELECT) {
       throw Errors.unsupported("a session function in a statement that names a table");
     }

@@ -129,11 +129,18 @@ final class Proof {
             require(
                 "extra_float_digits", viewer.setting("extra_float_digits", "1").matches("[123]"));
         case "bytea" -> require("bytea_output", "hex");
-        case "interval" -> require("intervalstyle", "postgres");
+        // Only that style reads an interval in another way.
+        case "interval" ->
+            require(
+                "intervalstyle",
+                !viewer.setting("intervalstyle", "").equalsIgnoreCase("sql_standard"));
         default -> {}
       }
     }
     require("datestyle", readsMonthFirst() || !compilation.vetting.readsDates());
+    if (compilation.writesIntervals) {
+      require("intervalstyle", "postgres");
+    }
     if (compilation.lookup.appliesPolicies()) {
       require("row_security", "on");
     }

@@ -45,6 +45,9 @@ public non-sealed interface Query extends Plan {
   /** Whether the result's values, as opposed to their text, depend on the time zone. */
   boolean usesTimeZone();
 
+  /** Whether it makes text of an interval, which it does in PostgreSQL's default style. */
+  boolean writesIntervals();
+
   /** Whether it has {@code FOR UPDATE}, which makes its transaction one that writes. */
   boolean locksRows();
 }

@@ -31,6 +31,7 @@ final class QueryPlan implements Query {
   private final Statement.Kind kind;
   private final boolean isVolatile;
   private final boolean usesTimeZone;
+  private final boolean writesIntervals;
   private final @Nullable Ranker ranker;
 
   /** The first scan whose ranges follow from the call alone. */
@@ -43,6 +44,9 @@ final class QueryPlan implements Query {
     program = compilation.finish();
     isVolatile = compilation.isVolatile;
     usesTimeZone = compilation.usesTimeZone;
+    compilation.writesIntervals |=
+        selection.columns().stream().anyMatch(column -> column.type().scalar() == SqlType.INTERVAL);
+    writesIntervals = compilation.writesIntervals;
     ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
@@ -119,6 +123,11 @@ final class QueryPlan implements Query {
   @Override
   public boolean usesTimeZone() {
     return usesTimeZone;
+  }
+
+  @Override
+  public boolean writesIntervals() {
+    return writesIntervals;
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
+import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
@@ -19,6 +20,8 @@ record ResultModifiers(Scope scope) {
       case Expr.Once once -> of(once.operand());
       case Remembered remembered -> of(remembered.subquery());
       case Expr.Slot slot -> scope.modifierOf(slot.index());
+      case Applied element when element.builtin().name().equals("[]") ->
+          of(element.operands().getFirst());
       case Scalar.Cast cast -> cast.modifier();
       case Scalar.Case choice -> shared(results(choice), choice.type());
       case Scalar.Coalesce _, Scalar.Extreme _ -> shared(value.operands(), value.type());

@@ -8,12 +8,15 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowJson;
 import tidemark.sql.syntax.Node;
 
 /** The columns that an expression can name. */
@@ -23,6 +26,9 @@ final class Scope {
 
   /** The name of a hidden column that is null only where an outer join found no row. */
   static final String PRESENCE = "";
+
+  /** A hidden column, never read, of a function that gives plain values rather than rows. */
+  static final ResultColumn SCALAR_MARK = new ResultColumn(PRESENCE, SqlType.UNKNOWN);
 
   static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "ctid", "xmin", "xmax", "cmin", "cmax");
@@ -168,10 +174,50 @@ final class Scope {
     if (name.relation() != null) {
       throw missingRelation(name.relation());
     }
+    Relation function = find(name.column());
+    if (function != null && isScalar(function)) {
+      return function.slot(0);
+    }
     if (canName(name.column())) {
       throw Errors.unsupported("a whole row as a value");
     }
     throw Errors.of("42703", "column \"%s\" does not exist", name.column());
+  }
+
+  /** The row of the relation that a node names, or null if it is something else. */
+  @Nullable RowJson wholeRow(Node node) {
+    String alias =
+        switch (node) {
+          case Node.Star star -> star.relation();
+          case Node.ColumnName name when name.relation() == null && lookUp(name) == null ->
+              name.column();
+          default -> null;
+        };
+    Relation relation = alias == null ? null : find(alias);
+    if (relation == null || isScalar(relation)) {
+      return null;
+    }
+    List<Field> columns = fieldsOf(relation);
+    List<Expr> operands = new ArrayList<>(List.of(presence(relation)));
+    columns.forEach(column -> operands.add(column.value));
+    return new RowJson(columns.stream().map(Field::name).toList(), operands);
+  }
+
+  /** The alias of a function that gives plain values stands for the value. */
+  private static boolean isScalar(Relation relation) {
+    return relation.columns().getLast().equals(SCALAR_MARK);
+  }
+
+  private static Expr presence(Relation relation) {
+    Table table = relation.table();
+    for (int i = 0; i < relation.columns().size(); i++) {
+      if (table == null
+          ? relation.columns().get(i).name().equals(PRESENCE)
+          : table.columns().get(i).notNull()) {
+        return relation.slot(i);
+      }
+    }
+    throw Errors.unsupported("a whole row of this relation as a value");
   }
 
   /** Searches from this scope outwards. */

@@ -110,7 +110,7 @@ final class TableEditor {
     if (columns.size() == Limits.COLUMNS) {
       throw Errors.of("54011", "tables can have at most %d columns", Limits.COLUMNS);
     }
-    if (column.type().isArray()) {
+    if (!column.type().isIndexable()) {
       throw Errors.unsupported("a column of type " + column.type().sqlName());
     }
     boolean numbered = column.generation() != Column.Generation.NONE;

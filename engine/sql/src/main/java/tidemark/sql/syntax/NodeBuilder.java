@@ -249,6 +249,13 @@ final class NodeBuilder {
     if (tree.type() != null) {
       return Trees.cast(value(tree.value(0)), tree.type());
     }
+    if (tree.OPERATOR() != null && tree.operator.getText().contains("~~")) {
+      // PostgreSQL writes LIKE so in the definitions of views and policies.
+      String symbol = tree.operator.getText();
+      return negatedIf(
+          symbol.startsWith("!"),
+          new Node.Match(value(tree.value(0)), value(tree.value(1)), null, symbol.endsWith("*")));
+    }
     if (tree.value(1) != null) {
       return new Node.Infix(tree.operator.getText(), value(tree.value(0)), value(tree.value(1)));
     }

@@ -144,8 +144,45 @@ final class SelectBuilder {
             lockedFromOutside || !locking.isEmpty());
     Errors.checkListLength(Math.max(select.groupBy().size(), select.distinctOn().size()));
     own.requireAllUsed();
+    select = block.getChildCount() == 2 ? withFunctionInFrom(select) : select;
     windows = enclosing;
     return select;
+  }
+
+  /** {@code SELECT unnest(a)} is {@code SELECT * FROM unnest(a)}. */
+  private Command.Select withFunctionInFrom(Command.Select select) {
+    if (select.items().size() != 1
+        || !(select.items().getFirst().node()
+            instanceof Node.FunctionCall(String name, List<Node> arguments, boolean distinct))
+        || distinct
+        || !select.orderBy().isEmpty()
+        || !name.matches("unnest|generate_series|jsonb?_(array_elements(_text)?|object_keys)")) {
+      return select;
+    }
+    hasFrom = true;
+    List<String> column =
+        List.of(Objects.requireNonNullElse(select.items().getFirst().alias(), name));
+    From from =
+        new From(
+            new Command.TableFunction(name, arguments, false),
+            "",
+            column,
+            Join.NONE,
+            null,
+            List.of());
+    return new Command.Select(
+        select.with(),
+        false,
+        List.of(),
+        List.of(new Item(new Node.Star(null), null)),
+        List.of(from),
+        null,
+        List.of(),
+        null,
+        List.of(),
+        select.limit(),
+        select.offset(),
+        select.locking());
   }
 
   /** {@code INTERSECT} binds more tightly than the other two. */

@@ -114,6 +114,10 @@ final class Tokens {
           "~*",
           "!~",
           "!~*",
+          "~~",
+          "~~*",
+          "!~~",
+          "!~~*",
           "&",
           "|" ->
           SqlGrammar.OPERATOR;

@@ -111,6 +111,9 @@ final class Trees {
       case "timestamp" -> SqlType.TIMESTAMP;
       case "timestamptz" -> SqlType.TIMESTAMPTZ;
       case "uuid" -> SqlType.UUID;
+      case "interval" -> SqlType.INTERVAL;
+      case "json" -> SqlType.JSON;
+      case "jsonb" -> SqlType.JSONB;
       default -> null;
     };
   }
@@ -146,8 +149,9 @@ final class Trees {
               ? Math.clamp(value, 0, Integer.MAX_VALUE)
               : Integer.MAX_VALUE);
     }
-    if (!numbers.isEmpty() && (array || typeName(name).equals("float"))) {
-      throw Errors.unsupported("a type modifier on float or on an array");
+    if (!numbers.isEmpty()
+        && (array || type == SqlType.INTERVAL || typeName(name).equals("float"))) {
+      throw Errors.unsupported("a type modifier on float, interval or an array");
     }
     TypeModifier modifier = TypeModifier.of(type, numbers);
     return new DeclaredType(array ? type.array() : type, modifier);

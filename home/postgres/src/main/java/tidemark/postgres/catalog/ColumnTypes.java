@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
+import tidemark.core.Jsonb;
 import tidemark.core.Opaque;
 import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
 import tidemark.core.TypeModifier;
 import tidemark.core.opaque.OpaqueText;
 import tidemark.core.opaque.ServerType;
@@ -50,10 +52,7 @@ public final class ColumnTypes {
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
         decoder(type, own),
-        type != SqlType.OPAQUE
-            && !type.isArray()
-            && !type.catalogName().startsWith("json")
-            && type.oid() != 1186);
+        type != SqlType.OPAQUE && type.isIndexable());
   }
 
   static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {
@@ -116,6 +115,7 @@ public final class ColumnTypes {
         type != null
             && type != SqlType.NAME
             && type != SqlType.NAME_ARRAY
+            && !(type.isArray() && type.element().isJson())
             && (type != SqlType.BPCHAR || typmod(server, attribute) >= 0)
             && attribute.dimensions() <= 1
             && (attribute.collation() == 0
@@ -126,6 +126,13 @@ public final class ColumnTypes {
   private static Decoder decoder(SqlType type, ServerType own) {
     if (own.form() == Form.NONE) {
       return Decoder.NOTHING;
+    }
+    // PostgreSQL has checked its JSON, which may be beyond what Tidemark can take apart.
+    if (type == SqlType.JSON) {
+      return TextFormat::utf8;
+    }
+    if (type == SqlType.JSONB) {
+      return (bytes, offset, length) -> new Jsonb(TextFormat.utf8(bytes, offset + 1, length - 1));
     }
     if (type != SqlType.OPAQUE) {
       return (bytes, offset, length) -> BinaryFormat.parse(type, bytes, offset, length);

@@ -351,7 +351,8 @@ final class PgCatalog {
       case BOOLEAN -> "B";
       case TEXT, VARCHAR -> "S";
       case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case UUID -> "U";
+      case UUID, JSON, JSONB -> "U";
+      case INTERVAL -> "T";
       default -> "N";
     };
   }

@@ -10,6 +10,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Query;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -74,6 +75,13 @@ public final class Prepared {
   /** Whether it is a {@code SELECT} that locks no rows, and is not of the system catalogs. */
   public boolean isQuery() {
     return isQuery;
+  }
+
+  /** Intervals are written in one style only, so such a statement must fail under another. */
+  boolean suits(Settings settings) {
+    return planned == null
+        || !(planned.plan instanceof Query query && query.writesIntervals())
+        || settings.get(Setting.INTERVAL_STYLE).equals("postgres");
   }
 
   Plan plan() {

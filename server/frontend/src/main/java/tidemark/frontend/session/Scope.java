@@ -11,6 +11,7 @@ import tidemark.core.SqlState;
 import tidemark.frontend.catalog.SystemQuery;
 import tidemark.origin.Backend;
 import tidemark.sql.Call;
+import tidemark.sql.Errors;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Signature;
@@ -175,12 +176,15 @@ public final class Scope {
 
   /** The same for values that are encoded already. Gives null if the statement is out of date. */
   public @Nullable Execution bindIfCurrent(Prepared prepared, Values values, byte[] arguments) {
-    return !failed && isCurrent(prepared)
+    return !failed && isCurrent(prepared) && prepared.suits(parameters.settings())
         ? new Execution(prepared, values, arguments, List.of(), parameters.settings())
         : null;
   }
 
   private Execution encode(Prepared prepared, Values values) {
+    if (!prepared.suits(parameters.settings())) {
+      throw Errors.unsupported("the text of an interval in any IntervalStyle but postgres");
+    }
     byte[] arguments = values.encode(prepared, zone());
     return new Execution(prepared, values, arguments, List.of(), parameters.settings());
   }

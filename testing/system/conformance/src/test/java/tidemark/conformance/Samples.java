@@ -10,7 +10,11 @@ final class Samples {
   static final List<SqlType> TYPES =
       Arrays.stream(SqlType.values())
           .filter(
-              t -> t != SqlType.UNKNOWN && !t.isArray() && !t.isParameterText() && !t.isMirrored())
+              t ->
+                  t != SqlType.UNKNOWN
+                      && t.isIndexable()
+                      && !t.isParameterText()
+                      && !t.isMirrored())
           .toList();
 
   static final List<String> ZONES =

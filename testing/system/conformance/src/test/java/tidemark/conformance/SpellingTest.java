@@ -95,7 +95,7 @@ class SpellingTest {
   @ValueSource(
       strings = {
         "select count(*) from (select 1)",
-        "select count(t.*) from t",
+        "select count(distinct t.*) from t",
         "select count(*) from (t join u using (id)) j",
         "select 1_000",
         "select 0x10",

@@ -1,0 +1,235 @@
+package tidemark.sql.function;
+
+import static tidemark.core.SqlType.BOOLEAN;
+import static tidemark.core.SqlType.INTEGER;
+import static tidemark.core.SqlType.JSON;
+import static tidemark.core.SqlType.JSONB;
+import static tidemark.core.SqlType.TEXT;
+import static tidemark.core.SqlType.TEXT_ARRAY;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Json;
+import tidemark.core.Jsonb;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.sql.ResultColumn;
+
+/** The functions and operators on {@code json} and {@code jsonb}. */
+final class JsonFunctions {
+  private JsonFunctions() {}
+
+  static void addTo(Library library) {
+    for (SqlType type : List.of(JSON, JSONB)) {
+      addPaths(type, library);
+      addBuilders(type, library);
+      addRows(type, library);
+      String prefix = type.catalogName();
+      library.strict(prefix + "_typeof", TEXT, List.of(type), a -> Json.typeOf(a.json(0)));
+      library.strict(
+          prefix + "_array_length",
+          INTEGER,
+          List.of(type),
+          a -> (long) Json.elements(required("array", a)).size());
+    }
+    List<SqlType> two = List.of(JSONB, JSONB);
+    library.strict("@>", BOOLEAN, two, a -> jsonb(a, 0).contains(jsonb(a, 1)));
+    library.strict("<@", BOOLEAN, two, a -> jsonb(a, 1).contains(jsonb(a, 0)));
+    library.strict("?", BOOLEAN, List.of(JSONB, TEXT), a -> jsonb(a, 0).has(a.text(1)));
+    library.strict(
+        "?|",
+        BOOLEAN,
+        List.of(JSONB, TEXT_ARRAY),
+        a -> strings(a.list(1)).anyMatch(jsonb(a, 0)::has));
+    library.strict(
+        "?&",
+        BOOLEAN,
+        List.of(JSONB, TEXT_ARRAY),
+        a -> strings(a.list(1)).allMatch(jsonb(a, 0)::has));
+    library.strict("||", JSONB, two, a -> concatenate(a.json(0), a.json(1)));
+  }
+
+  private static void addPaths(SqlType type, Library library) {
+    String prefix = type.catalogName();
+    for (SqlType result : List.of(type, TEXT)) {
+      String more = result == TEXT ? ">" : "";
+      library.strict(
+          "->" + more,
+          result,
+          List.of(type, TEXT),
+          a -> part(result, member(readable(a), a.text(1))));
+      library.strict(
+          "->" + more,
+          result,
+          List.of(type, INTEGER),
+          a -> part(result, subscripted(type, readable(a), a.integer(1))));
+      library.strict(
+          "#>" + more,
+          result,
+          List.of(type, TEXT_ARRAY),
+          a -> part(result, follow(readable(a), a.list(1))));
+      library.variadic(
+          prefix + "_extract_path" + (result == TEXT ? "_text" : ""),
+          result,
+          List.of(type, TEXT, TEXT),
+          a ->
+              a.orNull(0) == null
+                  ? null
+                  : part(result, follow(readable(a), a.values().subList(1, a.size()))));
+    }
+  }
+
+  private static void addBuilders(SqlType type, Library library) {
+    String prefix = type.catalogName();
+    List<SqlType> any = List.of(Library.ANY);
+    library.strict("to_" + prefix, type, any, a -> JsonWriter.typed(type, written(a, 0)));
+    library.variadic(
+        prefix + "_build_array",
+        type,
+        any,
+        a ->
+            JsonWriter.typed(
+                type,
+                JsonWriter.enclosed(
+                    "[",
+                    IntStream.range(0, a.size()).mapToObj(i -> written(a, i)).toList(),
+                    ", ",
+                    "]")));
+    library.variadic(prefix + "_build_object", type, any, a -> JsonWriter.typed(type, object(a)));
+  }
+
+  private static void addRows(SqlType type, Library library) {
+    String prefix = type.catalogName();
+    for (SqlType result : List.of(type, TEXT)) {
+      String suffix = result == TEXT ? "_text" : "";
+      ResultColumn value = new ResultColumn("value", result);
+      library.rows(
+          prefix + "_array_elements" + suffix,
+          List.of(value),
+          List.of(type),
+          a ->
+              Json.elements(required("array", a)).stream()
+                  .map(each -> part(result, each))
+                  .toList());
+      library.rows(
+          prefix + "_each" + suffix,
+          List.of(new ResultColumn("key", TEXT), value),
+          List.of(type),
+          a ->
+              Json.members(required("object", a)).stream()
+                  .map(each -> Arrays.asList(each.key(), part(result, each.value())))
+                  .toList());
+    }
+    library.rows(
+        prefix + "_object_keys",
+        List.of(new ResultColumn("", TEXT)),
+        List.of(type),
+        a -> Json.members(required("object", a)).stream().map(Json.Member::key).toList());
+  }
+
+  /**
+   * PostgreSQL fails on some escapes wherever they lie in a {@code json} value that it searches.
+   */
+  private static String readable(Arguments a) {
+    String json = a.json(0);
+    if (a.types().getFirst() == JSON && json.contains("\\u")) {
+      Jsonb.of(json);
+    }
+    return json;
+  }
+
+  private static String required(String kind, Arguments a) {
+    if (!Json.typeOf(a.json(0)).equals(kind)) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the JSON value is not an " + kind);
+    }
+    return readable(a);
+  }
+
+  private static @Nullable Object part(SqlType type, @Nullable String json) {
+    return json == null
+        ? null
+        : type == TEXT ? Json.asText(json) : type == JSONB ? new Jsonb(json) : json;
+  }
+
+  /** Of a repeated key, the last counts. */
+  private static @Nullable String member(String json, String key) {
+    return Json.members(json).reversed().stream()
+        .filter(member -> member.key().equals(key))
+        .map(Json.Member::value)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** To a subscript, a scalar of jsonb is an array of itself. */
+  private static @Nullable String subscripted(SqlType type, String json, long index) {
+    return element(
+        type == JSONB && !json.startsWith("{") ? elementsOrSelf(json) : Json.elements(json), index);
+  }
+
+  private static @Nullable String element(List<String> elements, long index) {
+    long position = index < 0 ? index + elements.size() : index;
+    return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
+  }
+
+  private static @Nullable String follow(String json, List<?> path) {
+    String found = json.strip();
+    for (Object step : path) {
+      if (found == null || !(step instanceof String name)) {
+        return null;
+      }
+      boolean isIndex = found.startsWith("[") && name.matches("\\s*[+-]?0*\\d{1,9}");
+      found =
+          isIndex
+              ? element(Json.elements(found), Long.parseLong(name.strip()))
+              : member(found, name);
+    }
+    return found;
+  }
+
+  private static Jsonb concatenate(String left, String right) {
+    if (left.startsWith("{") && right.startsWith("{")) {
+      Stream<String> members =
+          Stream.of(left, right)
+              .map(each -> each.substring(1, each.length() - 1))
+              .filter(each -> !each.isEmpty());
+      return Jsonb.of(JsonWriter.enclosed("{", members.toList(), ",", "}"));
+    }
+    List<String> elements =
+        Stream.of(left, right).flatMap(each -> elementsOrSelf(each).stream()).toList();
+    return new Jsonb(JsonWriter.enclosed("[", elements, ", ", "]"));
+  }
+
+  private static List<String> elementsOrSelf(String json) {
+    return json.startsWith("[") ? Json.elements(json) : List.of(json);
+  }
+
+  private static String object(Arguments a) {
+    if (a.size() % 2 != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
+    }
+    List<String> members = new ArrayList<>();
+    for (int i = 0; i < a.size(); i += 2) {
+      members.add(JsonWriter.key(a.types().get(i), written(a, i)) + " : " + written(a, i + 1));
+    }
+    return JsonWriter.enclosed("{", members, ", ", "}");
+  }
+
+  private static String written(Arguments a, int position) {
+    return JsonWriter.of(a.types().get(position), a.orNull(position), a.zone());
+  }
+
+  private static Jsonb jsonb(Arguments a, int position) {
+    return (Jsonb) a.get(position);
+  }
+
+  private static Stream<String> strings(List<?> elements) {
+    return elements.stream().filter(Objects::nonNull).map(String.class::cast);
+  }
+}

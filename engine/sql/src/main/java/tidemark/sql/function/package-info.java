@@ -1,0 +1,2 @@
+/** The functions and operators that compute a value from their arguments alone. */
+package tidemark.sql.function;
