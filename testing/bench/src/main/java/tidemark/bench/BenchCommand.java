@@ -19,6 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tidemark.bench.cluster.Cluster;
+import tidemark.bench.cluster.Monitor;
 import tidemark.bench.cluster.Node;
 import tidemark.bench.data.Database;
 import tidemark.bench.hits.HitsCommand;
@@ -195,6 +196,7 @@ public final class BenchCommand implements Callable<Integer> {
               team,
               scoreboard,
               new Timeline.Display(out(), sites, delay),
+              new Monitor(settings.pools().login()),
               () -> watched(settings, team.seat()),
               startNanos)) {
         warmUp(timeline);

@@ -31,11 +31,17 @@ final class Connect {
 
   @Option(
       names = "--user",
-      description = "A user that needs no password. Default: ${DEFAULT-VALUE}.")
+      description = "Its password, if it needs one, is in PGPASSWORD. Default: ${DEFAULT-VALUE}.")
   String user = Login.DEV.user();
 
   @Option(names = "--database", description = "Default: ${DEFAULT-VALUE}.")
   String database = Login.DEV.database();
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description = "Connects with TLS, and trusts this certificate authority.")
+  @Nullable Path authority;
 
   @Option(names = "--workload", description = "fernway (the default), brokerage or tracker.")
   String workload = "fernway";
@@ -65,8 +71,12 @@ final class Connect {
     return dir == null ? Cluster.of(sites) : Cluster.read(dir.resolve("cluster.json"));
   }
 
-  Login login() {
-    return new Login(user, database);
+  Login login() throws IOException {
+    return new Login(
+        user,
+        database,
+        System.getenv().getOrDefault("PGPASSWORD", ""),
+        authority == null ? null : Login.Tls.trusting(authority));
   }
 
   Database database() throws IOException {

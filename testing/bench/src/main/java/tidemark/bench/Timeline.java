@@ -32,7 +32,7 @@ final class Timeline implements AutoCloseable {
   private final Display display;
   private final Callable<List<Node>> watched;
   private final long startNanos;
-  private final Monitor monitor = new Monitor();
+  private final Monitor monitor;
   private final List<String> phases = new ArrayList<>();
 
   Timeline(
@@ -40,12 +40,14 @@ final class Timeline implements AutoCloseable {
       Team team,
       Scoreboard scoreboard,
       Display display,
+      Monitor monitor,
       Callable<List<Node>> watched,
       long startNanos) {
     this.generator = generator;
     this.team = team;
     this.scoreboard = scoreboard;
     this.display = display;
+    this.monitor = monitor;
     this.watched = watched;
     this.startNanos = startNanos;
   }

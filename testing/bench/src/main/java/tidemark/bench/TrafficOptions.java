@@ -23,6 +23,7 @@ import tidemark.bench.workload.Workload;
 
 /** The options that shape the load. */
 final class TrafficOptions {
+  private static final int TLS_CONNECTIONS = 256;
   private static final int MAX_CONNECTIONS = 4000;
 
   @Option(
@@ -52,7 +53,8 @@ final class TrafficOptions {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "The most to one node. Default: 4,000, or what the limit on open files allows.")
+      description =
+          "The most to one node. Default: 4,000, or what the limit on open files allows. With --ca they are all opened at the start, and the default is 256.")
   @Nullable Integer connections;
 
   @Option(
@@ -132,7 +134,7 @@ final class TrafficOptions {
         threads,
         Duration.of(tickMicros, ChronoUnit.MICROS),
         spin,
-        new PoolSettings(login, workload.statements(), connectionsPerNode(nodes), pipeline),
+        new PoolSettings(login, workload.statements(), connectionsPerNode(nodes, login), pipeline),
         !noCheck);
   }
 
@@ -152,14 +154,15 @@ final class TrafficOptions {
     return entrances;
   }
 
-  private int connectionsPerNode(int nodes) {
+  private int connectionsPerNode(int nodes, Login login) {
     if (connections != null) {
       return connections;
     }
     long files =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
-    return Math.clamp(files * 9 / 10 / nodes, 1, MAX_CONNECTIONS);
+    return Math.clamp(
+        files * 9 / 10 / nodes, 1, login.tls() == null ? MAX_CONNECTIONS : TLS_CONNECTIONS);
   }
 
   static void require(boolean condition, String message) {

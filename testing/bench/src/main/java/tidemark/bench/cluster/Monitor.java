@@ -1,16 +1,19 @@
 package tidemark.bench.cluster;
 
+import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -20,16 +23,31 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import tidemark.bench.pg.Login;
 import tidemark.bench.report.Measure;
 
 /** Samples the nodes' metrics and, for processes on this machine, their CPU time and memory. */
 public final class Monitor implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMillis(700);
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+  private final HttpClient http;
+  private final String scheme;
+  private final String authorization;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Double> lastTotals = new ConcurrentHashMap<>();
+
+  public Monitor(Login login) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+    Login.Tls tls = login.tls();
+    if (tls != null) {
+      builder.sslContext(((JdkSslContext) tls.context()).context());
+    }
+    http = builder.build();
+    scheme = tls == null ? "http" : "https";
+    byte[] secret = (login.user() + ":" + login.password()).getBytes(StandardCharsets.UTF_8);
+    authorization = "Basic " + Base64.getEncoder().encodeToString(secret);
+  }
 
   /**
    * Counters come back as their growth since the last sample. A node that does not answer is left
@@ -100,7 +118,8 @@ public final class Monitor implements AutoCloseable {
   private void readMetrics(Node node, Map<Measure.Name, Double> values) {
     var request =
         HttpRequest.newBuilder(
-                URI.create("http://%s:%d/metrics".formatted(node.host(), node.httpPort())))
+                URI.create("%s://%s:%d/metrics".formatted(scheme, node.host(), node.httpPort())))
+            .header("Authorization", authorization)
             .timeout(TIMEOUT)
             .build();
     long askedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

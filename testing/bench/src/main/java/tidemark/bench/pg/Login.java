@@ -1,13 +1,35 @@
 package tidemark.bench.pg;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** The user and database to connect as. The server must trust the user: no password is sent. */
-public record Login(String user, String database) {
+/**
+ * How to connect and log in.
+ *
+ * @param password empty if the server trusts the user
+ * @param tls null for connections in the clear
+ */
+public record Login(String user, String database, String password, @Nullable Tls tls) {
   public static final Login DEV = new Login("tidemark", "tidemark");
+
+  /** Trusts only servers whose certificate names them and comes from this authority. */
+  public record Tls(Path authority, SslContext context) {
+    public static Tls trusting(Path authority) throws SSLException {
+      return new Tls(
+          authority, SslContextBuilder.forClient().trustManager(authority.toFile()).build());
+    }
+  }
+
+  public Login(String user, String database) {
+    this(user, database, "", null);
+  }
 
   /** An ordinary driver's connection, for everything that is not timed. */
   public Connection connect(InetSocketAddress address) throws SQLException {
@@ -15,7 +37,17 @@ public record Login(String user, String database) {
     source.setServerNames(new String[] {address.getHostString()});
     source.setPortNumbers(new int[] {address.getPort()});
     source.setUser(user);
+    source.setPassword(password);
     source.setDatabaseName(database);
+    if (tls != null) {
+      source.setSslMode("verify-full");
+      source.setSslRootCert(tls.authority.toString());
+    }
     return source.getConnection();
+  }
+
+  @Override
+  public String toString() {
+    return user + " in " + database;
   }
 }

@@ -7,8 +7,27 @@ import java.util.List;
 /** Encodes the client's side of PostgreSQL's protocol 3. */
 final class Messages {
   private static final int PROTOCOL_3 = 3 << 16;
+  private static final int SSL_REQUEST = 80877103;
 
   private Messages() {}
+
+  static void askForTls(ByteBuf out) {
+    out.writeInt(2 * Integer.BYTES).writeInt(SSL_REQUEST);
+  }
+
+  static void startSasl(ByteBuf out, String mechanism, byte[] first) {
+    int start = begin(out, 'p');
+    string(out, mechanism);
+    out.writeInt(first.length).writeBytes(first);
+    end(out, start);
+  }
+
+  /** A password, or a later step of SASL. */
+  static void password(ByteBuf out, String text) {
+    int start = begin(out, 'p');
+    out.writeCharSequence(text, StandardCharsets.UTF_8);
+    end(out, start);
+  }
 
   static void startup(ByteBuf out, Login login) {
     int start = out.writerIndex();

@@ -1,5 +1,6 @@
 package tidemark.bench.pg;
 
+import com.ongres.scram.common.exception.ScramException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -50,6 +51,7 @@ final class PgConnection extends ByteToMessageDecoder {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>(2);
   private final ByteBuf rows = Unpooled.buffer(128);
   private @Nullable ChannelHandlerContext context;
+  private @Nullable Greeting greeting;
   private @Nullable ByteBuf unflushed;
   private Stage stage = Stage.LOGGING_IN;
   private boolean labelled;
@@ -120,8 +122,7 @@ final class PgConnection extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     this.context = context;
-    Messages.startup(output(), login);
-    flush();
+    greeting = new Greeting(login, context);
   }
 
   @Override
@@ -148,7 +149,10 @@ final class PgConnection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
-      throws IOException {
+      throws IOException, ScramException {
+    if (stage == Stage.LOGGING_IN && greeting().awaitsTlsAnswer()) {
+      greeting().onTlsAnswer(in.readByte());
+    }
     while (in.readableBytes() >= HEADER_BYTES) {
       int length = in.getInt(in.readerIndex() + 1);
       if (length < Integer.BYTES || length > MAX_MESSAGE_BYTES) {
@@ -159,23 +163,23 @@ final class PgConnection extends ByteToMessageDecoder {
       }
       int end = in.readerIndex() + 1 + length;
       byte type = in.readByte();
-      onMessage(type, in.skipBytes(Integer.BYTES));
+      onMessage(type, in.skipBytes(Integer.BYTES), end);
       in.readerIndex(end);
     }
   }
 
-  private void onMessage(byte type, ByteBuf body) throws IOException {
+  private void onMessage(byte type, ByteBuf body, int end) throws IOException, ScramException {
     switch (type) {
       case 'D' -> onRow(body);
       case 'C' -> statementsCompleted++;
       case 'S' -> onParameter(body);
       case 'E' -> onError(body);
       case 'Z' -> onReady(body.readByte() == 'I');
-      case 'R' -> {
-        if (body.readInt() != 0) {
-          throw new IOException("the server asks for a password, and bench sends none");
-        }
-      }
+      case 'R' ->
+          greeting()
+              .onAuthentication(
+                  body.readInt(),
+                  body.readString(end - body.readerIndex(), StandardCharsets.UTF_8));
       default -> {}
     }
   }
@@ -272,6 +276,10 @@ final class PgConnection extends ByteToMessageDecoder {
       unflushed = context().alloc().ioBuffer(256);
     }
     return unflushed;
+  }
+
+  private Greeting greeting() {
+    return Objects.requireNonNull(greeting);
   }
 
   private ChannelHandlerContext context() {

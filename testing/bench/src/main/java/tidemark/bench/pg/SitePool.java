@@ -21,7 +21,11 @@ public final class SitePool {
       EventLoop loop,
       RandomGenerator random) {
     this.random = random;
-    int spare = Math.clamp(SPARE_CONNECTIONS / addresses.size(), 3, 32);
+    // A handshake is too slow to make while reads wait, so all of them are made beforehand.
+    int spare =
+        settings.login().tls() != null
+            ? settings.maxConnections()
+            : Math.clamp(SPARE_CONNECTIONS / addresses.size(), 3, 32);
     addresses.forEach(
         (name, address) ->
             nodes.add(new NodePool(name, address, spare, settings, loop, this::send)));

@@ -90,6 +90,24 @@ class SecureClusterTest {
   }
 
   @Test
+  void benchLogsInOverTlsAndChecksItsAnswers() throws Exception {
+    ProcessBuilder bench =
+        Programs.tidemark(
+            "bench",
+            "--site=home=127.0.0.1:" + basePort,
+            "--site=eu=127.0.0.1:" + (basePort + 10),
+            "--ca=" + secrets.resolve("ca.crt"),
+            "--scale=0.0002",
+            "--connections=4",
+            "--warm-up=3",
+            "--duration=2");
+    bench.environment().put("PGPASSWORD", password);
+    Programs.Outcome run = Programs.run(bench);
+    run.requireSuccess();
+    assertTrue(run.output().matches("(?s).*answers: [1-9]\\d* right, 0 wrong.*"), run.output());
+  }
+
+  @Test
   void aWrongPasswordOrNoTlsGetsNothing() throws Exception {
     assertEquals(
         "28P01",
