@@ -91,6 +91,9 @@ abstract class NodeCommand implements Callable<Integer> {
           "Without --secrets, the names to which the HTTP port answers, besides --host, localhost and addresses.")
   private List<String> httpNames = List.of();
 
+@Option(names = "--audit", paramLabel = "SHARE", description = "In front of PostgreSQL, the share of this node's answers to compare with PostgreSQL's. Default: 0.")
+private double auditedShare;
+
   @Option(
       names = "--node-port",
       paramLabel = "PORT",
@@ -164,10 +167,13 @@ abstract class NodeCommand implements Callable<Integer> {
               + " --secrets, or pass --insecure if everyone on the network is trusted.",
           listenOn.getHostAddress());
     }
-    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
+    if (!(auditedShare >= 0 && auditedShare <= 1)) {
+throw new UserError("--audit takes a share from 0 to 1, such as 0.001");
+}
+List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
     List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
-        self, listenOn, nodePort, sqlPort, httpPort, names, peers, memoryBytes, secrets());
+        self, listenOn, nodePort, sqlPort, httpPort, names, peers, memoryBytes, secrets(), auditedShare);
   }
 
   private List<Peer> replicaPeers() {

@@ -33,6 +33,7 @@ import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.routing.Audits;
 import tidemark.frontend.routing.Reasons;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
@@ -114,9 +115,9 @@ public final class Frontend {
   }
 
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
-  public void routeThrough(Gateway gateway, Reasons reasons) {
+  public void routeThrough(Gateway gateway, Reasons reasons, Audits audits) {
     backends.forEach(
-        (each, reached) -> routings.put(each, new Routing(each, reached, gateway, reasons)));
+        (each, reached) -> routings.put(each, new Routing(each, reached, gateway, reasons, audits)));
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

@@ -16,6 +16,7 @@ import tidemark.cache.fetch.CacheSettings;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.routing.Audits;
 import tidemark.frontend.routing.Reasons;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
@@ -95,7 +96,7 @@ public final class Node {
                     role::leader,
                     role::mode,
                     wiring.random()));
-    frontend.routeThrough(gateway, new Reasons(metrics));
+    frontend.routeThrough(gateway, new Reasons(metrics), new Audits(settings.auditedShare(), metrics));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
   }
 

@@ -12,6 +12,7 @@ import tidemark.net.Peer;
  * @param httpNames the host names to which the HTTP port answers without TLS
  * @param replicas the database replicas, at the addresses by which this node reaches them
  * @param secrets null to run without TLS and passwords
+ * @param auditedShare of its own answers, how many it compares with PostgreSQL's
  */
 public record NodeSettings(
     Peer self,
@@ -22,4 +23,4 @@ public record NodeSettings(
     List<String> httpNames,
     List<Peer> replicas,
     long memoryBytes,
-    @Nullable Secrets secrets) {}
+    @Nullable Secrets secrets, double auditedShare) {}

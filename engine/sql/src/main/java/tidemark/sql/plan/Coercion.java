@@ -190,7 +190,8 @@ public final class Coercion {
     if (!(((Expr.Constant) unknown).value() instanceof String text)) {
       return new Expr.Constant(null, type);
     }
-    Object value =
+    compilation.vetting.noteLiteral(text, type);
+Object value =
         TextFormat.parse(type, text, Objects.requireNonNullElse(storedZone, ZoneOffset.UTC));
     // The plan is shared between time zones, so such a value has to wait for the call.
     return storedZone == null && TextFormat.dependsOnZone(type)

@@ -119,6 +119,10 @@ final class SelectPlanner {
     }
     compilation.withQueries.checkUnused(select.with(), scope);
     isVolatile = compilation.chances > chances;
+compilation.latitude = compilation.latitude.around(hasOneOrder(), select.limit() != null || select.offset() != null || !distinctOn.isEmpty());
+if (!windows.isEmpty() || aggregates.stream().anyMatch(each -> each.kind() == Aggregate.Kind.COLLECT)) {
+compilation.latitude = Latitude.ROWS;
+}
     compilation.descend(-LEVELS);
     return this;
   }
@@ -212,6 +216,13 @@ final class SelectPlanner {
           program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
     }
     return selection;
+  }
+
+  private boolean hasOneOrder() {
+    if (isGrouped() || select.distinct()) {
+      return sortedValues.containsAll(select.distinct() ? values.subList(0, columns.size()) : groupKeys);
+    }
+    return Latitude.tellsRowsApart(sortedValues, scope.relations(), where);
   }
 
   /** Whether one row's outcome depends on other rows or groups. */

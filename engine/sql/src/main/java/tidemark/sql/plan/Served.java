@@ -21,10 +21,11 @@ import tidemark.sql.exec.ServerText;
  * here or while the plan runs, the query is for PostgreSQL to answer.
  */
 public final class Served {
-  private static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
+  static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
 
   private final Shape shape;
   private final Query plan;
+private final Latitude latitude;
   private final List<String> settings;
   private final @Nullable ServerType[] enums;
   private final List<Integer> parameterOids;
@@ -33,18 +34,18 @@ public final class Served {
 
   /** For a query that calls only the session's own functions, in which no catalog has a say. */
   public static Served ofSession(Shape shape, Query plan) {
-    return new Served(shape, plan, List.of(), Map.of(), true, true);
+    return new Served(shape, plan, Latitude.NONE, List.of(), Map.of(), true, true);
   }
 
   Served(
       Shape shape,
-      Query plan,
-      List<String> settings,
+      Query plan, Latitude latitude, List<String> settings,
       Map<Integer, ServerType> enumParameters,
       boolean readsMonthFirst,
       boolean readsOtherBases) {
     this.shape = shape;
     this.plan = plan;
+this.latitude = latitude;
     this.settings = List.copyOf(settings);
     this.readsMonthFirst = readsMonthFirst;
     this.readsOtherBases = readsOtherBases;
@@ -71,7 +72,11 @@ public final class Served {
     return plan;
   }
 
-  /** The types of the parameters that the client gives. */
+  public Latitude latitude() {
+return latitude;
+}
+
+/** The types of the parameters that the client gives. */
   public List<Integer> parameterOids() {
     return parameterOids;
   }
@@ -98,13 +103,17 @@ public final class Served {
       throw Refusal.because("it has a date that starts with no year, and DateStyle is not MDY");
     }
     for (int i = offset; !readsOtherBases && scalar.isNumber() && i < offset + length; i++) {
-      if (bytes[i] > '9' && "_xXoObB".indexOf(bytes[i]) >= 0) {
+      if (marksOtherBase(bytes[i])) {
         throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
       }
     }
   }
 
-  /** The literals that were lifted out of the query, checked and encoded. */
+  static boolean marksOtherBase(int character) {
+return character > '9' && "_xXoObB".indexOf(character) >= 0;
+}
+
+/** The literals that were lifted out of the query, checked and encoded. */
   public byte[] arguments(Parsed parsed, ZoneId zone) {
     for (int i = 0; i < parsed.literals().size(); i++) {
       if (parsed.literals().get(i) instanceof String text

@@ -40,6 +40,7 @@ final class Vetting {
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
+private boolean readsOtherBases;
 
   Vetting(Compilation compilation) {
     this.compilation = compilation;
@@ -60,12 +61,23 @@ final class Vetting {
     return hasOwnCollations;
   }
 
-  /** Whether it turns text into a date or a time, other than by taking a parameter. */
+  /** Whether it reads a date from text, other than a parameter, that may not start with its year. */
   boolean readsDates() {
     return readsDates;
   }
 
-  Expr vet(Expr value, Scope scope) {
+  /** Whether it has a string such as {@code '0x1F'} for a number. */
+boolean readsOtherBases() {
+return readsOtherBases;
+}
+
+void noteLiteral(String text, SqlType type) {
+SqlType scalar = type.isArray() ? type.element() : type;
+readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
+readsOtherBases |= scalar.isNumber() && text.chars().anyMatch(Served::marksOtherBase);
+}
+
+Expr vet(Expr value, Scope scope) {
     if (!isMirror) {
       if (value.type().isMirrored()) {
         throw Errors.unsupported("type " + value.type().sqlName());
@@ -176,10 +188,9 @@ final class Vetting {
     SqlType scalar = value.type().isArray() ? value.type().element() : value.type();
     types.add(scalar);
     hasOwnCollations |= scalar == SqlType.NAME;
-    readsDates |=
-        scalar.isTemporal()
-            && (value instanceof Expr.Constant
-                || (value instanceof Scalar.Cast cast && isTextual(cast.operand().type())));
+    if (value instanceof Scalar.Cast cast && isTextual(cast.operand().type())) {
+noteLiteral(cast.operand() instanceof Expr.Constant(String text, _) ? text : "", scalar);
+}
     ColumnSource source = value instanceof Expr.Slot slot ? scope.sourceOf(slot.index()) : null;
     if (source != null) {
       if (source.type().form() == ServerType.Form.NONE) {

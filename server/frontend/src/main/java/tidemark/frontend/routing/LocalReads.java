@@ -66,7 +66,10 @@ final class LocalReads {
         || !verdict.view.equals(view)) {
       verdict = routing.verdicts.on(query.shape(), view, catalog);
     }
-    usesCatalog |= verdict.query.readsTables();
+    if (!routing.audits.trusts(verdict.shape)) {
+throw LocalRun.because("an audit found that PostgreSQL answers it differently");
+}
+usesCatalog |= verdict.query.readsTables();
     return verdict;
   }
 

@@ -14,6 +14,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.frontend.session.Answer;
+import tidemark.frontend.gateway.Admission;
 import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
@@ -43,7 +44,7 @@ final class LocalRun {
   private record Planned(Parsed parsed, @Nullable Verdict verdict, List<ResultColumn> columns) {}
 
   private record Portal(
-      ClientStatement statement, Planned planned, byte[] arguments, Formats formats) {}
+      ClientStatement statement, Planned planned, byte[] arguments, Formats formats, Request bind) {}
 
   final State state;
   final LocalReads reads;
@@ -56,6 +57,7 @@ final class LocalRun {
   private final Namespace namespace;
   private final Passage passage;
   private final Reporter reporter;
+private final Admission admission;
   private final SessionStatements session;
   private final Settings settingsAtStart;
 
@@ -74,6 +76,7 @@ final class LocalRun {
     namespace = router.namespace;
     passage = router.passage;
     reporter = router.reporter;
+admission = router.admission;
     state = before.copy();
     settingsAtStart = before.settings;
     session = new SessionStatements(routing, state, router.initial, passage);
@@ -175,7 +178,10 @@ final class LocalRun {
       if (planned.parsed.statement() instanceof Statement.Discard && statements.size() > 1) {
         throw because("DISCARD is not alone");
       }
-      run(planned, arguments, Formats.TEXT, request, i);
+      ResultRows rows = run(planned, arguments, Formats.TEXT, request, i);
+if (rows != null && statements.size() == 1 && routing.audits.draws(routing.random)) {
+audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
+}
     }
     ready();
   }
@@ -279,7 +285,7 @@ final class LocalRun {
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(planned.columns.size(), "result columns");
-    if (unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats))
+    if (unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats, request))
         != null) {
       throw because("a portal is bound and not run");
     }
@@ -348,8 +354,19 @@ final class LocalRun {
     if (verdict != null && !verdict.view.equals(state.settings.view(routing.verdicts))) {
       throw because("a setting changed after it was bound");
     }
-    run(portal.planned, portal.arguments, portal.formats, request, 0);
-  }
+    ResultRows rows = run(portal.planned, portal.arguments, portal.formats, request, 0);
+if (rows != null && routing.audits.draws(routing.random)) {
+audit(Audit.messagesOf(portal.statement, portal.bind, request), portal.planned, portal.arguments, portal.formats, rows);
+}
+}
+
+private void audit(List<Message> messages, Planned planned, byte[] arguments, Formats formats, ResultRows rows) {
+Verdict verdict = Objects.requireNonNull(planned.verdict);
+byte[] all = verdict.served.withSettings(arguments, state.settings::get);
+Audit.Question question = new Audit.Question(admission.login(), state.settings.changed, messages, verdict, all, format(planned, formats));
+long token = state.token;
+onCommit.add(() -> Audit.start(routing, question, rows, token));
+}
 
   private void close(Request request) {
     if (!request.isOfPortal) {
@@ -360,7 +377,8 @@ final class LocalRun {
     steps.add(SIGNALS.get(2));
   }
 
-  private void run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+  /** Gives the rows if it has read them from tables. */
+private @Nullable ResultRows run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
     state.raiseToken(routing.resolve(planned.parsed.token()));
     statementsRun++;
     Statement statement = planned.parsed.statement();
@@ -369,6 +387,7 @@ final class LocalRun {
       if (rows != null) {
         answer(rows, format(planned, formats), request, "SELECT", rows.count());
       }
+return planned.verdict.query.readsTables() ? rows : null;
     } else if (statement instanceof Statement.Show show) {
       Object[] row = {session.show(show.name())};
       ResultRows rows = new ResultRows(1, new ByteWriter().bytes(Rows.encode(row)).toBytes());
@@ -379,6 +398,7 @@ final class LocalRun {
       String tag = command(statement);
       steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
     }
+return null;
   }
 
   private @Nullable ResultRows select(

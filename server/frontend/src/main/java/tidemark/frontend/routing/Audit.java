@@ -1,0 +1,205 @@
+package tidemark.frontend.routing;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.sql.Call;
+import tidemark.sql.plan.Latitude;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.sql.ResultRows;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import tidemark.frontend.gateway.Pipe;
+import tidemark.frontend.routing.Audits.Outcome;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * Compares one answer that a client has had from the site with PostgreSQL's, out of the client's
+ * sight. PostgreSQL gets the client's own messages, under its login and settings.
+ *
+ * <p>If the answers differ, the site is asked again with PostgreSQL's token. Should it then give the
+ * very result that it had kept, the log has shown that no write touched it from before PostgreSQL's
+ * snapshot until after. Otherwise the comparison is made again, from the new result.
+ */
+final class Audit implements Pipe.Listener {
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_ROUNDS = 3;
+  private static final long PATIENCE_SECONDS = 10;
+
+  /** What the client asked, and in what form it was answered. */
+  record Question(
+      Login login, Map<String, String> settings, List<Message> messages, Verdict verdict, byte[] arguments, RowFormat format) {}
+
+  private final Routing routing;
+  private final Question question;
+  private final List<ByteBuffer> theirs = new ArrayList<>();
+  private Splitter replies = new Splitter("D", MAX_BYTES);
+  private ResultRows ours;
+  private long token;
+  private int rounds;
+  private boolean hasFailed;
+  private @Nullable Pipe pipe;
+  private @Nullable Future<?> deadline;
+
+  private Audit(Routing routing, Question question, ResultRows rows, long token) {
+    this.routing = routing;
+    this.question = question;
+    this.ours = rows;
+    this.token = token;
+  }
+
+  /** What runs a portal on a connection that has nothing of the session's. */
+static List<Message> messagesOf(ClientStatement statement, Request bind, Request execute) {
+Note prepare = new Note.Prepare(statement.id, statement.parse().bytes(), false, 0);
+return List.of(prepare.message(), bind.message, Message.about('D', 'P', bind.portal), execute.message, Message.SYNC);
+}
+
+/** Does nothing if the result is large, or enough audits are running. */
+  static void start(Routing routing, Question question, ResultRows rows, long token) {
+    if (rows.bytes().length <= MAX_BYTES / 8 && routing.audits.begin()) {
+      Audit audit = new Audit(routing, question, rows, token);
+      audit.deadline =
+          routing.loop.schedule(() -> audit.end(Outcome.UNDECIDED), PATIENCE_SECONDS, TimeUnit.SECONDS);
+      audit.askPostgres();
+    }
+  }
+
+  /** As a fallback it is the first to give way when connections are scarce. */
+  private void askPostgres() {
+    rounds++;
+    theirs.clear();
+    hasFailed = false;
+    replies = new Splitter("D", MAX_BYTES);
+    long session = routing.random.nextLong();
+    Note open = new Note.Open(question.login, session, question.settings, Note.Need.FALLBACK, token);
+    ByteWriter out = new ByteWriter().raw(open.message().bytes());
+    question.messages.forEach(message -> out.raw(message.bytes()));
+    pipe = routing.gateway.open(routing.loop, 0, this);
+    pipe.write(out.toBytes());
+  }
+
+  @Override
+  public void onBytes(byte[] bytes) {
+    replies.add(bytes);
+    for (Message reply; pipe != null && (reply = replies.next()) != null; ) {
+      take(reply);
+    }
+    if (replies.consumedBytes() > MAX_BYTES) {
+      end(Outcome.UNDECIDED);
+    } else if (pipe != null) {
+      pipe.consumed(replies.consumedBytes());
+    }
+  }
+
+  @Override
+  public void onEnd(boolean wasOpen) {
+    end(Outcome.UNDECIDED);
+  }
+
+  private void take(Message reply) {
+    if (!reply.isFirst() || !reply.isLast()) {
+      end(Outcome.UNDECIDED);
+      return;
+    }
+    switch (reply.type()) {
+      case 'T', 'D' -> theirs.add(ByteBuffer.wrap(reply.bytes()));
+      // Only an error in the statement or its data is an answer.
+      case 'E' -> {
+        hasFailed = true;
+        if (!reply.field('C').matches("(21|22|42)...")) {
+          end(Outcome.UNDECIDED);
+        }
+      }
+      case Note.TYPE -> {
+        if (Note.read(reply) instanceof Note.Settled settled) {
+          token = Math.max(token, settled.token());
+        } else {
+          end(Outcome.UNDECIDED);
+        }
+      }
+      case 'Z' -> compare();
+      default -> {}
+    }
+  }
+
+  private void compare() {
+    closePipe();
+    Outcome outcome = hasFailed ? Outcome.DIFFERENT : judge(render(), theirs, question.verdict.served.latitude());
+    if (outcome != Outcome.DIFFERENT) {
+      end(outcome);
+      return;
+    }
+    Verdict verdict = question.verdict;
+    Call call = new Call(verdict.shape, question.arguments, verdict.view.zoneName, 0);
+    // An error brings no token, but a strong read follows it just as well.
+    Read again = new Read(call, token, 0, 0, verdict.catalogVersion);
+    routing.backend.read(again, 0, Reply.of(this::confirm, _ -> end(Outcome.UNDECIDED)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal rows may have been changed, and changed back.
+  private void confirm(ReadResult again) {
+    if (again.catalogVersion() != question.verdict.catalogVersion) {
+      end(Outcome.UNDECIDED);
+    } else if (again.rows() == ours) {
+      end(Outcome.DIFFERENT);
+    } else if (rounds < MAX_ROUNDS && deadline != null) {
+      ours = again.rows();
+      askPostgres();
+    } else {
+      end(Outcome.UNDECIDED);
+    }
+  }
+
+  /** Each answer is its description, and then its rows. */
+  static Outcome judge(List<ByteBuffer> site, List<ByteBuffer> postgres, Latitude latitude) {
+    if (site.equals(postgres)) {
+      return Outcome.SAME;
+    }
+    boolean isAllowed =
+        switch (latitude) {
+          case NONE -> false;
+          case ORDER -> site.stream().sorted().toList().equals(postgres.stream().sorted().toList());
+          case ROWS -> postgres.contains(site.getFirst());
+        };
+    return isAllowed ? Outcome.UNORDERED : Outcome.DIFFERENT;
+  }
+
+  private List<ByteBuffer> render() {
+    Output out = new Output(256);
+    question.format.describe(out);
+    List<ByteBuffer> messages = new ArrayList<>(List.of(ByteBuffer.wrap(out.since(0))));
+    for (ByteReader rows = new ByteReader(ours.bytes()); rows.remaining() > 0; ) {
+      int start = out.size();
+      question.format.writeRow(rows, out);
+      messages.add(ByteBuffer.wrap(out.since(start)));
+    }
+    return messages;
+  }
+
+  private void closePipe() {
+    if (pipe != null) {
+      pipe.close();
+      pipe = null;
+    }
+  }
+
+  private void end(Outcome outcome) {
+    if (deadline != null) {
+      deadline.cancel(false);
+      deadline = null;
+      closePipe();
+      routing.audits.end(question.verdict.shape, outcome);
+    }
+  }
+}

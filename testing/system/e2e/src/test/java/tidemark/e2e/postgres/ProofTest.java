@@ -1,0 +1,163 @@
+package tidemark.e2e.postgres;
+
+import java.util.Set;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.passthrough.wire.Message;
+import tidemark.testkit.Postgres;
+
+/**
+ * Runs a script against PostgreSQL and against a far site, and demands the same bytes from both:
+ * as a simple query, and prepared with results in text and in binary. Its lines start with
+ *
+ * <ul>
+ *   <li>{@code +} for a query that the site must answer itself, with any values after {@code ;;}
+ *   <li>{@code -} for one that it may pass through, and could easily get wrong
+ *   <li>{@code >} for a statement that changes both sessions
+ *   <li>{@code @} for new sessions, with a role and settings
+ *   <li>{@code !} for a change made straight in PostgreSQL, whose token the site is then given
+ * </ul>
+ */
+class ProofTest {
+  /** How long a query's tables may take to be copied. */
+  private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("patience", 30));
+
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final List<String> failures = new ArrayList<>();
+  
+  private Fronted fronted;
+  private RawClient direct;
+  private RawClient far;
+
+  /** Each version has {@code en_US}. The first also has C, and ICU as the database's collation. */
+  static Stream<Arguments> databases() throws IOException {
+    List<Path> versions = Postgres.versions();
+    return Stream.concat(
+        versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
+        Stream.of("LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'").map(locale -> Arguments.of(versions.getFirst(), locale))).limit(Long.getLong("only", 9));
+  }
+
+  @ParameterizedTest
+  @MethodSource("databases")
+  void aSiteSaysWhatPostgresSays(Path programs, String locale, @TempDir Path dir) throws Exception {
+    try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource("schema.sql"))) {
+      fronted = started;
+// The raw client has no SCRAM.
+Files.writeString(fronted.server().data().resolve("pg_hba.conf"), "host all,replication all 127.0.0.1/32 trust\n");
+fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+      connect(List.of("app"));
+      for (String line : resource("script.txt").lines().filter(it -> !it.isEmpty()).toList()) {
+        String rest = line.substring(2);
+        switch (line.charAt(0)) {
+          case '+' -> compare(rest, true);
+          case '-' -> compare(rest, false);
+          case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
+          case '@' -> connect(List.of(rest.split("[ =]")));
+          case '!' -> change(rest);
+          default -> assertEquals('#', line.charAt(0));
+        }
+      }
+      direct.close();
+      far.close();
+    }
+    assertEquals("", String.join("\n", failures));
+  }
+
+  private void connect(List<String> words) throws Exception {
+    if (far != null) {
+      direct.close();
+      far.close();
+    }
+    String[] settings = words.subList(1, words.size()).toArray(String[]::new);
+    direct = new RawClient(fronted.server().port(), words.getFirst(), settings);
+    far = new RawClient(fronted.port(Fronted.FAR), words.getFirst(), settings);
+    handOverToken();
+  }
+
+  private void change(String sql) throws Exception {
+    fronted.direct(sql);
+    handOverToken();
+  }
+
+  private void handOverToken() throws Exception {
+    far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
+  }
+
+  private void compare(String line, boolean mustBeLocal) throws Exception {
+    String[] parts = line.split(" ;; ", -1);
+    String[] values = Arrays.copyOfRange(parts, 1, parts.length);
+    List<Message[]> ways = new ArrayList<>();
+    if (values.length == 0) {
+      ways.add(new Message[] {RawClient.query(parts[0])});
+    }
+    ways.add(prepared(parts[0], values, 0));
+    ways.add(prepared(parts[0], values, 1));
+    for (Message[] way : ways) {
+      String failure = compare(way, mustBeLocal);
+      if (!failure.isEmpty()) {
+        failures.add(line + "\n  in way " + ways.indexOf(way) + " " + failure);
+        return;
+      }
+    }
+  }
+
+  private String compare(Message[] messages, boolean mustBeLocal) throws Exception {
+    List<String> expected = direct.exchange(messages);
+    if (mustBeLocal && expected.stream().anyMatch(line -> line.startsWith("E "))) {
+      return "PostgreSQL refuses it: " + expected;
+    }
+    for (Duration patience = PATIENCE; ; patience = patience.minus(PAUSE)) {
+      List<String> actual = far.exchange(messages);
+      for (int i = 0; i < expected.size(); i++) {
+        if (!expected.get(i).equals(actual.get(i))) {
+          return "PostgreSQL gave " + expected.get(i) + "\n  and the site " + actual.get(i);
+        }
+      }
+      if (!mustBeLocal || !far.parameters.get("tidemark.source").equals("postgres")) {
+        return "";
+      }
+      if (patience.isNegative()) {
+        return "it was passed through";
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  private static Message[] prepared(String sql, String[] values, int resultFormat) {
+    byte[] inText = RawClient.bind("", "", values).bytes();
+    int formatsStart = inText.length - Short.BYTES;
+    return new Message[] {
+      RawClient.parse("", sql),
+      Message.of('D', out -> out.int8('S').int8(0)),
+      Message.of(
+          'B',
+          out ->
+              out.raw(inText, Message.HEADER_BYTES, formatsStart - Message.HEADER_BYTES)
+                  .bigEndian(1, 2)
+                  .bigEndian(resultFormat, 2)),
+      RawClient.execute("", 0),
+      Message.of('S', _ -> {})
+    };
+  }
+
+  private static String resource(String name) throws IOException {
+    try (InputStream in = ProofTest.class.getResourceAsStream("/proof/" + name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
