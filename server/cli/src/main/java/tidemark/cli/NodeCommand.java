@@ -91,8 +91,12 @@ abstract class NodeCommand implements Callable<Integer> {
           "Without --secrets, the names to which the HTTP port answers, besides --host, localhost and addresses.")
   private List<String> httpNames = List.of();
 
-@Option(names = "--audit", paramLabel = "SHARE", description = "In front of PostgreSQL, the share of this node's answers to compare with PostgreSQL's. Default: 0.")
-private double auditedShare;
+  @Option(
+      names = "--audit",
+      paramLabel = "SHARE",
+      description =
+          "In front of PostgreSQL, the share of this node's answers to compare with PostgreSQL's. Default: 0.")
+  private double auditedShare;
 
   @Option(
       names = "--node-port",
@@ -168,12 +172,21 @@ private double auditedShare;
           listenOn.getHostAddress());
     }
     if (!(auditedShare >= 0 && auditedShare <= 1)) {
-throw new UserError("--audit takes a share from 0 to 1, such as 0.001");
-}
-List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
+      throw new UserError("--audit takes a share from 0 to 1, such as 0.001");
+    }
+    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
     List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
-        self, listenOn, nodePort, sqlPort, httpPort, names, peers, memoryBytes, secrets(), auditedShare);
+        self,
+        listenOn,
+        nodePort,
+        sqlPort,
+        httpPort,
+        names,
+        peers,
+        memoryBytes,
+        secrets(),
+        auditedShare);
   }
 
   private List<Peer> replicaPeers() {

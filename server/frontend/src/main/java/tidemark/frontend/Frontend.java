@@ -117,7 +117,8 @@ public final class Frontend {
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
   public void routeThrough(Gateway gateway, Reasons reasons, Audits audits) {
     backends.forEach(
-        (each, reached) -> routings.put(each, new Routing(each, reached, gateway, reasons, audits)));
+        (each, reached) ->
+            routings.put(each, new Routing(each, reached, gateway, reasons, audits)));
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

@@ -96,7 +96,8 @@ public final class Node {
                     role::leader,
                     role::mode,
                     wiring.random()));
-    frontend.routeThrough(gateway, new Reasons(metrics), new Audits(settings.auditedShare(), metrics));
+    frontend.routeThrough(
+        gateway, new Reasons(metrics), new Audits(settings.auditedShare(), metrics));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
   }
 

@@ -23,4 +23,5 @@ public record NodeSettings(
     List<String> httpNames,
     List<Peer> replicas,
     long memoryBytes,
-    @Nullable Secrets secrets, double auditedShare) {}
+    @Nullable Secrets secrets,
+    double auditedShare) {}

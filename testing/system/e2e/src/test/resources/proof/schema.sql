@@ -87,3 +87,8 @@ CREATE VIEW counted (word, n) AS
 CREATE VIEW owned_notes AS SELECT id FROM notes;
 CREATE VIEW own_notes WITH (security_invoker) AS SELECT id FROM notes;
 CREATE MATERIALIZED VIEW frozen AS SELECT * FROM t;
+
+CREATE TABLE large (id int PRIMARY KEY, w text UNIQUE);
+INSERT INTO large SELECT n, 'W' || n FROM generate_series(60000, 1, -1) n;
+CREATE INDEX ON large (lower(w));
+ANALYZE large;

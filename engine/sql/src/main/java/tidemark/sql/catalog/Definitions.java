@@ -66,6 +66,8 @@ public record Definitions(
    *
    * @param name its name in the catalog
    * @param hasPrimaryKey whether its first index is one in PostgreSQL too
+   * @param indexedInOrder if it is large, the numbers of the columns that lead a B-tree
+   * @param indexedOtherwise if it is large, those in any other kind of index, or in an expression's
    * @param security null if it has no row-level security
    */
   public record Mirrored(
@@ -73,6 +75,8 @@ public record Definitions(
       Set<Long> readers,
       List<ColumnSource> columns,
       boolean hasPrimaryKey,
+      Set<Long> indexedInOrder,
+      Set<Long> indexedOtherwise,
       @Nullable RowSecurity security)
       implements Entry {}
 

@@ -76,6 +76,7 @@ final class DefinitionsCodec {
       case Mirrored table -> {
         writeIds(table.readers(), out.int8(MIRRORED).string(table.name()));
         out.list(table.columns(), ColumnSource::writeTo).bool(table.hasPrimaryKey());
+        writeIds(table.indexedOtherwise(), writeIds(table.indexedInOrder(), out));
         RowSecurity security = table.security();
         out.bool(security != null);
         if (security != null) {
@@ -98,6 +99,8 @@ final class DefinitionsCodec {
               readIds(in),
               in.list(ColumnSource::readFrom),
               in.bool(),
+              readIds(in),
+              readIds(in),
               in.bool()
                   ? new RowSecurity(readIds(in), in.list(DefinitionsCodec::readPolicy))
                   : null);

@@ -82,6 +82,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
     private double spread;
 
     private @Nullable Object value;
+    private Addend.@Nullable Terms terms;
 
     private @Nullable List<Collected.Input> inputs;
 
@@ -123,6 +124,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       scale = 0;
       spread = 0;
       value = null;
+      terms = null;
       inputs = null;
       if (seen != null) {
         seen.clear();
@@ -148,6 +150,10 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
     }
 
     private void addToSum(Object next) {
+      if (aggregate.argument instanceof Addend) {
+        terms = terms == null ? new Addend.Terms() : terms;
+        terms.add((Double) next);
+      }
       if (next instanceof Long integer) {
         addDigits(integer, 0);
       } else if (next instanceof Double real && aggregate.kind == Kind.AVG) {

@@ -191,7 +191,7 @@ public final class Coercion {
       return new Expr.Constant(null, type);
     }
     compilation.vetting.noteLiteral(text, type);
-Object value =
+    Object value =
         TextFormat.parse(type, text, Objects.requireNonNullElse(storedZone, ZoneOffset.UTC));
     // The plan is shared between time zones, so such a value has to wait for the call.
     return storedZone == null && TextFormat.dependsOnZone(type)

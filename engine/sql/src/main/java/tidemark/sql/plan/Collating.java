@@ -48,7 +48,7 @@ final class Collating {
     values.forEach(value -> compilation.vetting.vet(value, scope));
     if (type == SqlType.ENUM) {
       ServerType labels = compilation.vetting.sharedType(values, scope);
-      return wrapped(values, value -> new ServerText.InLabelOrder(value, labels));
+      return wrapped(values, value -> new ServerText.InLabelOrder(value, labels), scope);
     }
     if (type == SqlType.OPAQUE || type.isArray()) {
       throw Refusal.because("it orders values of a type that sites cannot order");
@@ -59,7 +59,7 @@ final class Collating {
     Collation collation = collation(values, scope);
     return collation.isByteOrder() && type != SqlType.BPCHAR
         ? values
-        : wrapped(values, value -> new ServerText.InCollation(value, collation.order()));
+        : wrapped(values, value -> new ServerText.InCollation(value, collation.order()), scope);
   }
 
   /** The text of a result that is one of the {@link #ordered} values, such as their least. */
@@ -136,8 +136,10 @@ final class Collating {
     return collation;
   }
 
-  private List<Expr> wrapped(List<Expr> values, UnaryOperator<Expr> wrap) {
-    return values.stream().map(wrap).map(compilation::hoist).toList();
+  private List<Expr> wrapped(List<Expr> values, UnaryOperator<Expr> wrap, Scope scope) {
+    return values.stream()
+        .map(value -> compilation.vetting.vet(compilation.hoist(wrap.apply(value)), scope))
+        .toList();
   }
 
   private static boolean isCollatable(SqlType type) {

@@ -32,7 +32,7 @@ public final class Compilation {
   final Lookup lookup;
   final Collating collating;
   final Vetting vetting;
-Latitude latitude = Latitude.NONE;
+  Latitude latitude = Latitude.NONE;
   boolean usesTimeZone;
   boolean isVolatile;
   boolean usesSession;

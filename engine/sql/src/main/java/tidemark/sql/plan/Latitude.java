@@ -1,12 +1,13 @@
 package tidemark.sql.plan;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import tidemark.sql.Comparison;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
-import java.util.HashSet;
-import java.util.List;
 import tidemark.sql.exec.Relation;
-import java.util.Set;
+
 /** How far two right answers to a query may differ, since SQL leaves ties open. It errs wide. */
 public enum Latitude {
   NONE,

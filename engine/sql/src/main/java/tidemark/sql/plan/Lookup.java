@@ -57,7 +57,7 @@ final class Lookup {
   private final Map<String, String> schemasOfTables = new HashMap<>();
   private final List<Mirrored> unguarded = new ArrayList<>();
   private final List<String> settings = new ArrayList<>();
-  private final Set<String> lackingPrimaryKey = new HashSet<>();
+  private final Map<String, Mirrored> tables = new HashMap<>();
   private boolean usesRole;
 
   /** The owner of the view that is being bound, or empty for the viewer. */
@@ -91,7 +91,13 @@ final class Lookup {
 
   /** Whether PostgreSQL too lets the table's first index stand for the row in {@code GROUP BY}. */
   boolean hasPrimaryKey(Table table) {
-    return !lackingPrimaryKey.contains(table.name());
+    Mirrored mirrored = mirrored(table);
+    return mirrored == null || mirrored.hasPrimaryKey();
+  }
+
+  /** Null in the built-in store. */
+  @Nullable Mirrored mirrored(Table table) {
+    return tables.get(table.name());
   }
 
   /** Takes each schema and table that stood before a column's name, once all is looked up. */
@@ -263,12 +269,9 @@ final class Lookup {
     return relation;
   }
 
-  /** A column that the mirror has added to tell rows apart comes last, and has no name here. */
   private Relation table(Mirrored mirrored, String alias) {
     Table table = compilation.catalog.requireTable(mirrored.name());
-    if (!mirrored.hasPrimaryKey()) {
-      lackingPrimaryKey.add(table.name());
-    }
+    tables.put(table.name(), mirrored);
     Relation plain = compilation.relation(table, alias);
     List<ResultColumn> columns = new ArrayList<>(plain.columns());
     for (int i = 0; i < mirrored.columns().size(); i++) {

@@ -71,18 +71,20 @@ final class Proof {
     }
     compilation.vetting.requireDescribed(query.columns());
     requireSettings(compilation);
+    compilation.vetting.lackingIndexes.requireNoneNeeded(compilation);
     Lookup lookup = compilation.lookup;
-if (compilation.vetting.readsOtherBases() && definitions.serverVersion() < 16_0000) {
-throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
-}
-// Only a read of a table proves that the catalog is fresh.
-if (!query.readsTables() && compilation.vetting.types().contains(SqlType.ENUM)) {
-throw Refusal.because("it uses an enum, but no table");
-}
+    if (compilation.vetting.readsOtherBases() && definitions.serverVersion() < 16_0000) {
+      throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
+    }
+    // Only a read of a table proves that the catalog is fresh.
+    if (!query.readsTables() && compilation.vetting.types().contains(SqlType.ENUM)) {
+      throw Refusal.because("it uses an enum, but no table");
+    }
     Shape resolved = Signature.sign(shape.seenFrom(lookup.viewpoint()), query);
     return new Served(
         resolved,
-        (Query) plans.apply(resolved), compilation.latitude,
+        (Query) plans.apply(resolved),
+        compilation.latitude,
         lookup.settings(),
         compilation.vetting.enumParameters(),
         readsMonthFirst(),

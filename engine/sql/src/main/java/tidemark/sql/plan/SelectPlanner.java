@@ -119,10 +119,14 @@ final class SelectPlanner {
     }
     compilation.withQueries.checkUnused(select.with(), scope);
     isVolatile = compilation.chances > chances;
-compilation.latitude = compilation.latitude.around(hasOneOrder(), select.limit() != null || select.offset() != null || !distinctOn.isEmpty());
-if (!windows.isEmpty() || aggregates.stream().anyMatch(each -> each.kind() == Aggregate.Kind.COLLECT)) {
-compilation.latitude = Latitude.ROWS;
-}
+    compilation.latitude =
+        compilation.latitude.around(
+            hasOneOrder(),
+            select.limit() != null || select.offset() != null || !distinctOn.isEmpty());
+    if (!windows.isEmpty()
+        || aggregates.stream().anyMatch(each -> each.kind() == Aggregate.Kind.COLLECT)) {
+      compilation.latitude = Latitude.ROWS;
+    }
     compilation.descend(-LEVELS);
     return this;
   }
@@ -220,7 +224,8 @@ compilation.latitude = Latitude.ROWS;
 
   private boolean hasOneOrder() {
     if (isGrouped() || select.distinct()) {
-      return sortedValues.containsAll(select.distinct() ? values.subList(0, columns.size()) : groupKeys);
+      return sortedValues.containsAll(
+          select.distinct() ? values.subList(0, columns.size()) : groupKeys);
     }
     return Latitude.tellsRowsApart(sortedValues, scope.relations(), where);
   }

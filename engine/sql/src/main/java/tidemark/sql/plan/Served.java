@@ -25,7 +25,7 @@ public final class Served {
 
   private final Shape shape;
   private final Query plan;
-private final Latitude latitude;
+  private final Latitude latitude;
   private final List<String> settings;
   private final @Nullable ServerType[] enums;
   private final List<Integer> parameterOids;
@@ -39,13 +39,15 @@ private final Latitude latitude;
 
   Served(
       Shape shape,
-      Query plan, Latitude latitude, List<String> settings,
+      Query plan,
+      Latitude latitude,
+      List<String> settings,
       Map<Integer, ServerType> enumParameters,
       boolean readsMonthFirst,
       boolean readsOtherBases) {
     this.shape = shape;
     this.plan = plan;
-this.latitude = latitude;
+    this.latitude = latitude;
     this.settings = List.copyOf(settings);
     this.readsMonthFirst = readsMonthFirst;
     this.readsOtherBases = readsOtherBases;
@@ -73,10 +75,10 @@ this.latitude = latitude;
   }
 
   public Latitude latitude() {
-return latitude;
-}
+    return latitude;
+  }
 
-/** The types of the parameters that the client gives. */
+  /** The types of the parameters that the client gives. */
   public List<Integer> parameterOids() {
     return parameterOids;
   }
@@ -110,10 +112,10 @@ return latitude;
   }
 
   static boolean marksOtherBase(int character) {
-return character > '9' && "_xXoObB".indexOf(character) >= 0;
-}
+    return character > '9' && "_xXoObB".indexOf(character) >= 0;
+  }
 
-/** The literals that were lifted out of the query, checked and encoded. */
+  /** The literals that were lifted out of the query, checked and encoded. */
   public byte[] arguments(Parsed parsed, ZoneId zone) {
     for (int i = 0; i < parsed.literals().size(); i++) {
       if (parsed.literals().get(i) instanceof String text

@@ -19,6 +19,7 @@ import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.Definitions;
+import tidemark.sql.exec.Addend;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
@@ -37,10 +38,11 @@ final class Vetting {
   private final Set<Expr> vetted = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<SqlType> types = EnumSet.noneOf(SqlType.class);
   private final Map<Integer, ServerType> enumParameters = new HashMap<>();
+  final LackingIndexes lackingIndexes = new LackingIndexes();
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
-private boolean readsOtherBases;
+  private boolean readsOtherBases;
 
   Vetting(Compilation compilation) {
     this.compilation = compilation;
@@ -61,23 +63,25 @@ private boolean readsOtherBases;
     return hasOwnCollations;
   }
 
-  /** Whether it reads a date from text, other than a parameter, that may not start with its year. */
+  /**
+   * Whether it reads a date from text, other than a parameter, that may not start with its year.
+   */
   boolean readsDates() {
     return readsDates;
   }
 
   /** Whether it has a string such as {@code '0x1F'} for a number. */
-boolean readsOtherBases() {
-return readsOtherBases;
-}
+  boolean readsOtherBases() {
+    return readsOtherBases;
+  }
 
-void noteLiteral(String text, SqlType type) {
-SqlType scalar = type.isArray() ? type.element() : type;
-readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
-readsOtherBases |= scalar.isNumber() && text.chars().anyMatch(Served::marksOtherBase);
-}
+  void noteLiteral(String text, SqlType type) {
+    SqlType scalar = type.isArray() ? type.element() : type;
+    readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
+    readsOtherBases |= scalar.isNumber() && text.chars().anyMatch(Served::marksOtherBase);
+  }
 
-Expr vet(Expr value, Scope scope) {
+  Expr vet(Expr value, Scope scope) {
     if (!isMirror) {
       if (value.type().isMirrored()) {
         throw Errors.unsupported("type " + value.type().sqlName());
@@ -88,18 +92,19 @@ Expr vet(Expr value, Scope scope) {
       }
       note(value, scope);
       check(value, scope);
+      lackingIndexes.note(value, scope);
     }
     return value;
   }
 
-  /** Refuses an aggregate whose result depends on the order in which PostgreSQL meets the rows. */
+  /** The argument of an aggregate, in the form that makes its result PostgreSQL's. */
   Expr aggregated(Aggregate.Kind kind, boolean distinct, Expr argument, Scope scope) {
     if (distinct) {
       requireEquality(argument, scope);
     }
     boolean adds = kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG;
     if (isMirror && adds && argument.type() == SqlType.DOUBLE) {
-      throw Refusal.because("it adds up doubles, whose sum depends on PostgreSQL's plan");
+      return new Addend(argument);
     }
     if (kind != Aggregate.Kind.MIN && kind != Aggregate.Kind.MAX) {
       return argument;
@@ -189,8 +194,8 @@ Expr vet(Expr value, Scope scope) {
     types.add(scalar);
     hasOwnCollations |= scalar == SqlType.NAME;
     if (value instanceof Scalar.Cast cast && isTextual(cast.operand().type())) {
-noteLiteral(cast.operand() instanceof Expr.Constant(String text, _) ? text : "", scalar);
-}
+      noteLiteral(cast.operand() instanceof Expr.Constant(String text, _) ? text : "", scalar);
+    }
     ColumnSource source = value instanceof Expr.Slot slot ? scope.sourceOf(slot.index()) : null;
     if (source != null) {
       if (source.type().form() == ServerType.Form.NONE) {

@@ -150,10 +150,17 @@ public final class CatalogReader {
         SELECT c.oid, relnamespace, nspname, relname, relkind = 'p', relispartition,
           (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
           relpersistence = 'p', relrowsecurity, relreplident, relfilenode, relowner, %s,
-          relforcerowsecurity
+          relforcerowsecurity, reltuples >= %d, ARRAY(
+            SELECT refobjsubid::int8 FROM pg_index
+            JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
+            JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
+            WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree'))
         %s AND relkind IN ('r', 'p')
         """
-            .formatted(grantees("relacl", "acldefault('r', relowner)", "SELECT"), USER_RELATIONS),
+            .formatted(
+                grantees("relacl", "acldefault('r', relowner)", "SELECT"),
+                ServerCatalog.LARGE_ROWS,
+                USER_RELATIONS),
         row -> {
           long oid = row.getLong(1);
           boolean isPartitioned = row.getBoolean(5);
@@ -177,7 +184,9 @@ public final class CatalogReader {
               new TreeSet<>(ids(row, 13)),
               isPartitioned ? children.getOrDefault(oid, List.of()) : List.of(),
               columns.getOrDefault(oid, List.of()),
-              indexes.getOrDefault(oid, List.of()));
+              indexes.getOrDefault(oid, List.of()),
+              row.getBoolean(15),
+              new TreeSet<>(ids(row, 16)));
         });
   }
 

@@ -79,6 +79,12 @@ final class DefinitionsBuilder {
         table.indexes().stream()
             .filter(Btree::isPrimary)
             .anyMatch(index -> numbers.containsAll(index.columns())),
+        table.isLarge()
+            ? table.indexes().stream()
+                .map(index -> (long) index.columns().getFirst())
+                .collect(Collectors.toSet())
+            : Set.of(),
+        table.isLarge() ? table.indexedOtherwise() : Set.of(),
         table.hasRowSecurity() ? new Definitions.RowSecurity(exempt, policies) : null);
   }
 

@@ -19,7 +19,10 @@ import tidemark.postgres.connect.Link;
 public record Fingerprint(String relations, String hash) {
   private static final String HASH =
       Stream.of(
-              "xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
+              // ANALYZE changes a row in place.
+              "ARRAY[xmin, CASE WHEN reltuples >= %d THEN xmin END]"
+                      .formatted(ServerCatalog.LARGE_ROWS)
+                  + " FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
               "xmin FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0",
               "xmin FROM pg_index WHERE indrelid = ANY (?::text::oid[])",
               "xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0",

@@ -36,6 +36,9 @@ public record ServerCatalog(
     @Nullable Publication publication,
     Fingerprint fingerprint,
     StoredQueries storedQueries) {
+  /** A table with fewer is quickly read whole. */
+  static final int LARGE_ROWS = 50_000;
+
   /** Stands for every role among grantees. */
   public static final long PUBLIC = 0;
 
@@ -71,6 +74,8 @@ public record ServerCatalog(
    * @param file changes when it is rewritten or truncated
    * @param readers the grantees of {@code SELECT} on the whole table
    * @param partitions its own, of whatever kind
+   * @param isLarge by PostgreSQL's estimate of its rows
+   * @param indexedOtherwise the numbers of the columns in indexes other than plain B-trees
    */
   public record Relation(
       long oid,
@@ -90,7 +95,9 @@ public record ServerCatalog(
       Set<Long> readers,
       List<Partition> partitions,
       List<Attribute> columns,
-      List<Btree> indexes) {}
+      List<Btree> indexes,
+      boolean isLarge,
+      Set<Long> indexedOtherwise) {}
 
   /** A policy that limits what can be read. */
   public record Policy(long oid, Set<Long> roles, boolean isPermissive) {}

@@ -1,18 +1,15 @@
 package tidemark.frontend.routing;
 
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
-import tidemark.sql.Call;
-import tidemark.sql.plan.Latitude;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import tidemark.core.Reply;
-import tidemark.sql.ResultRows;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Reply;
 import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.routing.Audits.Outcome;
 import tidemark.frontend.wire.Output;
@@ -23,14 +20,17 @@ import tidemark.passthrough.wire.Login;
 import tidemark.passthrough.wire.Message;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.plan.Latitude;
 
 /**
  * Compares one answer that a client has had from the site with PostgreSQL's, out of the client's
  * sight. PostgreSQL gets the client's own messages, under its login and settings.
  *
- * <p>If the answers differ, the site is asked again with PostgreSQL's token. Should it then give the
- * very result that it had kept, the log has shown that no write touched it from before PostgreSQL's
- * snapshot until after. Otherwise the comparison is made again, from the new result.
+ * <p>If the answers differ, the site is asked again with PostgreSQL's token. Should it then give
+ * the very result that it had kept, the log has shown that no write touched it from before
+ * PostgreSQL's snapshot until after. Otherwise the comparison is made again, from the new result.
  */
 final class Audit implements Pipe.Listener {
   private static final int MAX_BYTES = 1 << 20;
@@ -39,7 +39,12 @@ final class Audit implements Pipe.Listener {
 
   /** What the client asked, and in what form it was answered. */
   record Question(
-      Login login, Map<String, String> settings, List<Message> messages, Verdict verdict, byte[] arguments, RowFormat format) {}
+      Login login,
+      Map<String, String> settings,
+      List<Message> messages,
+      Verdict verdict,
+      byte[] arguments,
+      RowFormat format) {}
 
   private final Routing routing;
   private final Question question;
@@ -60,17 +65,23 @@ final class Audit implements Pipe.Listener {
   }
 
   /** What runs a portal on a connection that has nothing of the session's. */
-static List<Message> messagesOf(ClientStatement statement, Request bind, Request execute) {
-Note prepare = new Note.Prepare(statement.id, statement.parse().bytes(), false, 0);
-return List.of(prepare.message(), bind.message, Message.about('D', 'P', bind.portal), execute.message, Message.SYNC);
-}
+  static List<Message> messagesOf(ClientStatement statement, Request bind, Request execute) {
+    Note prepare = new Note.Prepare(statement.id, statement.parse().bytes(), false, 0);
+    return List.of(
+        prepare.message(),
+        bind.message,
+        Message.about('D', 'P', bind.portal),
+        execute.message,
+        Message.SYNC);
+  }
 
-/** Does nothing if the result is large, or enough audits are running. */
+  /** Does nothing if the result is large, or enough audits are running. */
   static void start(Routing routing, Question question, ResultRows rows, long token) {
     if (rows.bytes().length <= MAX_BYTES / 8 && routing.audits.begin()) {
       Audit audit = new Audit(routing, question, rows, token);
       audit.deadline =
-          routing.loop.schedule(() -> audit.end(Outcome.UNDECIDED), PATIENCE_SECONDS, TimeUnit.SECONDS);
+          routing.loop.schedule(
+              () -> audit.end(Outcome.UNDECIDED), PATIENCE_SECONDS, TimeUnit.SECONDS);
       audit.askPostgres();
     }
   }
@@ -82,7 +93,8 @@ return List.of(prepare.message(), bind.message, Message.about('D', 'P', bind.por
     hasFailed = false;
     replies = new Splitter("D", MAX_BYTES);
     long session = routing.random.nextLong();
-    Note open = new Note.Open(question.login, session, question.settings, Note.Need.FALLBACK, token);
+    Note open =
+        new Note.Open(question.login, session, question.settings, Note.Need.FALLBACK, token);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     question.messages.forEach(message -> out.raw(message.bytes()));
     pipe = routing.gateway.open(routing.loop, 0, this);
@@ -135,7 +147,8 @@ return List.of(prepare.message(), bind.message, Message.about('D', 'P', bind.por
 
   private void compare() {
     closePipe();
-    Outcome outcome = hasFailed ? Outcome.DIFFERENT : judge(render(), theirs, question.verdict.served.latitude());
+    Outcome outcome =
+        hasFailed ? Outcome.DIFFERENT : judge(render(), theirs, question.verdict.served.latitude());
     if (outcome != Outcome.DIFFERENT) {
       end(outcome);
       return;

@@ -1,23 +1,23 @@
 package tidemark.frontend.routing;
 
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import tidemark.core.Metrics;
 import java.util.Objects;
-import tidemark.sql.syntax.Redaction;
 import java.util.Set;
-import tidemark.sql.Shape;
-import java.util.EnumMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.sql.Shape;
+import tidemark.sql.syntax.Redaction;
 
 /**
- * Chooses which of a node's answers get an {@link Audit}, counts the outcomes, and keeps the queries
- * that have failed one. Thread-safe.
+ * Chooses which of a node's answers get an {@link Audit}, counts the outcomes, and keeps the
+ * queries that have failed one. Thread-safe.
  */
 public final class Audits {
   private static final Logger LOG = LoggerFactory.getLogger(Audits.class);

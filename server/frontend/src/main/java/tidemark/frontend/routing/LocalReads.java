@@ -2,6 +2,7 @@ package tidemark.frontend.routing;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.session.Parameters;
@@ -18,7 +19,16 @@ import tidemark.sql.syntax.Statement;
  */
 final class LocalReads {
   private static final int MAX_PENDING = 64;
+
+  /**
+   * Giving up may have cost a trip home, so for this long the query goes straight to PostgreSQL.
+   */
+  private static final long REST_NANOS = Scheduler.SECONDS;
+
   private static final long MAX_BYTES = 128 << 20;
+
+  private static final String GAVE_UP =
+      "it met values that a site cannot be sure to compute alike, as in a sum of doubles";
 
   private final Routing routing;
   private final State state;
@@ -67,9 +77,9 @@ final class LocalReads {
       verdict = routing.verdicts.on(query.shape(), view, catalog);
     }
     if (!routing.audits.trusts(verdict.shape)) {
-throw LocalRun.because("an audit found that PostgreSQL answers it differently");
-}
-usesCatalog |= verdict.query.readsTables();
+      throw LocalRun.because("an audit found that PostgreSQL answers it differently");
+    }
+    usesCatalog |= verdict.query.readsTables();
     return verdict;
   }
 
@@ -78,6 +88,10 @@ usesCatalog |= verdict.query.readsTables();
     long token = Math.max(state.token, verdict.catalogVersion);
     Fetch<?> fetch = request.fetch(index);
     if (fetch == null || !serves(fetch, verdict, token)) {
+      if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
+        throw LocalRun.because(GAVE_UP);
+      }
+      verdict.gaveUpNanos = 0;
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
       request.keep(index, asked);
       Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
@@ -150,6 +164,11 @@ usesCatalog |= verdict.query.readsTables();
     // A site sheds to spare home, which passing through would not.
     if (error.state().equals(SqlState.OVERLOADED)) {
       throw new SessionStatements.Refusal(error);
+    }
+    if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
+        && fetch.basis instanceof Verdict verdict) {
+      verdict.gaveUpNanos = System.nanoTime() | 1;
+      throw LocalRun.because(GAVE_UP);
     }
     hasFallenBack = error.state().equals(SqlState.READ_REFUSED);
     // The message of an error in running it may quote a row.

@@ -13,8 +13,8 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
-import tidemark.frontend.session.Answer;
 import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.session.Answer;
 import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
@@ -44,7 +44,11 @@ final class LocalRun {
   private record Planned(Parsed parsed, @Nullable Verdict verdict, List<ResultColumn> columns) {}
 
   private record Portal(
-      ClientStatement statement, Planned planned, byte[] arguments, Formats formats, Request bind) {}
+      ClientStatement statement,
+      Planned planned,
+      byte[] arguments,
+      Formats formats,
+      Request bind) {}
 
   final State state;
   final LocalReads reads;
@@ -57,7 +61,7 @@ final class LocalRun {
   private final Namespace namespace;
   private final Passage passage;
   private final Reporter reporter;
-private final Admission admission;
+  private final Admission admission;
   private final SessionStatements session;
   private final Settings settingsAtStart;
 
@@ -76,7 +80,7 @@ private final Admission admission;
     namespace = router.namespace;
     passage = router.passage;
     reporter = router.reporter;
-admission = router.admission;
+    admission = router.admission;
     state = before.copy();
     settingsAtStart = before.settings;
     session = new SessionStatements(routing, state, router.initial, passage);
@@ -179,9 +183,9 @@ admission = router.admission;
         throw because("DISCARD is not alone");
       }
       ResultRows rows = run(planned, arguments, Formats.TEXT, request, i);
-if (rows != null && statements.size() == 1 && routing.audits.draws(routing.random)) {
-audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
-}
+      if (rows != null && statements.size() == 1 && routing.audits.draws(routing.random)) {
+        audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
+      }
     }
     ready();
   }
@@ -355,18 +359,31 @@ audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = run(portal.planned, portal.arguments, portal.formats, request, 0);
-if (rows != null && routing.audits.draws(routing.random)) {
-audit(Audit.messagesOf(portal.statement, portal.bind, request), portal.planned, portal.arguments, portal.formats, rows);
-}
-}
+    if (rows != null && routing.audits.draws(routing.random)) {
+      audit(
+          Audit.messagesOf(portal.statement, portal.bind, request),
+          portal.planned,
+          portal.arguments,
+          portal.formats,
+          rows);
+    }
+  }
 
-private void audit(List<Message> messages, Planned planned, byte[] arguments, Formats formats, ResultRows rows) {
-Verdict verdict = Objects.requireNonNull(planned.verdict);
-byte[] all = verdict.served.withSettings(arguments, state.settings::get);
-Audit.Question question = new Audit.Question(admission.login(), state.settings.changed, messages, verdict, all, format(planned, formats));
-long token = state.token;
-onCommit.add(() -> Audit.start(routing, question, rows, token));
-}
+  private void audit(
+      List<Message> messages, Planned planned, byte[] arguments, Formats formats, ResultRows rows) {
+    Verdict verdict = Objects.requireNonNull(planned.verdict);
+    byte[] all = verdict.served.withSettings(arguments, state.settings::get);
+    Audit.Question question =
+        new Audit.Question(
+            admission.login(),
+            state.settings.changed,
+            messages,
+            verdict,
+            all,
+            format(planned, formats));
+    long token = state.token;
+    onCommit.add(() -> Audit.start(routing, question, rows, token));
+  }
 
   private void close(Request request) {
     if (!request.isOfPortal) {
@@ -378,7 +395,8 @@ onCommit.add(() -> Audit.start(routing, question, rows, token));
   }
 
   /** Gives the rows if it has read them from tables. */
-private @Nullable ResultRows run(Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+  private @Nullable ResultRows run(
+      Planned planned, byte[] arguments, Formats formats, Request request, int index) {
     state.raiseToken(routing.resolve(planned.parsed.token()));
     statementsRun++;
     Statement statement = planned.parsed.statement();
@@ -387,7 +405,7 @@ private @Nullable ResultRows run(Planned planned, byte[] arguments, Formats form
       if (rows != null) {
         answer(rows, format(planned, formats), request, "SELECT", rows.count());
       }
-return planned.verdict.query.readsTables() ? rows : null;
+      return planned.verdict.query.readsTables() ? rows : null;
     } else if (statement instanceof Statement.Show show) {
       Object[] row = {session.show(show.name())};
       ResultRows rows = new ResultRows(1, new ByteWriter().bytes(Rows.encode(row)).toBytes());
@@ -398,7 +416,7 @@ return planned.verdict.query.readsTables() ? rows : null;
       String tag = command(statement);
       steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
     }
-return null;
+    return null;
   }
 
   private @Nullable ResultRows select(

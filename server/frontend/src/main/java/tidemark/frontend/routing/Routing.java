@@ -30,7 +30,7 @@ public final class Routing {
   final Backend backend;
   final Gateway gateway;
   final Reasons reasons;
-final Audits audits;
+  final Audits audits;
   final RowFormat.Recent formats = new RowFormat.Recent();
   final Verdicts verdicts = new Verdicts(formats);
   final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -38,12 +38,13 @@ final Audits audits;
   /** Recent texts, by hash. A collision only costs time. */
   private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
 
-  public Routing(EventExecutor loop, Backend backend, Gateway gateway, Reasons reasons, Audits audits) {
+  public Routing(
+      EventExecutor loop, Backend backend, Gateway gateway, Reasons reasons, Audits audits) {
     this.loop = loop;
     this.backend = backend;
     this.gateway = gateway;
     this.reasons = reasons;
-this.audits = audits;
+    this.audits = audits;
   }
 
   public Gateway.Mode mode() {

@@ -22,6 +22,9 @@ final class Verdict {
   /** The {@link Message#resultType} of its rows. */
   final long resultType;
 
+  /** When it last met data that only PostgreSQL can compute on; 0 if it has not lately. */
+  long gaveUpNanos;
+
   Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat format) {
     this.view = view;
     this.catalogVersion = catalogVersion;

@@ -6,6 +6,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Stream;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -20,23 +22,38 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema)
       throws Exception {
-    Postgres server = Postgres.startLogical(Postgres.versions().getLast());
+    return start(dir, Postgres.versions().getLast(), "", roundTripMillis, poolSize, schema);
+  }
+
+  /** With the programs of one version, and options for {@code CREATE DATABASE}. */
+  static Fronted start(
+      Path dir,
+      Path programs,
+      String options,
+      int roundTripMillis,
+      int poolSize,
+      String schema,
+      String... more)
+      throws Exception {
+    Postgres server = Postgres.startLogical(programs);
     try (Connection admin = connect(server.port(), "postgres", "tidemark", "");
         Statement sql = admin.createStatement()) {
       sql.execute("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'");
-      sql.execute("CREATE DATABASE shop OWNER app");
+      sql.execute("CREATE DATABASE shop OWNER app TEMPLATE template0 " + options);
       try (Session owner = new Session(connect(server.port(), "shop", "app", "secret"))) {
         owner.jdbc().createStatement().execute(schema);
       }
-      return new Fronted(
-          server,
-          DevCluster.start(
-              dir,
+      List<String> flags =
+          List.of(
               "--postgres=postgresql://app:secret@127.0.0.1:" + server.port() + "/shop",
               "--sites=eu=" + roundTripMillis,
               "--nodes=1",
               "--memory=64m",
-              "--db-flag=--pool-size=" + poolSize));
+              "--db-flag=--pool-size=" + poolSize);
+      return new Fronted(
+          server,
+          DevCluster.start(
+              dir, Stream.concat(flags.stream(), Stream.of(more)).toArray(String[]::new)));
     } catch (Exception | AssertionError e) {
       server.close();
       throw e;

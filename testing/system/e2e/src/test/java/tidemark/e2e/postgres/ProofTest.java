@@ -1,32 +1,33 @@
 package tidemark.e2e.postgres;
 
-import java.util.Set;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.passthrough.wire.Message;
 import tidemark.testkit.Postgres;
 
 /**
- * Runs a script against PostgreSQL and against a far site, and demands the same bytes from both:
- * as a simple query, and prepared with results in text and in binary. Its lines start with
+ * Runs a script against PostgreSQL and against a far site, and demands the same bytes from both: as
+ * a simple query, and prepared with results in text and in binary. Its lines start with
  *
  * <ul>
  *   <li>{@code +} for a query that the site must answer itself, with any values after {@code ;;}
  *   <li>{@code -} for one that it may pass through, and could easily get wrong
+ *   <li>{@code =} for one that it must pass through
  *   <li>{@code >} for a statement that changes both sessions
  *   <li>{@code @} for new sessions, with a role and settings
  *   <li>{@code !} for a change made straight in PostgreSQL, whose token the site is then given
@@ -39,7 +40,7 @@ class ProofTest {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final List<String> failures = new ArrayList<>();
-  
+
   private Fronted fronted;
   private RawClient direct;
   private RawClient far;
@@ -48,8 +49,10 @@ class ProofTest {
   static Stream<Arguments> databases() throws IOException {
     List<Path> versions = Postgres.versions();
     return Stream.concat(
-        versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
-        Stream.of("LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'").map(locale -> Arguments.of(versions.getFirst(), locale))).limit(Long.getLong("only", 9));
+            versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
+            Stream.of("LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+                .map(locale -> Arguments.of(versions.getFirst(), locale)))
+        .limit(Long.getLong("only", 9));
   }
 
   @ParameterizedTest
@@ -57,15 +60,21 @@ class ProofTest {
   void aSiteSaysWhatPostgresSays(Path programs, String locale, @TempDir Path dir) throws Exception {
     try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource("schema.sql"))) {
       fronted = started;
-// The raw client has no SCRAM.
-Files.writeString(fronted.server().data().resolve("pg_hba.conf"), "host all,replication all 127.0.0.1/32 trust\n");
-fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+      // The raw client has no SCRAM.
+      Files.writeString(
+          fronted.server().data().resolve("pg_hba.conf"),
+          "host all,replication all 127.0.0.1/32 trust\n");
+      fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
       connect(List.of("app"));
       for (String line : resource("script.txt").lines().filter(it -> !it.isEmpty()).toList()) {
         String rest = line.substring(2);
         switch (line.charAt(0)) {
           case '+' -> compare(rest, true);
           case '-' -> compare(rest, false);
+          case '=' -> {
+            compare(rest, false);
+            assertEquals("postgres", far.parameters.get("tidemark.source"), rest);
+          }
           case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
           case '@' -> connect(List.of(rest.split("[ =]")));
           case '!' -> change(rest);
