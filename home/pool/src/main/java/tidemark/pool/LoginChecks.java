@@ -102,7 +102,7 @@ final class LoginChecks {
           });
       String server = String.valueOf(connection.channel.remoteAddress());
       connection.query(
-          SessionSql.PROFILE,
+          SessionSql.profile(login),
           outcome -> {
             connection.leave(() -> {});
             if (outcome.error() != null) {

@@ -8,9 +8,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Login;
 
 /**
  * The SQL with which the pool reads and restores a session's state. Text crosses as hexadecimal
@@ -63,8 +66,7 @@ final class SessionSql {
 
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
 
-  /** Rows of a name and a value. */
-  static final String PROFILE =
+  private static final String PROFILE =
       "SET statement_timeout = 0; SELECT %s, %s FROM pg_catalog.pg_settings"
               .formatted(hex("pg_catalog.lower(name)"), hex("pg_catalog.current_setting(name)"))
           + " WHERE (source NOT IN ('default', 'override') OR pg_catalog.lower(name) IN ('%s'))"
@@ -83,7 +85,29 @@ final class SessionSql {
           + " WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass"
           + " AND refobjid = pg_catalog.pg_my_temp_schema())";
 
+  private static final Pattern CUSTOM_NAME = Pattern.compile("\\w++(?:\\.\\w++)++");
+
   private SessionSql() {}
+
+  /**
+   * Rows of a name and a value. PostgreSQL does not list custom settings, so those that the login
+   * or a role's defaults may have are asked for. One that a library has defined may be secret.
+   */
+  static String profile(Login login) {
+    String given = login.parameters().keySet() + " " + login.parameters().get("options");
+    return """
+      %s UNION ALL SELECT %s, %s FROM (
+        SELECT pg_catalog.unnest(%s) UNION SELECT pg_catalog.split_part(item, '=', 1)
+        FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item) AS names (name)
+      WHERE name LIKE '%%.%%' AND name NOT ILIKE 'tidemark.%%'
+        AND coalesce('NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name)), true)
+      """
+        .formatted(
+            PROFILE,
+            hex("pg_catalog.lower(name)"),
+            hex("pg_catalog.current_setting(name, true)"),
+            array(CUSTOM_NAME.matcher(given).results().map(MatchResult::group).toList()));
+  }
 
   /**
    * One row: the position, whether the session may have temporary objects, and whether it listens.

@@ -41,6 +41,7 @@ class ProofTest {
 
   private final List<String> failures = new ArrayList<>();
 
+  private int lineNumber;
   private Fronted fronted;
   private RawClient direct;
   private RawClient far;
@@ -66,7 +67,11 @@ class ProofTest {
           "host all,replication all 127.0.0.1/32 trust\n");
       fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
       connect(List.of("app"));
-      for (String line : resource("script.txt").lines().filter(it -> !it.isEmpty()).toList()) {
+      for (String line : resource("script.txt").lines().toList()) {
+        lineNumber++;
+        if (line.isEmpty()) {
+          continue;
+        }
         String rest = line.substring(2);
         switch (line.charAt(0)) {
           case '+' -> compare(rest, true);
@@ -119,7 +124,7 @@ class ProofTest {
     for (Message[] way : ways) {
       String failure = compare(way, mustBeLocal);
       if (!failure.isEmpty()) {
-        failures.add(line + "\n  in way " + ways.indexOf(way) + " " + failure);
+        failures.add(lineNumber + ": " + line + "\n  in way " + ways.indexOf(way) + " " + failure);
         return;
       }
     }
