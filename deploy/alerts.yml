@@ -50,7 +50,7 @@ groups:
           severity: critical
         annotations:
           summary: Home is turning away reads from {{ $labels.site }}.
-          description: The site has used up its budget (--site-reads), as a storm of refills would.
+          description: The site wants more reads than home can take or --site-reads allows, as a storm of refills would.
 
       - alert: TidemarkReadsRefused
         expr: sum by (site) (rate(tidemark_reads_refused_total[1m])) > 1

@@ -13,6 +13,7 @@ import tidemark.sql.ResultRows;
 import tidemark.sql.RowSource;
 import tidemark.sql.Scanned;
 import tidemark.sql.patch.Ranking;
+import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 
 /**
@@ -25,7 +26,7 @@ import tidemark.sql.plan.Query;
 public final class ProvenResult {
   private static final int OBJECT_OVERHEAD_BYTES = 400;
   private static final int SPARE_RANGES = 8;
-  private static final int PLAN_BYTES_PER_CHAR = 64;
+
   private static final AtomicLongFieldUpdater<ProvenResult> THROUGH =
       AtomicLongFieldUpdater.newUpdater(ProvenResult.class, "throughTs");
 
@@ -224,7 +225,7 @@ public final class ProvenResult {
 
   /** About what its plan takes in memory. All results of one plan share that. */
   public int planWeight() {
-    return PLAN_BYTES_PER_CHAR * call.shape().weight();
+    return Plans.bytesOf(call.shape(), query);
   }
 
   public String timeZone() {

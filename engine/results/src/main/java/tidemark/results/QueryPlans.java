@@ -10,6 +10,7 @@ import tidemark.sql.plan.Query;
 /** One catalog's plans, with the queries in use at hand. Any thread may ask. */
 final class QueryPlans {
   private static final int RECENT_SHAPES = 64;
+  private static final int MAX_RECENT_WEIGHT = 4_096;
 
   private record Planned(Shape shape, Query query) {}
 
@@ -31,7 +32,8 @@ final class QueryPlans {
       return known.query;
     }
     Query query = plan(shape);
-    recent[slot] = query == null ? null : new Planned(shape, query);
+    recent[slot] =
+        query == null || shape.weight() > MAX_RECENT_WEIGHT ? null : new Planned(shape, query);
     return query;
   }
 

@@ -32,6 +32,8 @@ final class TimeSlicer implements Workers, AutoCloseable {
   private static final long MAX_HANDICAP_NANOS = Scheduler.SECONDS;
   private static final long POLL_NANOS = 50 * Scheduler.MILLIS;
   private static final int MAX_PAUSED = 512;
+  private static final double CROWDED_HEAP = 0.8;
+  private static final int MAX_MILLIS_FOR_COLLECTOR = 100;
 
   private static final ThreadLocal<Task> CURRENT = new ThreadLocal<>();
 
@@ -147,10 +149,25 @@ final class TimeSlicer implements Workers, AutoCloseable {
       while (task.lane == null && (isWanted.getAsBoolean() || !withdraw(task))) {
         LockSupport.parkNanos(POLL_NANOS);
       }
+      awaitCollector();
     } finally {
       countPaused(-1);
       task.sliceNanos = SLICE_NANOS;
       task.resumedNanos = System.nanoTime();
+    }
+  }
+
+  /**
+   * Long tasks can make garbage faster than it is collected, and a full heap stalls every thread.
+   * So they leave the last of it to the others.
+   */
+  private static void awaitCollector() {
+    Runtime heap = Runtime.getRuntime();
+    for (int millis = 0;
+        millis < MAX_MILLIS_FOR_COLLECTOR
+            && heap.totalMemory() - heap.freeMemory() > CROWDED_HEAP * heap.maxMemory();
+        millis++) {
+      LockSupport.parkNanos(Scheduler.MILLIS);
     }
   }
 

@@ -37,11 +37,22 @@ public final class JvmOptions {
         Math.max(LEAST_HELPERS, threads / 2));
   }
 
-  /** The budget is mostly RocksDB's, outside the heap. The heap takes the writes in progress. */
+  /**
+   * A replica is resident in twice its budget and 3 GB: the budget once as RocksDB's cache, once
+   * more with 2 GB as the heap, and the rest for RocksDB's and Raft's buffers and the JVM itself.
+   * The heap has fixed costs, so a budget counts as 1 GB at least.
+   */
   public static List<String> forDatabase(long memoryBytes) {
-    long heapBytes = memoryBytes + 3 * GIB;
+    long heapBytes = Math.max(memoryBytes, GIB) + 2 * GIB;
+    long usualBytes = heapBytes * 2 / 3;
     boolean claims = memoryBytes > GIB && heapBytes <= machineBytes() * 3 / 4;
-    return options(new Heap(claims ? 3 * GIB : heapBytes, heapBytes, claims), LEAST_HELPERS);
+    // Long queries may make garbage on half of the cores, and a collector that falls behind stalls
+    // commits too.
+    int helpers = Math.max(LEAST_HELPERS, Runtime.getRuntime().availableProcessors() / 4);
+    List<String> options = options(new Heap(usualBytes, heapBytes, claims), helpers);
+    // Or else the C library keeps what RocksDB has freed.
+    options.addFirst("-XX:TrimNativeHeapInterval=5000");
+    return options;
   }
 
   private static long machineBytes() {

@@ -38,10 +38,12 @@ public final class Grouping {
       Run.Memory memory = run.memory();
       Map<Object, Group> groups = new LinkedHashMap<>();
       Function<Object, Group> newGroup =
-          _ -> {
+          key -> {
             @Nullable Object[] firstRow = carried.save(run);
             memory.hold(
-                2 * Run.Memory.sizeOf(firstRow) + (long) ACCUMULATOR_BYTES * aggregates.size());
+                2 * Run.Memory.sizeOf(firstRow)
+                    + HashKeys.bytesOf(key)
+                    + (long) ACCUMULATOR_BYTES * aggregates.size());
             return new Group(firstRow, Aggregate.start(aggregates));
           };
       rows.forEach(

@@ -33,6 +33,11 @@ final class HashKeys {
     return Arrays.asList(values).contains(null) ? null : of(values);
   }
 
+  /** About the memory that a key takes. One that is computed may be far larger than its row. */
+  static long bytesOf(Object key) {
+    return key instanceof Composite composite ? composite.key.length : Run.Memory.sizeOfValue(key);
+  }
+
   private record Composite(byte[] key) implements Comparable<Composite> {
     @Override
     public boolean equals(@Nullable Object other) {

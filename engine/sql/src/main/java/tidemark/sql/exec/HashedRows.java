@@ -63,7 +63,7 @@ public record HashedRows(
           Object key = HashKeys.ofNonNull(keys, run);
           if (key != null) {
             @Nullable Object[] row = carried.save(run);
-            memory.hold(2 * Run.Memory.sizeOf(row));
+            memory.hold(2 * Run.Memory.sizeOf(row) + HashKeys.bytesOf(key));
             table.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(row);
           }
           return true;

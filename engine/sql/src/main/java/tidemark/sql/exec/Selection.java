@@ -157,7 +157,7 @@ public final class Selection {
     if (sortKeys.length == 0) {
       source.forEach(run, () -> !isNew(row, seen, run, memory) || window.accept(row));
     } else {
-      Sorter sorter = new Sorter(sortKeys, end(skipped, wanted), memory);
+      Sorter sorter = new Sorter(sortKeys, end(skipped, wanted), memory, run.source);
       source.forEach(
           run,
           () -> {

@@ -5,14 +5,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import tidemark.sql.RowSource;
 
 /** A stable sort that keeps only the first so many rows, in a heap once it has that many. */
 final class Sorter {
+  private static final int COMPARISONS_PER_PULSE = 1_024;
+
   private record Entry(@Nullable Object[] row, long arrival) {}
 
   private final SortKey[] keys;
   private final long capacity;
   private final Run.Memory memory;
+  private final RowSource source;
   private final Comparator<Entry> order = this::compare;
   private final List<Entry> entries = new ArrayList<>();
 
@@ -20,8 +24,10 @@ final class Sorter {
   private @Nullable PriorityQueue<Entry> heap;
 
   private long arrivals;
+  private int comparisons;
 
-  Sorter(SortKey[] keys, long capacity, Run.Memory memory) {
+  Sorter(SortKey[] keys, long capacity, Run.Memory memory, RowSource source) {
+    this.source = source;
     this.keys = keys;
     this.capacity = capacity;
     this.memory = memory;
@@ -62,6 +68,9 @@ final class Sorter {
   }
 
   private int compare(Entry left, Entry right) {
+    if (++comparisons % COMPARISONS_PER_PULSE == 0) {
+      source.pulse();
+    }
     int byKeys = compareKeys(left.row, right.row);
     return byKeys != 0 ? byKeys : Long.compare(left.arrival, right.arrival);
   }

@@ -15,7 +15,13 @@ import tidemark.sql.syntax.Statement;
 
 /** The plans of one catalog. It is bounded, and safe for any thread. */
 public final class Plans {
-  private static final int CACHED_CHARS = 1 << 20;
+  public static final long CACHED_BYTES = 64 << 20;
+
+  /** For a catalog that has been replaced, which only stragglers use. */
+  public static final long RETIRED_BYTES = 1 << 20;
+
+  private static final int BYTES_PER_CHAR = 64;
+  private static final int BYTES_PER_COLUMN = 192;
 
   private final Catalog catalog;
   private final LoadingCache<Shape, Plan> cache;
@@ -25,9 +31,28 @@ public final class Plans {
     this.cache =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(CACHED_CHARS)
-            .weigher((Shape shape, Plan plan) -> shape.weight())
+            .maximumWeight(CACHED_BYTES)
+            .weigher((Shape shape, Plan plan) -> bytesOf(shape, plan, catalog))
             .build(shape -> compileAsSigned(shape, catalog));
+  }
+
+  /** About the memory that a query's plan takes. A short text may select very many columns. */
+  public static int bytesOf(Shape shape, Plan plan) {
+    return BYTES_PER_CHAR * shape.weight() + BYTES_PER_COLUMN * plan.columns().size();
+  }
+
+  /** A plan that writes has a part for each column of its table, whichever that is. */
+  public static int bytesOf(Shape shape, Plan plan, Catalog catalog) {
+    int written =
+        plan instanceof Mutation
+            ? catalog.tables().stream().mapToInt(table -> table.columns().size()).max().orElse(0)
+            : 0;
+    return bytesOf(shape, plan) + BYTES_PER_COLUMN * written;
+  }
+
+  /** Lets go of nearly all plans, now that there is a newer catalog. */
+  public void retire() {
+    cache.policy().eviction().orElseThrow().setMaximum(RETIRED_BYTES);
   }
 
   public Catalog catalog() {

@@ -35,6 +35,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -52,6 +53,7 @@ import tidemark.store.rows.StoreErrors;
  */
 public final class RocksStorage implements Storage, AutoCloseable {
   private static final long ROWS_MEMTABLE_BYTES = 64 << 20;
+  private static final long ALL_MEMTABLE_BYTES = 768 << 20;
 
   /** After this many deleted rows, the start of the last one's index is surveyed. */
   private static final int DELETES_PER_SURVEY = 2_048;
@@ -91,6 +93,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
             .setAllowFAllocate(false)
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
+    if (cacheBytes >= ALL_MEMTABLE_BYTES) {
+      // The budget then covers the memtables too. A smaller cache would have no room left.
+      options.setWriteBufferManager(own(new WriteBufferManager(ALL_MEMTABLE_BYTES, cache)));
+    }
     // Insert hints must stay off: they corrupt the memtable when a batch also deletes a range.
     unlogged = own(new WriteOptions()).setDisableWAL(true);
     List<ColumnFamilyHandle> handles = new ArrayList<>();

@@ -41,6 +41,6 @@ public record StoreLimits(
 
   /** The memory that all running queries may hold. */
   public long queryBytes() {
-    return Runtime.getRuntime().maxMemory() / 4;
+    return Runtime.getRuntime().maxMemory() / 6;
   }
 }

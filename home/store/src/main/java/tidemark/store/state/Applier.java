@@ -156,6 +156,7 @@ public final class Applier {
     Catalog catalog = Catalog.decode(encoded);
     plans.catalog().indexesMissingFrom(catalog).forEach(indexId -> empty(edits, indexId));
     Meta.putCatalog(edits, encoded);
+    plans.retire();
     plans = new Plans(catalog);
   }
 

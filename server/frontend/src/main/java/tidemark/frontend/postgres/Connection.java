@@ -24,7 +24,9 @@ import tidemark.frontend.wire.Output;
 final class Connection extends ByteToMessageDecoder implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  /** After a chunk of output, or this many steps, the node's other work gets a turn. */
+  /**
+   * After a chunk of output, this many steps or the turn's time, the node's other work gets a turn.
+   */
   private static final int STEPS_PER_TURN = 1024;
 
   private final Channel channel;
@@ -32,6 +34,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private final MessageDecoder decoder = new MessageDecoder();
   private final Shortcut shortcut;
   private final Inbox inbox;
+  private final Turn turn;
   private final Output out;
   private final Session session;
   private final Conversation conversation;
@@ -55,6 +58,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
     out = port.output;
     session = port.sessions.open(identity, this::wake);
     inbox = new Inbox(session::nowNanos);
+    turn = new Turn(session::nowNanos);
     conversation = new Conversation(session, inbox, out, port.rowFormats);
   }
 
@@ -86,7 +90,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   private void takeShortcut(ByteBuf in) {
     try {
-      shortcut.take(in, conversation, session.scope(), out);
+      shortcut.take(in, conversation, session.scope(), out, turn);
       write();
     } catch (RuntimeException bug) {
       closeAfter(bug);
@@ -153,6 +157,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
       closeAfter(bug);
     } finally {
       running = false;
+      turn.end();
     }
     if (!ended) {
       settle();
@@ -168,7 +173,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private void converse() {
     cancelIfAsked();
     for (int steps = 1; channel.isWritable() && conversation.step(); steps++) {
-      if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN) {
+      if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
         flush();
         yieldTurn();
         return;

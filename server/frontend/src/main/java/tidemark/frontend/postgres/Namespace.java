@@ -17,6 +17,7 @@ final class Namespace {
   private static final int BYTES_PER_CHAR = 8;
 
   private static final int BYTES_PER_STATEMENT = 256;
+  private static final int BYTES_PER_COLUMN = 48;
 
   private record Entry(ClientStatement statement, long bytes) {}
 
@@ -56,7 +57,11 @@ final class Namespace {
       return false;
     }
     Entry entry =
-        new Entry(statement, BYTES_PER_STATEMENT + (long) BYTES_PER_CHAR * message.sql.length());
+        new Entry(
+            statement,
+            BYTES_PER_STATEMENT
+                + (long) BYTES_PER_CHAR * message.sql.length()
+                + (long) BYTES_PER_COLUMN * statement.prepared().columns().size());
     if (name.isEmpty()) {
       unnamedStatement = entry;
     } else {

@@ -44,7 +44,7 @@ final class Shortcut {
   private final byte[] received = new byte[MAX_BYTES];
 
   /** Answers what it can from the front of the bytes, and skips that. */
-  void take(ByteBuf in, Conversation conversation, Scope scope, Output out) {
+  void take(ByteBuf in, Conversation conversation, Scope scope, Output out, Turn turn) {
     if (in.getByte(in.readerIndex()) != 'B') {
       return;
     }
@@ -56,7 +56,7 @@ final class Shortcut {
     announce(steps, scope);
     for (Step step : steps) {
       Execution execution =
-          out.size() < Conversation.CHUNK_BYTES && zone.equals(scope.zone())
+          turn.mayGoOn() && out.size() < Conversation.CHUNK_BYTES && zone.equals(scope.zone())
               ? bind(step, scope)
               : null;
       if (execution == null) {

@@ -47,7 +47,7 @@ final class Definitions {
 
   private Schema apply(Schema before) {
     try {
-      Definition definition = (Definition) before.plan(call.shape()).plan;
+      Definition definition = (Definition) before.plan(call.shape()).plan();
       Catalog after =
           definition.apply(call, before.catalog(), (range, descending) -> WholeRowCursor.of(null));
       return new Schema(after.withVersion(UNCOMMITTED));

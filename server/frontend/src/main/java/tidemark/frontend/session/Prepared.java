@@ -10,7 +10,6 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Query;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -80,12 +79,12 @@ public final class Prepared {
   /** Intervals are written in one style only, so such a statement must fail under another. */
   boolean suits(Settings settings) {
     return planned == null
-        || !(planned.plan instanceof Query query && query.writesIntervals())
+        || !planned.writesIntervals
         || settings.get(Setting.INTERVAL_STYLE).equals("postgres");
   }
 
   Plan plan() {
-    return Objects.requireNonNull(planned).plan;
+    return Objects.requireNonNull(planned).plan();
   }
 
   /** Only a definition is left for home to plan. */

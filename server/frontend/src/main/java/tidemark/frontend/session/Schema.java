@@ -11,42 +11,61 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
 import tidemark.sql.plan.Plans;
+import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Signature;
 import tidemark.sql.syntax.Statement;
 
 /** The plans of one catalog. */
 final class Schema {
-  private static final long MAX_TEXT_CHARS = 4 << 20;
-  private static final int ENTRY_CHARS = 1024;
 
   /** A plan, and the signed shape under which other nodes know it. */
   static final class Planned {
     final Shape shape;
-    final Plan plan;
+    private final Plans plans;
+
+    /** Null once the schema has let go of it, so that prepared statements keep no plans alive. */
+    private volatile @Nullable Plan plan;
+
     final List<SqlType> parameterTypes;
     final List<ResultColumn> columns;
+    final boolean writesIntervals;
 
     /** The statement as connections last prepared it. Sharing it keeps it in the CPU's cache. */
     private @Nullable Prepared prepared;
 
-    private Planned(Shape declared, Plan plan) {
+    private Planned(Shape declared, Plan plan, Plans plans) {
+      this.plans = plans;
       this.shape = Signature.sign(declared, plan);
       this.plan = plan;
       this.parameterTypes = plan.parameterTypes();
       this.columns = plan.columns();
+      this.writesIntervals = plan instanceof Query query && query.writesIntervals();
+    }
+
+    Plan plan() {
+      Plan kept = plan;
+      return kept != null ? kept : plans.plan(shape.unsigned());
     }
   }
 
   private final Plans plans;
-  private final Cache<Shape, Planned> planned =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_TEXT_CHARS)
-          .<Shape, Planned>weigher((shape, plan) -> ENTRY_CHARS + shape.sql().length())
-          .build();
+  private final Cache<Shape, Planned> planned;
 
   Schema(Catalog catalog) {
     plans = new Plans(catalog);
+    planned =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(Plans.CACHED_BYTES)
+            .<Shape, Planned>weigher((shape, known) -> Plans.bytesOf(shape, known.plan(), catalog))
+            .removalListener((_, known, _) -> Objects.requireNonNull(known).plan = null)
+            .build();
+  }
+
+  /** Lets go of nearly all plans, now that there is a newer catalog. */
+  void retire() {
+    plans.retire();
+    planned.policy().eviction().orElseThrow().setMaximum(Plans.RETIRED_BYTES);
   }
 
   Catalog catalog() {
@@ -73,7 +92,7 @@ final class Schema {
   Planned plan(Shape shape) {
     Planned known = planned.getIfPresent(shape);
     if (known == null) {
-      known = new Planned(shape, plans.plan(shape));
+      known = new Planned(shape, plans.plan(shape), plans);
       planned.put(shape, known);
     }
     return known;

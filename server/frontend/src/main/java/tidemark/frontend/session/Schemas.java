@@ -1,6 +1,8 @@
 package tidemark.frontend.session;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.sql.catalog.Catalog;
@@ -32,6 +34,10 @@ public final class Schemas {
     if (known == null) {
       known = new Schema(catalog);
       recent.addFirst(known);
+      // A session may be behind, so the one just met need not be the newest.
+      Schema newest =
+          Collections.max(recent, Comparator.comparingLong(schema -> schema.catalog().version()));
+      recent.stream().filter(schema -> !schema.equals(newest)).forEach(Schema::retire);
       if (recent.size() > KEPT) {
         recent.removeLast();
       }

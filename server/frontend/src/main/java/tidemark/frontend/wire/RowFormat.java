@@ -2,6 +2,7 @@ package tidemark.frontend.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -135,8 +136,10 @@ public final class RowFormat {
    */
   public static final class Recent {
     private static final int SLOTS = 4096;
+    private static final int MAX_BYTES = 2 << 20;
 
     private final @Nullable RowFormat[] slots = new RowFormat[SLOTS];
+    private int addedBytes;
 
     public RowFormat of(List<ResultColumn> columns, Formats formats, ZoneId zone) {
       int hash = System.identityHashCode(columns) + 31 * formats.hashCode() + zone.hashCode();
@@ -144,6 +147,11 @@ public final class RowFormat {
       RowFormat format = slots[slot];
       if (format == null || !format.matches(columns, formats, zone)) {
         format = new RowFormat(columns, formats, zone);
+        addedBytes += format.description.length;
+        if (addedBytes > MAX_BYTES) {
+          Arrays.fill(slots, null);
+          addedBytes = 0;
+        }
         slots[slot] = format;
       }
       return format;

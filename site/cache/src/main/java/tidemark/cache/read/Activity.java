@@ -16,6 +16,7 @@ import tidemark.sql.catalog.Table;
 /** Counts reads and invalidations for the busiest query shapes, from any thread. */
 public final class Activity {
   private static final int MAX_SHAPES = 512;
+  private static final int MAX_CHARS = 4_096;
   private static final int SHOWN = 20;
 
   private static final class Tally {
@@ -65,8 +66,10 @@ public final class Activity {
   }
 
   private Tally tally(Call call) {
-    Tally tally = tallies.get(call.shape().sql());
-    return tally != null ? tally : newTally(call.shape().sql());
+    String whole = call.shape().sql();
+    String sql = whole.length() > MAX_CHARS ? whole.substring(0, MAX_CHARS) : whole;
+    Tally tally = tallies.get(sql);
+    return tally != null ? tally : newTally(sql);
   }
 
   private synchronized Tally newTally(String sql) {

@@ -9,7 +9,7 @@ public final class Patience implements LongPredicate {
   private static final long LOOP_NANOS = Scheduler.MILLIS;
 
   /** A longer query is better run at home, which streams what it cannot hold. */
-  private static final long WORKER_WORK = 500_000;
+  private static final long WORKER_WORK = 4_000_000;
 
   private static final long WORKER_NANOS = 1_500 * Scheduler.MILLIS;
 

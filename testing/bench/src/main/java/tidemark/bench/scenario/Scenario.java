@@ -13,7 +13,7 @@ public interface Scenario {
   /** Every scenario starts with this much undisturbed traffic, to compare with. */
   int CALM_SECONDS = 15;
 
-  /** The forwarded reads a second that home allows a site by default. */
+  /** The most reads a second that a site in trouble should cost home. */
   double HOME_BUDGET = 30_000;
 
   int seconds();

@@ -11,6 +11,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -134,6 +141,26 @@ class GreedyClientsTest {
       session.write("RESET statement_timeout");
       assertEquals("0", session.read("SELECT n FROM doc WHERE id = 1"));
     }
+  }
+
+  @Test
+  void manyLargeSortsAtOnceAreAnsweredOrRefused() throws Exception {
+    Callable<String> sort =
+        () -> {
+          try (Session session = cluster.session("home-1")) {
+            return session.read(
+                "SELECT count(*) FROM doc WHERE id IN (SELECT max(id) FROM doc GROUP BY body || id || ?)",
+                UUID.randomUUID().toString());
+          } catch (SQLException e) {
+            return e.getSQLState();
+          }
+        };
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> outcome : clients.invokeAll(Collections.nCopies(40, sort))) {
+        assertTrue(Set.of("" + DOCS, "53000").contains(outcome.get()), outcome.get());
+      }
+    }
+    assertEquals("" + DOCS, sort.call());
   }
 
   private static double underWay() throws Exception {
