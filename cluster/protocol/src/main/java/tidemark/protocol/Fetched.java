@@ -12,16 +12,18 @@ import tidemark.origin.Slice;
 /**
  * Slices, with the history that they come from. They cross between machines compressed, unless a
  * read waits for them.
+ *
+ * @param isLinkFull whether the sender has lately had more for the asker's site than the link carries
  */
-public record Fetched(UUID history, List<Slice> slices) {
+public record Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
   private static final int COMPRESSION_LEVEL = 3;
 
   public void writeTo(ByteWriter out) {
-    out.uuid(history).list(slices, Slice::writeTo);
+    out.uuid(history).list(slices, Slice::writeTo).bool(isLinkFull);
   }
 
   public static Fetched readFrom(ByteReader in) {
-    return new Fetched(in.uuid(), in.list(Slice::readFrom));
+    return new Fetched(in.uuid(), in.list(Slice::readFrom), in.bool());
   }
 
   public byte[] compress() {

@@ -36,6 +36,11 @@ public final class ReplicaTurns {
     return next;
   }
 
+  /** This one, unless it rests. */
+  public @Nullable Peer preferring(Peer replica) {
+    return isResting(replica) ? after(replica) : replica;
+  }
+
   /** The first round the ring that does not rest, with {@code replica} itself coming last. */
   @Nullable Peer after(Peer replica) {
     int start = replicas.indexOf(replica);

@@ -315,10 +315,11 @@ public final class HomeServer {
     exchange.pacedLane = Lane.BULK;
     budget.fetchRanges.take(ranges.size());
     budget.fetched.add(ranges.size());
+    boolean isLinkFull = network.isFull(exchange.peer.site());
     database.fetch(
         ranges,
         Math.clamp(maxBytes, 1, MAX_FETCH_BYTES / ranges.size()),
-        slices -> new Fetched(history.id(), slices).compress(),
+        slices -> new Fetched(history.id(), slices, isLinkFull).compress(),
         exchange
             .start()
             .replyWith(

@@ -233,7 +233,8 @@ final class FetchAhead {
         && fetcher.planned.room() >= perRequest
         && forHome.size() >= (evenIfFew ? 1 : perRequest)
         && !parts.home().isLinkDown()) {
-      Peer replica = replicas.next();
+      // Replicas that pace themselves apart leave much of a thin link idle, and crowd out reads.
+      Peer replica = fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next();
       if (replica == null) {
         return;
       }

@@ -50,7 +50,8 @@ final class FetchWindow {
 
   private void onEnd(int ranges, long askedNanos, boolean answered) {
     long waitNanos = Math.max(0, scheduler.nowNanos() - askedNanos - route.roundTripNanos());
-    double late = (double) waitNanos / TARGET_WAIT_NANOS;
+    // On a lossy link most large replies wait a round trip or two for a repeated packet.
+    double late = (double) waitNanos / (TARGET_WAIT_NANOS + 2 * route.roundTripNanos());
     if (late > 1) {
       size = Math.max(1, size - ranges * (1 - 1 / late));
     } else if (answered && 2 * inFlight >= size) {

@@ -25,6 +25,7 @@ final class RowFetcher {
   /** Bounds the time that one request takes from the readers of either node. */
   private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
 
+  private static final long LINK_FULL_NANOS = 30 * Scheduler.SECONDS;
   private static final int FIRST_PLANNED_RANGES = 16;
   private static final int FIRST_UNPLANNED_RANGES = 128;
 
@@ -37,6 +38,7 @@ final class RowFetcher {
   private final LogView log;
   private final Stock stock;
   private final Runnable onOtherHistory;
+  private long linkFullUntilNanos;
 
   RowFetcher(CacheParts parts, History history, LogView log, Stock stock, Runnable onOtherHistory) {
     this.parts = parts;
@@ -80,6 +82,11 @@ final class RowFetcher {
     }
   }
 
+  /** Whether home has lately said that the link to this site is full. */
+  boolean isLinkFull() {
+    return parts.scheduler().nowNanos() < linkFullUntilNanos;
+  }
+
   void fromReplica(
       Peer replica,
       List<KeyRange> ranges,
@@ -102,7 +109,7 @@ final class RowFetcher {
         MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()),
         forRead,
         slices -> {
-          Fetched fetched = new Fetched(history.id(), slices);
+          Fetched fetched = new Fetched(history.id(), slices, false);
           reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
         });
   }
@@ -114,6 +121,9 @@ final class RowFetcher {
             onOtherHistory.run();
             done.accept(List.of());
             return;
+          }
+          if (fetched.isLinkFull()) {
+            linkFullUntilNanos = parts.scheduler().nowNanos() + LINK_FULL_NANOS;
           }
           long ts = fetched.slices().stream().mapToLong(Slice::snapshotTs).max().orElse(0);
           Runnable install = () -> done.accept(install(fetched.slices(), round));
