@@ -13,7 +13,8 @@ import tidemark.origin.Slice;
  * Slices, with the history that they come from. They cross between machines compressed, unless a
  * read waits for them.
  *
- * @param isLinkFull whether the sender has lately had more for the asker's site than the link carries
+ * @param isLinkFull whether the sender has lately had more for the asker's site than the link
+ *     carries
  */
 public record Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
   private static final int COMPRESSION_LEVEL = 3;

@@ -108,7 +108,9 @@ class ThinLinkTest {
     scene.pass(500);
     ReadResult result = scene.read(0, unseen(select), token);
     assertTrue(result.source() != Source.HOME);
-    assertEquals(Scene.text(scene.readAtHome(select)), Scene.text(result));
+    ReadResult atHome = scene.readAtHome(select);
+    assertNull(atHome.rest(), "only a first page would be compared");
+    assertEquals(Scene.text(atHome), Scene.text(result));
   }
 
   @Test
@@ -133,13 +135,13 @@ class ThinLinkTest {
   void aReplyThatTakesLongerThanAReadsPatienceArrivesAndCrossesOnce() {
     Scene far = Scene.resultsOnly(1);
     far.write("CREATE TABLE doc (id int PRIMARY KEY, body text)");
-    far.write("INSERT INTO doc VALUES (1, '%s')".formatted(text(1_500_000)));
+    far.write("INSERT INTO doc VALUES (1, '%s')".formatted(text(900_000)));
     far.pass(2_500);
-    far.world.links().setCapacity(Scene.SITE, CAPACITY);
+    far.world.links().setCapacity(Scene.SITE, CAPACITY / 2);
     Pending<ReadResult> read = far.ask(0, "SELECT * FROM doc", 0, 0);
-    far.pass(10_000);
+    far.pass(12_000);
     assertNull(read.error);
-    assertTrue(read.value.rows().bytes().length > 1_500_000);
+    assertTrue(read.value.rows().bytes().length > 900_000);
     assertEquals(1, far.forwardedReads());
   }
 
@@ -161,7 +163,9 @@ class ThinLinkTest {
     scene.pass(500);
     assertEquals(reads.size(), local(reads));
     assertTrue(logBytes < 1_200 * 100, "the log took " + logBytes);
-    assertSiteAgrees("SELECT * FROM doc WHERE id >= 0");
+    for (int first = 0; first < 20; first += 5) {
+      assertSiteAgrees("SELECT * FROM doc WHERE id >= %d AND id < %d".formatted(first, first + 5));
+    }
   }
 
   /** Rows at twice and ten times the link's capacity, and then keys alone at twice. */

@@ -234,7 +234,8 @@ final class FetchAhead {
         && forHome.size() >= (evenIfFew ? 1 : perRequest)
         && !parts.home().isLinkDown()) {
       // Replicas that pace themselves apart leave much of a thin link idle, and crowd out reads.
-      Peer replica = fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next();
+      Peer replica =
+          fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next();
       if (replica == null) {
         return;
       }
