@@ -45,7 +45,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   /** After this many rounds the sequencer does the rest, however much that is. */
   private static final int MAX_ROUNDS = 30;
 
-  private final Tenure tenure;
+  private final Ledger ledger;
+  private final JobCommons commons;
   private final UUID id;
   private final Pipeline pipeline;
   private final List<Long> runIds = new ArrayList<>();
@@ -75,11 +76,13 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   private volatile boolean needsTurn;
 
-  Job(Tenure tenure, UUID id, Transaction transaction) {
+  Job(Ledger ledger, Pipeline pipeline, JobCommons commons, UUID id, Transaction transaction) {
     this.id = id;
-    this.tenure = tenure;
-    this.pipeline = tenure.pipeline();
+    this.ledger = ledger;
+    this.pipeline = pipeline;
+    this.commons = commons;
     this.transaction = transaction;
+    commons.countIn();
   }
 
   /** Takes over what the transaction read while it was small, which is unchanged up to the head. */
@@ -101,7 +104,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   void run(Request part) {
     request = part;
     results = List.of();
-    deadlineNanos = tenure.environment().nanos().getAsLong() + TIME_LIMIT_NANOS;
+    deadlineNanos = commons.environment.nanos().getAsLong() + TIME_LIMIT_NANOS;
     if (Rebase.onlyCall(part.write) == null) {
       startAfterBatch(part);
       return;
@@ -112,7 +115,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
         () -> {
           BulkRewrite rewrite = BulkRewrite.of(part.write, transaction.plans());
           return () -> {
-            outOfTurn = rewrite == null || tenure.turns().tryTake(part, rewrite) ? null : rewrite;
+            outOfTurn = rewrite == null || commons.turns.tryTake(part, rewrite) ? null : rewrite;
             startAfterBatch(part);
           };
         });
@@ -130,19 +133,21 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     BulkRewrite rewrite = Objects.requireNonNull(outOfTurn);
     part.enter(Stage.AWAITING_TURN);
     reset();
-    if (!tenure.turns().await(part, rewrite, () -> startAfterBatch(part))) {
-      tenure.abort(part, List.of(), StoreErrors.overloaded("bulk statements waiting their turn"));
+    if (!commons.turns.await(part, rewrite, () -> startAfterBatch(part))) {
+      ledger.abort(part, List.of(), StoreErrors.overloaded("bulk statements waiting their turn"));
     }
   }
 
   /** Frees what it holds. A worker that has it stops at its next row. */
+  @Override
   void end() {
     isOver = true;
+    commons.countOut();
     position = null;
     abandonRuns();
-    tenure.reservation().release(id);
+    commons.reservation.release(id);
     if (inLine != null) {
-      tenure.turns().leave(inLine);
+      commons.turns.leave(inLine);
     }
     charge(0);
   }
@@ -183,7 +188,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       if (needsTurn) {
         return () -> awaitTurn(part);
       }
-      return () -> tenure.refuse(part, StoreErrors.unavailable("the statement was interrupted"));
+      return () -> ledger.refuse(part, StoreErrors.unavailable("the statement was interrupted"));
     }
     results = execution.results();
     boolean commits =
@@ -196,10 +201,10 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     Run run = commits ? maybeFreeze() : null;
     long snapshotTs = view.closedTs();
     return () -> {
-      if (!tenure.areCurrent(execution.earlier())) {
-        tenure.abort(part, List.of(), StoreErrors.staleRead());
-      } else if (!tenure.largeResults().admit(results)) {
-        tenure.abort(part, List.of(), StoreErrors.overloaded("large results of writes"));
+      if (!ledger.areCurrent(execution.earlier())) {
+        ledger.abort(part, List.of(), StoreErrors.staleRead());
+      } else if (!ledger.largeResults().admit(results)) {
+        ledger.abort(part, List.of(), StoreErrors.overloaded("large results of writes"));
       } else if (commits) {
         rounds = 0;
         stageAndChase(run);
@@ -208,7 +213,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
         workingBytes = 0;
         resultBytes = 0;
         charge(transaction.changes().memoryBytes() + reads.memoryBytes());
-        tenure.finish(part, this, new WriteOutcome(results, execution.error(), snapshotTs));
+        ledger.finish(part, this, new WriteOutcome(results, execution.error(), snapshotTs));
       }
     };
   }
@@ -229,9 +234,9 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     Request part = Objects.requireNonNull(request);
     part.enter(Stage.CHASING);
     Commit head = pipeline.head();
-    if (tenure.reservation().blocks(part, transaction)) {
+    if (commons.reservation.blocks(part, transaction)) {
       holdBack(part);
-    } else if (head.rowsSince(Objects.requireNonNull(position)) > tenure.limits().inlineRows()
+    } else if (head.rowsSince(Objects.requireNonNull(position)) > commons.limits.inlineRows()
         && ++rounds < MAX_ROUNDS) {
       onWorker(
           () -> {
@@ -243,7 +248,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
           });
     } else if (!catchUp(head)) {
       onConflict();
-    } else if (tenure.reservation().blocks(part, transaction)) {
+    } else if (commons.reservation.blocks(part, transaction)) {
       holdBack(part);
     } else {
       commit();
@@ -252,7 +257,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   private void holdBack(Request part) {
     part.enter(Stage.HELD_BACK);
-    tenure.reservation().await(this::chase);
+    commons.reservation.await(this::chase);
   }
 
   private void commit() {
@@ -263,28 +268,28 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       onConflict();
       return;
     }
-    long commitTs = tenure.commit(transaction, List.copyOf(runIds));
+    long commitTs = ledger.commit(transaction, List.copyOf(runIds));
     runIds.clear();
-    tenure.finish(Objects.requireNonNull(request), this, new WriteOutcome(results, null, commitTs));
+    ledger.finish(Objects.requireNonNull(request), this, new WriteOutcome(results, null, commitTs));
   }
 
   private void onConflict() {
     Request part = Objects.requireNonNull(request);
     if (part.write.part() > 0) {
-      tenure.abort(part, results, StoreErrors.staleRead());
+      ledger.abort(part, results, StoreErrors.staleRead());
       return;
     }
     ReadIndex lost = rebase == null ? reads : null;
     reset();
-    tenure.countRetry();
+    commons.retries.increment();
     part.enter(Stage.AWAITING_RESERVATION);
-    tenure.reservation().reserve(part, lost, () -> startAfterBatch(part));
+    commons.reservation.reserve(part, lost, () -> startAfterBatch(part));
   }
 
   /** Forgets a run. The next never waits for a turn, as it may then hold the reservation. */
   private void reset() {
     abandonRuns();
-    transaction = new Transaction(pipeline.plans(), tenure.limits());
+    transaction = new Transaction(pipeline.plans(), commons.limits);
     reads = new ReadIndex();
     rebase = null;
     position = null;
@@ -323,7 +328,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   /** Does work on a worker, and then the task that it returns in the sequencer. */
   private void onWorker(Supplier<Runnable> work) {
     Request part = Objects.requireNonNull(request);
-    Environment environment = tenure.environment();
+    Environment environment = commons.environment;
     environment
         .writers()
         .execute(
@@ -347,7 +352,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       return work.get();
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = StoreErrors.of(e);
-      return () -> tenure.abort(part, List.of(), error);
+      return () -> ledger.abort(part, List.of(), error);
     }
   }
 
@@ -369,7 +374,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   @Override
   public void onPulse() {
-    tenure.environment().writers().giveWay(() -> !isOver);
+    commons.environment.writers().giveWay(() -> !isOver);
     if (isOver) {
       throw new Execution.Interrupted();
     }
@@ -395,23 +400,23 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   @Override
   public Executor helpers() {
-    return tenure.environment().copiers();
+    return commons.environment.copiers();
   }
 
   @Override
   public void check(long bytes, long changedRows) {
-    if (outOfTurn != null && changedRows > tenure.limits().bulkRows()) {
+    if (outOfTurn != null && changedRows > commons.limits.bulkRows()) {
       needsTurn = true;
     }
     onPulse();
     if (needsTurn) {
       throw new Execution.Interrupted();
     }
-    if (tenure.environment().nanos().getAsLong() > deadlineNanos) {
+    if (commons.environment.nanos().getAsLong() > deadlineNanos) {
       throw StoreErrors.timedOut();
     }
 
-    long limit = tenure.limits().transactionBytes();
+    long limit = commons.limits.transactionBytes();
     if (bytes > limit) {
       throw StoreErrors.tooLarge("the memory that the transaction needs", limit);
     }
@@ -428,7 +433,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
 
   /** Sets this job's share of the memory that all hold, and gives the total. */
   private synchronized long charge(long bytes) {
-    long total = tenure.heldBytes().addAndGet(bytes - chargedBytes);
+    long total = commons.heldBytes.addAndGet(bytes - chargedBytes);
     chargedBytes = bytes;
     return total;
   }

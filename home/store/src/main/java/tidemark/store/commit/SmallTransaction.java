@@ -55,6 +55,11 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
   }
 
   @Override
+  void onSchemaChange(Plans plans) {
+    isDoomed |= !transaction.survives(plans);
+  }
+
+  @Override
   public void onRow() {
     if (--rowsLeft < 0 || transaction.changes().rows().bytes() > MAX_WRITTEN_BYTES) {
       throw new Execution.Interrupted();
