@@ -157,12 +157,13 @@ final class Audit implements Pipe.Listener {
     Call call = new Call(verdict.shape, question.arguments, verdict.view.zoneName, 0);
     // An error brings no token, but a strong read follows it just as well.
     Read again = new Read(call, token, 0, 0, verdict.catalogVersion);
-    routing.backend.read(again, 0, Reply.of(this::confirm, _ -> end(Outcome.UNDECIDED)));
+    routing.backend.read(
+        again, 0, Reply.of(this::confirm, _ -> end(Outcome.UNDECIDED), () -> deadline != null));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal rows may have been changed, and changed back.
   private void confirm(ReadResult again) {
-    if (again.catalogVersion() != question.verdict.catalogVersion) {
+    if (again.rest() != null || again.catalogVersion() != question.verdict.catalogVersion) {
       end(Outcome.UNDECIDED);
     } else if (again.rows() == ours) {
       end(Outcome.DIFFERENT);

@@ -105,6 +105,11 @@ final class LocalReads {
     if (!(outcomeOf(fetch) instanceof ReadResult result)) {
       return null;
     }
+    if (result.rest() != null) {
+      // A later page could fail, when it is too late to pass the group through.
+      fetch.isWanted = false;
+      throw LocalRun.because("its result is too large for a site to hold");
+    }
     requireVersion(result.catalogVersion());
     if (bytes > MAX_BYTES) {
       throw LocalRun.because("the results of its pipeline are too large to hold");

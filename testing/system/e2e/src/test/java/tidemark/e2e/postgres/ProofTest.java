@@ -86,6 +86,9 @@ class ProofTest {
           default -> assertEquals('#', line.charAt(0));
         }
       }
+      far.close();
+      far = new RawClient(fronted.port("db-1"), "app");
+      compare("SELECT *, 'at home', w, w, w, w, w, w FROM large ORDER BY id", false);
       direct.close();
       far.close();
     }
