@@ -105,7 +105,10 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable() && !running) {
+    if (channel.isWritable() && running) {
+      // The turn's own flush made room, perhaps after it had stopped for want of that.
+      yieldTurn();
+    } else if (channel.isWritable()) {
       wake();
     }
   }

@@ -95,6 +95,18 @@ class LimitsTest extends WireTest {
   }
 
   @Test
+  void aPipelineGoesOnWhenItsOwnFlushMakesRoom() {
+    backend.commit("UPDATE hotels SET name = '" + "x".repeat(5_000) + "'");
+    client.parse("s", BY_ID).sync().send();
+    for (int reads = 1; reads < 40; reads++) {
+      for (int i = 0; i < reads; i++) {
+        client.call("s", "1").sync();
+      }
+      assertEquals(reads, client.send().chars().filter(type -> type == 'Z').count());
+    }
+  }
+
+  @Test
   void theConnectionThatHoldsMostIsClosedWhenAllTogetherHoldTooMuch() {
     SqlPort small = port(10, 1 << 20);
     Wire greedy = Wire.connect(small);
