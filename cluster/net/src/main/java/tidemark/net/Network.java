@@ -24,7 +24,9 @@ public interface Network {
     /** What is passed through to PostgreSQL. */
     POSTGRES,
     /** What comes back from it. */
-    POSTGRES_REPLY
+    POSTGRES_REPLY,
+    /** Figures of statements, between the nodes of a site. */
+    QUERIES
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

@@ -33,8 +33,9 @@ import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.queries.QueryStatistics;
+import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.Audits;
-import tidemark.frontend.routing.Reasons;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
@@ -70,6 +71,8 @@ public final class Frontend {
   private final Map<EventExecutor, Clients> allClients = new HashMap<>();
   private final Map<EventExecutor, Backend> backends = new HashMap<>();
   private final Map<EventExecutor, Routing> routings = new HashMap<>();
+  private final Map<EventExecutor, Tallies> tallies = new HashMap<>();
+  private final QueryStatistics queries;
   private final Class<? extends ServerChannel> serverChannel;
   private final Backend backend;
   private final @Nullable Security security;
@@ -92,11 +95,12 @@ public final class Frontend {
       @Nullable SqlLoops own,
       Metrics metrics,
       @Nullable Security security) {
+    queries = new QueryStatistics(metrics, System::nanoTime);
     this.loop = loop;
     this.serverChannel = serverChannel;
     this.backend = backend;
     this.security = security;
-    sessions = new Sessions(backend, System::nanoTime);
+    sessions = counted(new Sessions(backend, System::nanoTime), loop.next());
     sqlLoops = own == null ? loop : own.group;
     clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
     SqlPort first = new SqlPort(sessions, clients, security);
@@ -109,16 +113,38 @@ public final class Frontend {
         Backend reached = own.backend.apply((EventLoop) each);
         allClients.put(each, share);
         backends.put(each, reached);
-        sqlPorts.put(each, first.beside(sessions.beside(reached), share));
+        sqlPorts.put(each, first.beside(counted(sessions.beside(reached), each), share));
       }
     }
   }
 
+  private Sessions counted(Sessions uncounted, EventExecutor on) {
+    Tallies own = new Tallies(queries, on);
+    tallies.put(on, own);
+    uncounted.countIn(own);
+    long millis = Tallies.HAND_OVER_MILLIS;
+    var _ = on.scheduleWithFixedDelay(own::handOver, millis, millis, TimeUnit.MILLISECONDS);
+    return uncounted;
+  }
+
+  /** The figures of the statements that have entered here. */
+  public QueryStatistics queries() {
+    return queries;
+  }
+
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
-  public void routeThrough(Gateway gateway, Reasons reasons, Audits audits) {
+  public void routeThrough(Gateway gateway, Metrics metrics, Audits audits) {
     backends.forEach(
         (each, reached) ->
-            routings.put(each, new Routing(each, reached, gateway, reasons, audits)));
+            routings.put(
+                each,
+                new Routing(
+                    each,
+                    reached,
+                    gateway,
+                    Objects.requireNonNull(tallies.get(each)),
+                    metrics,
+                    audits)));
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

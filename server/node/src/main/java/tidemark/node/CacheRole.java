@@ -12,15 +12,11 @@ import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.SiteFeed;
 import tidemark.net.Peer;
-import tidemark.node.status.QueryLoad;
 import tidemark.origin.Backend;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** A cache and its share of the site's log. Made on the scheduler thread. */
 final class CacheRole implements Role {
-  /** Queries spread evenly over a site, so a few of its nodes can speak for it. */
-  private static final int NODES_THAT_REPORT_QUERIES = 4;
-
   /** They mostly wait, so there are more of them than cores. */
   private static final int MIN_DISK_READERS = 32;
 
@@ -108,17 +104,14 @@ final class CacheRole implements Role {
   }
 
   @Override
-  public List<QueryLoad> queryTotals() {
-    long rank =
-        feed.members().stream().filter(peer -> peer.name().compareTo(self.name()) < 0).count();
-    if (rank >= NODES_THAT_REPORT_QUERIES) {
-      return List.of();
-    }
+  public List<Peer> neighbours() {
+    return feed.members().stream().filter(peer -> !peer.name().equals(self.name())).toList();
+  }
+
+  @Override
+  public List<Invalidations> invalidations() {
     return cache.activity().stream()
-        .map(
-            query ->
-                new QueryLoad(
-                    query.sql(), query.reads(), query.invalidations(), query.invalidatedBy()))
+        .map(query -> new Invalidations(query.sql(), query.invalidations(), query.invalidatedBy()))
         .toList();
   }
 }

@@ -16,10 +16,11 @@ import tidemark.cache.fetch.CacheSettings;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.routing.Audits;
-import tidemark.frontend.routing.Reasons;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
+import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
 import tidemark.origin.HandedOverBackend;
 import tidemark.sql.plan.Statements;
@@ -96,9 +97,11 @@ public final class Node {
                     role::leader,
                     role::mode,
                     wiring.random()));
-    frontend.routeThrough(
-        gateway, new Reasons(metrics), new Audits(settings.auditedShare(), metrics));
-    status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value));
+    frontend.routeThrough(gateway, metrics, new Audits(settings.auditedShare(), metrics));
+    QueryStatistics queries = frontend.queries();
+    queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
+    status =
+        scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value, queries));
   }
 
   /** A cache that serves clients on so many threads. It does not listen yet. */

@@ -5,10 +5,13 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -16,12 +19,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 
 /**
@@ -35,10 +42,23 @@ final class PrometheusMetrics implements Metrics {
 
   private record Meter(String help, boolean isCounter, DoubleSupplier value) {}
 
-  /** One value of one series. */
-  record Sample(String name, String help, boolean isCounter, List<String> labels, double value) {}
+  private record Histogram(String help, Supplier<Distribution> value) {}
+
+  /**
+   * One value of one series.
+   *
+   * @param distribution null unless it is of a histogram
+   */
+  record Sample(
+      String name,
+      String help,
+      boolean isCounter,
+      List<String> labels,
+      double value,
+      @Nullable Distribution distribution) {}
 
   private final Map<Series, Meter> meters = new ConcurrentHashMap<>();
+  private final Map<Series, Histogram> histograms = new ConcurrentHashMap<>();
   private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
 
   @Override
@@ -52,6 +72,11 @@ final class PrometheusMetrics implements Metrics {
   @Override
   public void gauge(String name, String help, DoubleSupplier value, String... labels) {
     meters.put(new Series(name, List.of(labels)), new Meter(help, false, value));
+  }
+
+  @Override
+  public void histogram(String name, String help, Supplier<Distribution> value, String... labels) {
+    histograms.put(new Series(name, List.of(labels)), new Histogram(help, value));
   }
 
   /** The value of one series; 0 if this node has no such series. On the scheduler thread. */
@@ -71,7 +96,13 @@ final class PrometheusMetrics implements Metrics {
                     meter.help,
                     meter.isCounter,
                     series.labels,
-                    meter.value.getAsDouble())));
+                    meter.value.getAsDouble(),
+                    null)));
+    histograms.forEach(
+        (series, histogram) ->
+            samples.add(
+                new Sample(
+                    series.name, histogram.help, false, series.labels, 0, histogram.value.get())));
     return samples;
   }
 
@@ -94,6 +125,12 @@ final class PrometheusMetrics implements Metrics {
 
   private static MetricSnapshot snapshot(List<Sample> family) {
     Sample first = family.getFirst();
+    if (first.distribution != null) {
+      HistogramSnapshot.Builder histogram =
+          HistogramSnapshot.builder().name(first.name).help(first.help);
+      family.forEach(sample -> histogram.dataPoint(buckets(sample)));
+      return histogram.build();
+    }
     if (first.isCounter) {
       CounterSnapshot.Builder counter =
           CounterSnapshot.builder().name(first.name.replaceFirst("_total$", "")).help(first.help);
@@ -109,6 +146,17 @@ final class PrometheusMetrics implements Metrics {
           GaugeDataPointSnapshot.builder().labels(labels(sample)).value(sample.value).build());
     }
     return gauge.build();
+  }
+
+  private static HistogramDataPointSnapshot buckets(Sample sample) {
+    Distribution seen = Objects.requireNonNull(sample.distribution);
+    double[] bounds = Arrays.copyOf(seen.upperBounds(), seen.counts().length);
+    bounds[bounds.length - 1] = Double.POSITIVE_INFINITY;
+    return HistogramDataPointSnapshot.builder()
+        .labels(labels(sample))
+        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, seen.counts()))
+        .sum(seen.sum())
+        .build();
   }
 
   private static Labels labels(Sample sample) {

@@ -5,8 +5,30 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Metrics;
 
 class PrometheusMetricsTest {
+  @Test
+  void aHistogramsBucketsAddUp() {
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    metrics.histogram(
+        "wait_seconds",
+        "Waits.",
+        () -> new Metrics.Distribution(new double[] {0.1, 1}, new long[] {2, 3, 1}, 7.5));
+
+    assertEquals(
+        List.of(
+            "wait_seconds_bucket{le=\"0.1\"} 2",
+            "wait_seconds_bucket{le=\"1.0\"} 5",
+            "wait_seconds_bucket{le=\"+Inf\"} 6",
+            "wait_seconds_count 6",
+            "wait_seconds_sum 7.5"),
+        new String(PrometheusMetrics.render(metrics.sample()), StandardCharsets.UTF_8)
+            .lines()
+            .filter(line -> line.startsWith("wait_seconds"))
+            .toList());
+  }
+
   @Test
   void seriesOfOneNameFormAFamilyAndATimestampKeepsEveryDigit() {
     PrometheusMetrics metrics = new PrometheusMetrics();

@@ -1,21 +1,61 @@
 package tidemark.sql.syntax;
 
+import java.util.regex.Pattern;
+import tidemark.core.SqlException;
+
 /** Makes SQL text fit to show to people who may not see the data. */
 public final class Redaction {
+  private static final int MAX_SHAPE_CHARS = 2_000;
+
+  /** Statements that agree for this long have one shape. */
+  private static final int MAX_SCANNED_CHARS = 64 << 10;
+
+  private static final Pattern LIST = Pattern.compile("\\?(?:, ?\\?)++");
+  private static final Pattern ROWS = Pattern.compile("(\\(\\?(?:, \\.{3})?\\))(?:, ?\\1)++");
+
   private Redaction() {}
 
-  /** The statement on one line, with {@code ?} for each string and number, and no comments. */
-  public static String withoutValues(String sql) {
+  /**
+   * What statements have in common that differ only in their values, or in how many a list has. It
+   * ends in an ellipsis where the text cannot be read on.
+   */
+  public static String shapeOf(String sql) {
+    String text = withoutValues(sql.substring(0, Math.min(sql.length(), MAX_SCANNED_CHARS)));
+    String lists = LIST.matcher(text).replaceAll("?, ...");
+    return shorten(ROWS.matcher(lists).replaceAll("$1, ..."), MAX_SHAPE_CHARS);
+  }
+
+  /** Leaves out the middle of a long text. A hash of the whole keeps different texts apart. */
+  public static String shorten(String text, int maxChars) {
+    if (text.length() <= maxChars) {
+      return text;
+    }
+    String gap = " …#%08x… ".formatted(text.hashCode());
+    int kept = (maxChars - gap.length()) / 2;
+    return (text.substring(0, kept) + gap + text.substring(text.length() - kept))
+        .replaceAll("\\p{Cs}", "");
+  }
+
+  /** The statement on one line, with {@code ?} for each value, and no comments. */
+  private static String withoutValues(String sql) {
     StringBuilder shown = new StringBuilder();
     Lexer lexer = new Lexer(sql);
     int lastEnd = 0;
-    for (Lexer.Kind kind = lexer.next(); kind != Lexer.Kind.END; kind = lexer.next()) {
-      if (lexer.start() > lastEnd && !shown.isEmpty()) {
-        shown.append(' ');
+    try {
+      for (Lexer.Kind kind = lexer.next(); kind != Lexer.Kind.END; kind = lexer.next()) {
+        if (lexer.start() > lastEnd && !shown.isEmpty()) {
+          shown.append(' ');
+        }
+        switch (kind) {
+          case STRING, NUMBER, PARAMETER -> shown.append('?');
+          default -> shown.append(sql, lexer.start(), lexer.end());
+        }
+        lastEnd = lexer.end();
       }
-      shown.append(kind == Lexer.Kind.STRING || kind == Lexer.Kind.NUMBER ? "?" : lexer.source());
-      lastEnd = lexer.end();
+    } catch (SqlException _) {
+      return shown.append(" …").toString();
     }
-    return shown.toString();
+    boolean endsInSemicolon = !shown.isEmpty() && shown.charAt(shown.length() - 1) == ';';
+    return shown.substring(0, shown.length() - (endsInSemicolon ? 1 : 0)).stripTrailing();
   }
 }

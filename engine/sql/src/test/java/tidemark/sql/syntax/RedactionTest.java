@@ -1,6 +1,8 @@
 package tidemark.sql.syntax;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
@@ -8,11 +10,33 @@ class RedactionTest {
   @Test
   void everyKindOfValueAndCommentGoesAndNamesStay() {
     assertEquals(
-        "SELECT t1.\"it's\" FROM t1 WHERE a IN (?, ?, ?, -?) AND b = $1",
-        Redaction.withoutValues(
+        "SELECT t1.\"it's\" FROM t1 WHERE a IN (?, ..., -?) AND b = ?",
+        Redaction.shapeOf(
             """
             /* for ann@example.com */ SELECT t1."it's" -- 4111
             FROM t1 WHERE a IN ('o''x', E'\\'y', $q$z$q$, -1.5e3) AND b = $1
             """));
+  }
+
+  @Test
+  void listsOfAnyLengthHaveOneShape() {
+    assertEquals(
+        "INSERT INTO t VALUES (?, ...), ...",
+        Redaction.shapeOf("INSERT INTO t VALUES (1,2)" + ", (3, $1)".repeat(5_000) + ";"));
+  }
+
+  @Test
+  void nothingIsShownOfAStringThatDoesNotEnd() {
+    assertEquals("SELECT a = …", Redaction.shapeOf("SELECT a = 'secret"));
+    assertEquals(
+        "SELECT a = …", Redaction.shapeOf("SELECT a = $$" + "secret ".repeat(20_000) + "$$"));
+  }
+
+  @Test
+  void longTextsThatDifferInTheMiddleStayApart() {
+    String columns = "a, ".repeat(2_000);
+    String one = Redaction.shapeOf("SELECT " + columns + "b, " + columns + "z FROM t");
+    assertNotEquals(one, Redaction.shapeOf("SELECT " + columns + "c, " + columns + "z FROM t"));
+    assertTrue(one.length() <= 2_000 && one.endsWith("z FROM t"), one);
   }
 }

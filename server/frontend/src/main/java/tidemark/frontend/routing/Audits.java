@@ -68,7 +68,7 @@ public final class Audits {
       LOG.error(
           "This node and PostgreSQL gave different answers, so the query is passed through until"
               + " the node restarts. Please report it: {}",
-          Redaction.withoutValues(shape.sql()).replaceAll("\\p{Cntrl}", " "));
+          Redaction.shapeOf(shape.sql()).replaceAll("\\p{Cntrl}", " "));
     }
     Objects.requireNonNull(counts.get(outcome)).increment();
     running.release();

@@ -1,10 +1,12 @@
 package tidemark.frontend.routing;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.queries.Figures;
 import tidemark.frontend.session.Parameters;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
@@ -119,6 +121,20 @@ final class LocalReads {
     state.raiseToken(result.label());
     state.source = Parameters.nameOf(result.source());
     return result.rows();
+  }
+
+  /** The rows of {@code tidemark.queries}, or null if they have not come. */
+  @Nullable List<Figures> figures(Request request, int index) {
+    record Gathered(List<Figures> figures) {}
+    Fetch<?> fetch = request.fetch(index);
+    if (fetch == null) {
+      Fetch<Gathered> asked = new Fetch<>(request, 0, 0);
+      request.keep(index, asked);
+      routing.tallies.gather(figures -> asked.succeed(new Gathered(figures)));
+      fetch = asked;
+    }
+    pending += fetch.isDoneOr(wake) ? 0 : 1;
+    return fetch.value instanceof Gathered gathered ? gathered.figures : null;
   }
 
   private boolean serves(Fetch<?> fetch, Object basis, long token) {

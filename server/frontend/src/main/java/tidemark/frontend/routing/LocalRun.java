@@ -14,6 +14,10 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.Place;
+import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
@@ -24,6 +28,7 @@ import tidemark.passthrough.wire.Message;
 import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
+import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
@@ -50,6 +55,8 @@ final class LocalRun {
       Formats formats,
       Request bind) {}
 
+  private record Answered(String sql, Place place) {}
+
   final State state;
   final LocalReads reads;
   final List<Step> steps = new ArrayList<>();
@@ -70,6 +77,7 @@ final class LocalRun {
 
   private final Map<String, Portal> unexecuted = new HashMap<>();
   private final List<Runnable> onCommit = new ArrayList<>();
+  private final List<Answered> answered = new ArrayList<>(1);
   private int statementsRun;
   private int readsInTransaction;
   private boolean hasMetQuery;
@@ -115,7 +123,14 @@ final class LocalRun {
     return group.getLast().type == 'S';
   }
 
-  void commit() {
+  /**
+   * @param startNanos when the group's turn came
+   */
+  void commit(long startNanos) {
+    long elapsedNanos = answered.isEmpty() ? 0 : System.nanoTime() - startNanos;
+    for (Answered read : answered) {
+      routing.tallies.of(read.sql, Kind.READ).add(read.place, elapsedNanos);
+    }
     changed.forEach(namespace::changeHere);
     onCommit.forEach(Runnable::run);
   }
@@ -263,18 +278,31 @@ final class LocalRun {
   private Verdict verdictOn(
       Statement.Plannable query, Text text, @Nullable ClientStatement prepared) {
     hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
+    QueriesView view = text.traits().namesOurs ? viewIn(query.shape()) : null;
+    if (view != null) {
+      return routing.verdicts.onOwn(
+          view.shape(), view.plan(), state.settings.view(routing.verdicts));
+    }
     boolean isTableless = query.kind() == Statement.Kind.TABLELESS_SELECT;
     if (isTableless && (text.traits().namesOurs || text.traits().callsSetConfig)) {
       return routing.verdicts.onOwn(query.shape(), state.settings.view(routing.verdicts));
     }
     if (!isTableless && query.kind() != Statement.Kind.SELECT) {
-      throw because("it writes or takes locks");
+      throw because(Reasons.WRITES);
     }
     session.requireNoTransactionAtHome();
     if (passage.hasTemporaries()) {
       throw because("its session has temporary tables");
     }
     return reads.verdictOn(query, prepared);
+  }
+
+  private static @Nullable QueriesView viewIn(Shape shape) {
+    try {
+      return QueriesView.recognize(shape.sql(), shape.parameterTypes());
+    } catch (SqlException unknownToPostgres) {
+      throw new SessionStatements.Refusal(unknownToPostgres);
+    }
   }
 
   private void bind(Request request) {
@@ -404,6 +432,7 @@ final class LocalRun {
       ResultRows rows = select(planned.verdict, arguments, request, index);
       if (rows != null) {
         answer(rows, format(planned, formats), request, "SELECT", rows.count());
+        count(planned.verdict);
       }
       return planned.verdict.query.readsTables() ? rows : null;
     } else if (statement instanceof Statement.Show show) {
@@ -419,8 +448,22 @@ final class LocalRun {
     return null;
   }
 
+  private void count(Verdict verdict) {
+    if (!verdict.isOwn()) {
+      Place place = verdict.query.readsTables() ? Place.named(state.source) : Place.NODE;
+      answered.add(new Answered(verdict.shape.sql(), place));
+    }
+  }
+
   private @Nullable ResultRows select(
       Verdict verdict, byte[] arguments, Request request, int index) {
+    if (verdict.isOwn() && verdict.query.readsTables()) {
+      List<Figures> figures = reads.figures(request, index);
+      return figures == null
+          ? null
+          : new QueriesView(verdict.shape, verdict.query)
+              .run(figures, arguments, verdict.view.zoneName);
+    }
     if (!verdict.query.readsTables()) {
       Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
       if (verdict.query.isVolatile()) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.frontend.queries.Kind;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
 import tidemark.passthrough.wire.Awaited;
@@ -27,12 +28,14 @@ final class Outbound {
    * @param described the statement that it describes, if that has to be remembered
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
+   * @param onAnswer counts the statement that it runs
    */
   record Sent(
       @Nullable Traits traits,
       @Nullable ClientStatement described,
       boolean leavesOpen,
-      List<Namespace.Change> changes) {}
+      List<Namespace.Change> changes,
+      @Nullable Runnable onAnswer) {}
 
   private final Routing routing;
   private final Namespace namespace;
@@ -104,7 +107,7 @@ final class Outbound {
   /**
    * @param why it is not answered in the site
    */
-  void send(Request request, String why) {
+  void send(Request request, Departure why) {
     switch (request.type) {
       case 'Q' -> query(request, why);
       case 'P' -> parse(request);
@@ -133,17 +136,17 @@ final class Outbound {
       @Nullable ClientStatement described,
       List<Namespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(request.type, new Sent(traits, described, expectsTransaction, changes));
+    awaited.add(request.type, new Sent(traits, described, expectsTransaction, changes, null));
   }
 
-  private void query(Request request, String why) {
+  private void query(Request request, Departure why) {
     Text text = request.text();
     namespace.settle(namespace.propose("", null), true);
-    List<Namespace.Change> changes = prepareFor(text, why);
+    List<Namespace.Change> changes = prepareFor(text);
     foresee(text.traits(), text.traits().customSettings, text.traits().copies());
     boolean isUnchanged = text.traits().tokenCalls.isEmpty();
     bytes.raw((isUnchanged ? request.message : Message.query(text.forPostgres())).bytes());
-    awaited.add('Q', new Sent(text.traits(), null, expectsTransaction, changes));
+    awaited.add('Q', running(text, changes, why));
   }
 
   private void parse(Request request) {
@@ -155,7 +158,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
-    awaited.add('P', new Sent(null, null, expectsTransaction, changes));
+    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null));
   }
 
   private void bind(Request request) {
@@ -185,18 +188,25 @@ final class Outbound {
     pass(request, null, matters ? statement : null, List.of());
   }
 
-  private void execute(Request request, String why) {
+  private void execute(Request request, Departure why) {
     ClientStatement statement = portals.get(request.portal);
     if (statement == null) {
       pass(request, Traits.of("fetch"), null, List.of());
       return;
     }
     Traits traits = statement.text.traits();
-    List<Namespace.Change> changes = prepareFor(statement.text, why);
+    List<Namespace.Change> changes = prepareFor(statement.text);
     if (traits.copies()) {
       foresee(traits, Set.of(), true);
     }
-    pass(request, traits, null, changes);
+    bytes.raw(request.message.bytes());
+    awaited.add('E', running(statement.text, changes, why));
+  }
+
+  private Sent running(Text text, List<Namespace.Change> changes, Departure why) {
+    (text.kind() == Kind.READ ? routing.passedReads : routing.passedOthers).increment();
+    return new Sent(
+        text.traits(), null, expectsTransaction, changes, () -> why.count(text, routing.tallies));
   }
 
   private void close(Request request) {
@@ -208,9 +218,8 @@ final class Outbound {
   }
 
   /** Readies the prepared statements that a text names, and gives what it does to them. */
-  private List<Namespace.Change> prepareFor(Text text, String why) {
+  private List<Namespace.Change> prepareFor(Text text) {
     Traits traits = text.traits();
-    routing.reasons.count(text, why);
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     traits.executed.forEach(this::ensure);
     traits.deallocated.forEach(this::occupy);

@@ -125,7 +125,7 @@ final class Passage implements Pipe.Listener {
    *
    * @param why it is not answered in the site
    */
-  void send(List<Request> requests, String why, boolean isFallback, long patienceNanos) {
+  void send(List<Request> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = router.state;
     if (pipe == null) {
       pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
@@ -230,6 +230,11 @@ final class Passage implements Pipe.Listener {
     }
     if (sent != null && sent.traits() != null) {
       label(sent.traits(), reply, out);
+    }
+    if (request != null
+        && request.remark().onAnswer() != null
+        && (request.type() == 'Q' ? "Z" : "CIsE").indexOf(reply.type()) >= 0) {
+      request.remark().onAnswer().run();
     }
     if (request != null && !request.remark().changes().isEmpty()) {
       String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";

@@ -1,71 +1,45 @@
 package tidemark.frontend.routing;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import tidemark.core.Metrics;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Message;
-import tidemark.sql.syntax.Redaction;
 
-/**
- * Counts the reads that a node has passed through, by their text without its values. Thread-safe.
- */
-public final class Reasons {
-  private static final int MAX_SHAPES = 1_000;
-  private static final int MAX_CHARS = 4_000;
+/** Words for why a statement is passed through, which any role may read. */
+final class Reasons {
+  static final String WITH_OTHERS =
+      "it came in one pipeline with a statement that is passed through; sent apart, it may be local";
+
+  static final String WRITES = "it writes or takes locks, which only PostgreSQL can do";
+
+  private static final int MAX_CHARS = 400;
+  private static final Pattern QUOTED = Pattern.compile("\"(.*)\"", Pattern.DOTALL);
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\w$]+");
+
+  private Reasons() {}
 
   /**
-   * How often a query has been passed through.
+   * An error's message, unless it may quote a value.
    *
-   * @param why the latest reason, in words
+   * @param shown the statement as it is shown, whose words are no secret
    */
-  public record Passed(String query, long calls, String why) {}
-
-  private static final class Tally {
-    final LongAdder calls = new LongAdder();
-    volatile String why = "";
-  }
-
-  private final Cache<String, Tally> tallies =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
-  private final LongAdder reads;
-  private final LongAdder others;
-
-  public Reasons(Metrics metrics) {
-    String name = "tidemark_passed_through_total";
-    String help = "Queries and Executes that were sent to PostgreSQL";
-    reads = metrics.counter(name, help, "kind", "read");
-    others = metrics.counter(name, help, "kind", "other");
-  }
-
-  /** The most called first. */
-  public List<Passed> passed() {
-    return tallies.asMap().entrySet().stream()
-        .map(each -> new Passed(each.getKey(), each.getValue().calls.sum(), each.getValue().why))
-        .sorted(Comparator.comparingLong(Passed::calls).reversed())
-        .toList();
-  }
-
-  void count(Text text, String why) {
-    if (!text.traits().onlyReads || !text.traits().isData) {
-      others.increment();
-      return;
+  static String of(SqlException cause, String shown) {
+    if (cause.state().startsWith("22")) {
+      return "only PostgreSQL can read one of its values";
     }
-    reads.increment();
-    Tally tally = tallies.get(shown(text), _ -> new Tally());
-    tally.calls.increment();
-    tally.why = why;
+    String message = String.valueOf(cause.getMessage());
+    Matcher quoted = QUOTED.matcher(message);
+    if (quoted.find() && !isMadeOfWordsIn(shown, quoted.group(1))) {
+      message = quoted.replaceFirst("?");
+    }
+    message = message.substring(0, Math.min(message.length(), MAX_CHARS));
+    return cause.state().startsWith("42") ? "a site cannot plan it: " + message : message;
   }
 
-  private static String shown(Text text) {
-    try {
-      String shown = Redaction.withoutValues(Message.toText(text.sql));
-      return shown.substring(0, Math.min(shown.length(), MAX_CHARS));
-    } catch (SqlException _) {
-      return "(a text that cannot be shown without its values)";
-    }
+  private static boolean isMadeOfWordsIn(String shown, String quotation) {
+    Set<String> known = BETWEEN_WORDS.splitAsStream(shown).collect(Collectors.toSet());
+    return Arrays.stream(quotation.split("\\.", -1)).allMatch(known::contains);
   }
 }

@@ -31,7 +31,6 @@ public final class Router {
 
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
   private static final int MAX_GROUPS_AHEAD = 64;
-  private static final String WITH_OTHERS = "it came with statements that are passed through";
 
   final Routing routing;
   final Admission admission;
@@ -194,7 +193,7 @@ public final class Router {
     if (waits && !passage.isInGroup()) {
       return false;
     }
-    passThrough(group, WITH_OTHERS, false);
+    passThrough(group, null, null, false);
     return true;
   }
 
@@ -237,10 +236,11 @@ public final class Router {
 
   private boolean tryHere(List<Request> requests, List<Request> group) {
     if (!group.getLast().endsGroup() && !state.skipsToSync) {
-      passThrough(group, "its pipeline is too long", false);
+      passThrough(group, LocalRun.because("its pipeline is too long"), null, false);
       return true;
     }
     followProfile();
+    long startNanos = turnNanos();
     LocalRun run = new LocalRun(this, state, impatience());
     try {
       run.run(group);
@@ -248,7 +248,7 @@ public final class Router {
       if (run.current != null) {
         run.current.wasPassedThrough = !run.reads.hasFallenBack;
       }
-      passThrough(group, reason.getMessage(), run.reads.hasFallenBack);
+      passThrough(group, reason, run.current, run.reads.hasFallenBack);
       return true;
     }
     if (run.reads.waits()) {
@@ -258,7 +258,7 @@ public final class Router {
     if (run.current != null) {
       run.current.wasPassedThrough = false;
     }
-    run.commit();
+    run.commit(startNanos);
     state = run.state;
     steps = run.steps;
     finish(group);
@@ -299,6 +299,11 @@ public final class Router {
     return waitingSinceNanos == 0 ? 0 : Math.max(1, System.nanoTime() - waitingSinceNanos);
   }
 
+  /** When the turn of the group at the front came. */
+  private long turnNanos() {
+    return waitingSinceNanos != 0 ? waitingSinceNanos : System.nanoTime();
+  }
+
   /** Has the groups behind a waiting one ask for their rows too. */
   private void awaitSite(LocalRun run, List<Request> requests, int start) {
     if (waitingSinceNanos == 0) {
@@ -325,7 +330,12 @@ public final class Router {
     }
   }
 
-  private void passThrough(List<Request> group, String why, boolean isFallback) {
+  private void passThrough(
+      List<Request> group,
+      @Nullable SqlException cause,
+      @Nullable Text culprit,
+      boolean isFallback) {
+    Departure why = new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos());
     passage.send(group, why, isFallback, PATIENCE_NANOS - waitedNanos());
     finish(group);
   }

@@ -8,12 +8,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Admission;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 import tidemark.passthrough.wire.Login;
@@ -29,7 +32,9 @@ public final class Routing {
   final EventExecutor loop;
   final Backend backend;
   final Gateway gateway;
-  final Reasons reasons;
+  final Tallies tallies;
+  final LongAdder passedReads;
+  final LongAdder passedOthers;
   final Audits audits;
   final RowFormat.Recent formats = new RowFormat.Recent();
   final Verdicts verdicts = new Verdicts(formats);
@@ -39,11 +44,20 @@ public final class Routing {
   private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
 
   public Routing(
-      EventExecutor loop, Backend backend, Gateway gateway, Reasons reasons, Audits audits) {
+      EventExecutor loop,
+      Backend backend,
+      Gateway gateway,
+      Tallies tallies,
+      Metrics metrics,
+      Audits audits) {
     this.loop = loop;
     this.backend = backend;
     this.gateway = gateway;
-    this.reasons = reasons;
+    this.tallies = tallies;
+    String name = "tidemark_passed_through_total";
+    String help = "Queries and Executes that were sent to PostgreSQL";
+    passedReads = metrics.counter(name, help, "kind", "read");
+    passedOthers = metrics.counter(name, help, "kind", "other");
     this.audits = audits;
   }
 

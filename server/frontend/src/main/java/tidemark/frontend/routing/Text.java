@@ -3,16 +3,22 @@ package tidemark.frontend.routing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
+import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
+import tidemark.passthrough.wire.Message;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Redaction;
 
 /** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */
 final class Text {
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
   /** A byte to a character, as {@link Message} reads it. */
   final String sql;
 
@@ -23,6 +29,7 @@ final class Text {
   boolean wasPassedThrough;
 
   private @Nullable Traits traits;
+  private @Nullable String shown;
   private @Nullable List<Parsed> statements;
   private @Nullable SqlException failure;
 
@@ -36,6 +43,19 @@ final class Text {
       traits = Traits.of(sql);
     }
     return traits;
+  }
+
+  Kind kind() {
+    return traits().writes ? Kind.WRITE : traits().isData ? Kind.READ : Kind.OTHER;
+  }
+
+  /** Its shape, for {@code tidemark.queries}. Clients number their cursors and savepoints. */
+  String shown() {
+    if (shown == null) {
+      shown = Redaction.shapeOf(Message.toText(sql));
+      shown = kind() == Kind.OTHER ? DIGITS.matcher(shown).replaceAll("?") : shown;
+    }
+    return shown;
   }
 
   /** Throws if it is outside the SQL that sites know. */
@@ -55,7 +75,7 @@ final class Text {
 
   private List<Parsed> parse() {
     if (writes()) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "it is no plain read");
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, Reasons.WRITES);
     }
     byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
     String text = TextFormat.utf8(bytes, 0, bytes.length);

@@ -11,6 +11,8 @@ import tidemark.sql.plan.Served;
 
 /** That the site answers a query exactly as PostgreSQL would, for one catalog and one view. */
 final class Verdict {
+  static final long NO_CATALOG = -1;
+
   final Verdicts.View view;
   final long catalogVersion;
   final Served served;
@@ -36,5 +38,10 @@ final class Verdict {
     Output description = new Output(256);
     format.describe(description);
     resultType = new Message('T', description.since(0), true, true).resultType();
+  }
+
+  /** Whether the query is about Tidemark or the session, and not about the database. */
+  boolean isOwn() {
+    return catalogVersion == NO_CATALOG;
   }
 }

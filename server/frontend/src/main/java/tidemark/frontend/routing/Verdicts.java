@@ -100,7 +100,11 @@ final class Verdicts {
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */
   Verdict onOwn(Shape shape, View view) {
-    return verdict(view, 0, Served.ofSession(shape, (Query) tableless.plan(shape)));
+    return onOwn(shape, (Query) tableless.plan(shape), view);
+  }
+
+  Verdict onOwn(Shape shape, Query plan, View view) {
+    return verdict(view, Verdict.NO_CATALOG, Served.ofSession(shape, plan));
   }
 
   private Answer judge(Question question) {

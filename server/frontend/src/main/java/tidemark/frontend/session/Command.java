@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.catalog.SystemQueries;
 import tidemark.frontend.catalog.SystemQuery;
+import tidemark.frontend.queries.QueriesView;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
 import tidemark.sql.syntax.Statement;
@@ -15,20 +16,22 @@ import tidemark.sql.syntax.Statement.Kind;
  * A statement as a client sent it, before any catalog has a say.
  *
  * @param systemQuery if not null, this answers the statement, and {@code parsed} has only a token
+ * @param view likewise
  */
-public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
+public record Command(
+    Parsed parsed, @Nullable SystemQuery systemQuery, @Nullable QueriesView view) {
   private static final RecentCommands RECENT = new RecentCommands();
 
   /** The statements of a text that has no parameters. */
   public static List<Command> allOf(String sql) {
-    SystemQuery system = SystemQueries.recognize(sql, List.of());
-    if (system != null) {
-      return List.of(new Command(onlyTheToken(sql), system));
+    Command own = ofTheNode(sql, List.of());
+    if (own != null) {
+      return List.of(own);
     }
     List<Parsed> statements = Statements.simple(sql);
     List<Command> commands = new ArrayList<>(statements.size());
     for (Parsed statement : statements) {
-      commands.add(new Command(statement, null));
+      commands.add(new Command(statement, null, null));
     }
     return commands;
   }
@@ -39,13 +42,18 @@ public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
   }
 
   private static Command parse(String sql, List<SqlType> parameterTypes) {
-    SystemQuery system = SystemQueries.recognize(sql, parameterTypes);
-    return new Command(
-        system == null ? Statements.prepared(sql, parameterTypes) : onlyTheToken(sql), system);
+    Command own = ofTheNode(sql, parameterTypes);
+    return own != null ? own : new Command(Statements.prepared(sql, parameterTypes), null, null);
   }
 
-  private static Parsed onlyTheToken(String sql) {
-    return new Parsed(new Statement.Empty(), List.of(), Statements.tokenOf(sql));
+  /** Null unless it reads what the node itself knows. */
+  private static @Nullable Command ofTheNode(String sql, List<SqlType> parameterTypes) {
+    QueriesView view = QueriesView.recognize(sql, parameterTypes);
+    SystemQuery system = view == null ? SystemQueries.recognize(sql, parameterTypes) : null;
+    return view == null && system == null
+        ? null
+        : new Command(
+            new Parsed(new Statement.Empty(), List.of(), Statements.tokenOf(sql)), system, view);
   }
 
   public Statement statement() {
@@ -53,7 +61,7 @@ public record Command(Parsed parsed, @Nullable SystemQuery systemQuery) {
   }
 
   public boolean isEmpty() {
-    return systemQuery == null && statement() instanceof Statement.Empty;
+    return systemQuery == null && view == null && statement() instanceof Statement.Empty;
   }
 
   /** The statement that needs a plan: this one, or the one inside it. */

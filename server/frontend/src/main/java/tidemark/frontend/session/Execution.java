@@ -6,6 +6,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Place;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
@@ -41,6 +43,13 @@ public final class Execution implements Script.Next {
 
   Reader.@Nullable Attempt attempt;
   @Nullable Pending<List<String>> explanation;
+  @Nullable Pending<List<Figures>> figures;
+
+  /** When its turn came; 0 unless it is being timed. */
+  long startNanos;
+
+  /** Where it was answered, if the cache answered it. */
+  Place place = Place.NODE;
 
   /** What home made of this statement, if it went with a batch. At most one of the two is set. */
   WriteOutcome.@Nullable StepResult result;

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.queries.Place;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.RowStream;
@@ -241,6 +242,7 @@ final class Reader {
     parameters.raiseToken(result);
     parameters.label(result.label());
     parameters.answeredAt(result.source());
+    execution.place = Place.of(result.source());
     if (result.source() == Source.HOME) {
       clock.forgiveIfWaiting();
     }

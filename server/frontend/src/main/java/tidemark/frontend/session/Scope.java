@@ -9,6 +9,7 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.catalog.SystemQuery;
+import tidemark.frontend.queries.QueriesView;
 import tidemark.origin.Backend;
 import tidemark.sql.Call;
 import tidemark.sql.Errors;
@@ -129,6 +130,10 @@ public final class Scope {
   }
 
   private Prepared prepareWithoutSchema(Command command) {
+    QueriesView view = command.view();
+    if (view != null) {
+      return new Prepared(command, view.plan().parameterTypes(), view.plan().columns());
+    }
     SystemQuery system = command.systemQuery();
     if (system != null) {
       return new Prepared(command, system.parameterTypes(), system.columns());

@@ -8,6 +8,10 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.Place;
+import tidemark.frontend.queries.QueriesView;
+import tidemark.frontend.queries.Tally;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Source;
@@ -27,6 +31,10 @@ import tidemark.sql.syntax.Statement;
 public final class Session {
   /** A write sent later than this would have too little time to learn its outcome. */
   private static final long LATEST_SEND_NANOS = 3_500 * Scheduler.MILLIS;
+
+  private static final String WRITES = "it writes or takes locks, which only home can do";
+  private static final String IN_A_WRITE =
+      "it is part of a transaction that writes; read before the first write, or after the commit";
 
   private final Sessions sessions;
   private final WaitClock clock;
@@ -128,13 +136,53 @@ public final class Session {
     parameters.raiseToken(command.parsed().token());
     if (execution.prepared.access != Command.Access.NONE) {
       parameters.noteQuery();
-      return accessTables(execution, script);
+      return accessAndCount(execution, script);
+    }
+    if (command.view() != null) {
+      return showQueries(command.view(), execution);
     }
     return switch (command.statement()) {
       case Statement.Commit _ -> commit(execution);
       case Statement.Rollback _ -> rollBack();
       default -> runLocally(execution);
     };
+  }
+
+  private @Nullable Answer showQueries(QueriesView view, Execution execution) {
+    if (execution.figures == null) {
+      execution.figures = new Pending<>();
+      sessions.tallies.gather(execution.figures::succeed);
+    }
+    if (!execution.figures.isDoneOr(wake)) {
+      return null;
+    }
+    return Answer.selected(
+        execution.prepared.columns(),
+        view.run(execution.figures.get(), execution.arguments, execution.settings.zoneName()));
+  }
+
+  private @Nullable Answer accessAndCount(Execution execution, Script script) {
+    boolean hasWaited = execution.startNanos != 0;
+    boolean isRead = execution.prepared.access == Command.Access.READ;
+    Tally tally =
+        sessions.tallies.of(execution.prepared.shape().sql(), isRead ? Kind.READ : Kind.WRITE);
+    long startNanos = hasWaited ? execution.startNanos : tally.wantsTime() ? nowNanos() : 0;
+    Answer answer = accessTables(execution, script);
+    execution.startNanos = answer != null ? 0 : (startNanos != 0 ? startNanos : nowNanos()) | 1;
+    if (answer == null) {
+      return null;
+    }
+    long elapsedNanos = startNanos == 0 ? 0 : Math.max(0, nowNanos() - startNanos);
+    if (answer.atHome()) {
+      tally.add(Place.HOME, elapsedNanos, isRead ? IN_A_WRITE : WRITES);
+    } else if (hasWaited || execution.place != Place.NODE) {
+      tally.add(execution.place, elapsedNanos);
+    } else if (startNanos == 0) {
+      tally.addHit();
+    } else {
+      tally.addHit(elapsedNanos);
+    }
+    return answer;
   }
 
   private @Nullable Answer runLocally(Execution execution) {

@@ -5,6 +5,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import tidemark.frontend.queries.Tallies;
 import tidemark.origin.Backend;
 
 /** Opens the sessions of one event loop, and holds what they share. */
@@ -15,6 +16,7 @@ public final class Sessions {
   final Schemas schemas;
   private final long nodeId;
   private long nextTransaction;
+  Tallies tallies = Tallies.alone();
 
   public Sessions(Backend backend, LongSupplier nanoTime) {
     this(
@@ -46,6 +48,11 @@ public final class Sessions {
   /** For another event loop, with the same plans. */
   public Sessions beside(Backend otherBackend) {
     return new Sessions(otherBackend, nanoTime, wallMicros, new SecureRandom(), schemas);
+  }
+
+  /** Has its statements counted for a node. Call it before any session opens. */
+  public void countIn(Tallies ofLoop) {
+    tallies = ofLoop;
   }
 
   /**

@@ -27,8 +27,19 @@ public interface Observed {
     return null;
   }
 
-  /** Counts since the node started. */
-  default List<QueryLoad> queryTotals() {
+  /** The other caches of its site. */
+  default List<Peer> neighbours() {
+    return List.of();
+  }
+
+  /**
+   * How often writes have closed a statement's results since the node started.
+   *
+   * @param cause the table and columns of the last such write
+   */
+  record Invalidations(String sql, long count, String cause) {}
+
+  default List<Invalidations> invalidations() {
     return List.of();
   }
 }

@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import tidemark.core.Scheduler;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Peer;
 import tidemark.sql.syntax.Redaction;
 
@@ -14,14 +17,24 @@ final class Reporter {
   private static final int MAX_QUERIES = 10;
   private static final int MAX_SQL_CHARS = 400;
 
+  /** Queries spread evenly over a site, so a few of its nodes can speak for it. */
+  private static final int NODES_THAT_REPORT_QUERIES = 4;
+
   private final Peer self;
   private final Observed node;
   private final StatusExchange.Meters meters;
+  private final QueryStatistics queries;
   private Traffic lastTraffic = Traffic.NONE;
-  private Map<String, QueryLoad> lastQueries = Map.of();
+  private Map<String, Long> invalidations = Map.of();
   private long lastNanos;
 
-  Reporter(Peer self, Observed node, StatusExchange.Meters meters, long nowNanos) {
+  Reporter(
+      Peer self,
+      Observed node,
+      StatusExchange.Meters meters,
+      QueryStatistics queries,
+      long nowNanos) {
+    this.queries = queries;
     this.self = self;
     this.node = node;
     this.meters = meters;
@@ -32,26 +45,6 @@ final class Reporter {
     double seconds = Math.max(1, nowNanos - lastNanos) / (double) Scheduler.SECONDS;
     LongBinaryOperator rate = (now, before) -> Math.round(Math.max(0, now - before) / seconds);
     Traffic traffic = traffic();
-    Map<String, QueryLoad> queries = new HashMap<>();
-    for (QueryLoad query : node.queryTotals()) {
-      QueryLoad shown =
-          new QueryLoad(
-              shown(query.sql()), query.reads(), query.invalidations(), query.invalidatedBy());
-      queries.merge(shown.sql(), shown, QueryLoad::plus);
-    }
-
-    List<QueryLoad> loads = new ArrayList<>();
-    for (QueryLoad now : queries.values()) {
-      QueryLoad before = lastQueries.getOrDefault(now.sql(), now);
-      if (now.reads() > before.reads()) {
-        loads.add(
-            new QueryLoad(
-                now.sql(),
-                rate.applyAsLong(now.reads(), before.reads()),
-                rate.applyAsLong(now.invalidations(), before.invalidations()),
-                now.invalidatedBy()));
-      }
-    }
     Report report =
         new Report(
             self,
@@ -60,10 +53,9 @@ final class Reporter {
             node.isReady(),
             node.partitionLagMillis(),
             traffic.combine(lastTraffic, rate),
-            QueryLoad.top(loads, MAX_QUERIES),
+            loads(rate),
             node.mirrorStatus());
     lastTraffic = traffic;
-    lastQueries = queries;
     lastNanos = nowNanos;
     return report;
   }
@@ -81,8 +73,38 @@ final class Reporter {
     return (long) meters.value("tidemark_reads_total", "source", source);
   }
 
-  private static String shown(String sql) {
-    String text = Redaction.withoutValues(sql);
-    return text.length() > MAX_SQL_CHARS ? text.substring(0, MAX_SQL_CHARS) + "…" : text;
+  private List<QueryLoad> loads(LongBinaryOperator rate) {
+    String name = self.name();
+    long rank = node.neighbours().stream().filter(peer -> peer.name().compareTo(name) < 0).count();
+    if (rank >= NODES_THAT_REPORT_QUERIES) {
+      return List.of();
+    }
+    Map<String, Long> before = invalidations;
+    Map<String, String> causes = new HashMap<>();
+    invalidations = new HashMap<>();
+    for (Observed.Invalidations each : node.invalidations()) {
+      String shape = Redaction.shapeOf(each.sql());
+      invalidations.merge(shape, each.count(), Long::sum);
+      causes.put(shape, each.cause());
+    }
+    List<QueryLoad> loads = new ArrayList<>();
+    for (Figures read : queries.busiest(MAX_QUERIES, Reporter::isBusyRead)) {
+      long count = invalidations.getOrDefault(read.query(), 0L);
+      loads.add(
+          new QueryLoad(
+              Redaction.shorten(read.query(), MAX_SQL_CHARS),
+              Math.round(read.callsPerSecond()),
+              rate.applyAsLong(count, before.getOrDefault(read.query(), count)),
+              causes.getOrDefault(read.query(), ""),
+              read.calls(),
+              read.localShare(),
+              read.quantileMillis(0.99),
+              read.whyNotLocal()));
+    }
+    return loads;
+  }
+
+  private static boolean isBusyRead(Figures figures) {
+    return figures.kind() == Kind.READ && figures.callsPerSecond() >= 0.01;
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
+import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
@@ -54,11 +55,12 @@ public final class StatusExchange {
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
   private byte[] ownReport;
 
-  public StatusExchange(Scheduler scheduler, Network network, Observed node, Meters meters) {
+  public StatusExchange(
+      Scheduler scheduler, Network network, Observed node, Meters meters, QueryStatistics queries) {
     this.scheduler = scheduler;
     this.network = network;
     this.node = node;
-    reporter = new Reporter(network.self(), node, meters, scheduler.nowNanos());
+    reporter = new Reporter(network.self(), node, meters, queries, scheduler.nowNanos());
     ownReport = reporter.next(scheduler.nowNanos()).encode();
     network.listen(Service.STATUS, this::onMessage);
     scheduler.repeat(PERIOD_NANOS, this::report);

@@ -8,7 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.Place;
+import tidemark.frontend.queries.QueryStatistics;
+import tidemark.frontend.queries.Tallies;
 import tidemark.net.Peer;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
@@ -26,7 +31,7 @@ class StatusExchangeTest {
     StatusExchange atEu = exchange(world.start("eu-1", "eu"), 10);
     exchange(world.start("eu-2", "eu"), 30);
     exchange(world.start("ap-1", "ap"), 5);
-    world.runFor(4 * SECOND);
+    world.runFor(20 * SECOND);
 
     Overview overview = gather(atEu);
 
@@ -36,7 +41,14 @@ class StatusExchangeTest {
             new Overview.Site("ap", 1, 1, List.of(5L, 95L), new Traffic(10, 5, 5, 5, 5)),
             new Overview.Site("eu", 2, 2, List.of(30L, 90L), new Traffic(80, 40, 40, 40, 40))),
         overview.sites());
-    assertEquals(List.of(new QueryLoad("SELECT $1", 45, 45, "a write")), overview.queries());
+    assertEquals(1, overview.queries().size());
+    QueryLoad load = overview.queries().getFirst();
+    assertEquals(
+        List.of("SELECT ?", 45L, "a write"),
+        List.of(load.sql(), load.invalidations(), load.invalidatedBy()));
+    assertEquals(45, (double) load.reads(), 3);
+    assertEquals(List.of(0.0, "it is far"), List.of(load.localShare(), load.whyNotLocal()));
+    assertEquals(300, load.p99Ms(), 1);
     assertEquals(overview, Overview.fromJson(overview.toJson()));
   }
 
@@ -97,11 +109,22 @@ class StatusExchangeTest {
           }
 
           @Override
-          public List<QueryLoad> queryTotals() {
-            return List.of(
-                new QueryLoad("SELECT $1", total.getAsLong(), total.getAsLong(), "a write"));
+          public List<Invalidations> invalidations() {
+            return List.of(new Invalidations("SELECT $1", total.getAsLong(), "a write"));
           }
         };
-    return new StatusExchange(node, node, observed, (_, _) -> (double) total.getAsLong());
+    QueryStatistics queries = new QueryStatistics(Metrics.NONE, node::nowNanos);
+    Tallies tallies = new Tallies(queries, node);
+    if (rate > 0) {
+      node.repeat(
+          SECOND / rate,
+          () -> {
+            tallies
+                .of("SELECT $1", Kind.READ)
+                .add(Place.POSTGRES, 260 * Scheduler.MILLIS, "it is far");
+            tallies.handOver();
+          });
+    }
+    return new StatusExchange(node, node, observed, (_, _) -> (double) total.getAsLong(), queries);
   }
 }

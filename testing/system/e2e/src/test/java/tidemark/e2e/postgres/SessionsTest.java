@@ -151,6 +151,34 @@ class SessionsTest {
   }
 
   @Test
+  void theSiteSaysWhyAShapeLeavesItAndShowsNoValue() throws Exception {
+    try (Session session = fronted.far()) {
+      for (int id = 0; id < 3; id++) {
+        session.read("SELECT name AS near FROM item WHERE id = " + id + " AND name <> 'hush'");
+        session.read("SELECT name AS far FROM item WHERE random() < 2 AND name <> 'hush'");
+      }
+      assertFails("22007", () -> session.read("SELECT 1 FROM item WHERE 'hush'::date IS NULL"));
+      assertFails("42601", () -> session.read("SELECT 1 FROM item 'hush'"));
+      String of =
+          "SELECT calls, from_postgres, why_not_local IS NOT NULL FROM tidemark.queries WHERE query LIKE ?";
+      assertTrue(session.read(of, "%AS near%").startsWith("3|0|"));
+      assertEquals("3|3|t", session.read(of, "%AS far%"));
+      assertEquals(
+          "0",
+          session.read(
+              "SELECT count(*) FROM tidemark.queries WHERE query LIKE '%hush%' OR why_not_local LIKE '%hush%'"));
+      assertFails("42703", () -> session.read("SELECT nothing FROM tidemark.queries"));
+    }
+    assertTrue(
+        fronted
+                .cluster()
+                .metric(
+                    Fronted.FAR,
+                    "tidemark_statement_seconds_count{kind=\"read\",source=\"postgres\"}")
+            >= 3);
+  }
+
+  @Test
   void aRepeatableReadKeepsOneSnapshot() throws Exception {
     try (Session session = fronted.far()) {
       session.jdbc().setAutoCommit(false);

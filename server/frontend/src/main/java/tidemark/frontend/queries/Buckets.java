@@ -1,0 +1,40 @@
+package tidemark.frontend.queries;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** The steps in which latencies are counted: eight to a decade, from 10 µs to 10 s. */
+final class Buckets {
+  /** The longest time in each bucket but the last. */
+  private static final long[] BOUNDS_NANOS =
+      LongStream.iterate(1_000, tenth -> tenth * 10)
+          .flatMap(tenth -> LongStream.of(10, 15, 20, 25, 30, 40, 50, 70).map(step -> step * tenth))
+          .limit(49)
+          .toArray();
+
+  static final int COUNT = BOUNDS_NANOS.length + 1;
+
+  private Buckets() {}
+
+  static int of(long nanos) {
+    int found = Arrays.binarySearch(BOUNDS_NANOS, nanos);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  static double[] boundsSeconds() {
+    return Arrays.stream(BOUNDS_NANOS).mapToDouble(nanos -> nanos / 1e9).toArray();
+  }
+
+  /** Takes the calls of a bucket to be spread evenly over it. */
+  static double quantileMillis(double[] counts, double quantile) {
+    double left = quantile * Arrays.stream(counts).sum();
+    for (int i = 0; i < BOUNDS_NANOS.length; i++) {
+      if (counts[i] > 0 && counts[i] >= left) {
+        long low = i == 0 ? 0 : BOUNDS_NANOS[i - 1];
+        return (low + (BOUNDS_NANOS[i] - low) * left / counts[i]) / 1e6;
+      }
+      left -= counts[i];
+    }
+    return BOUNDS_NANOS[BOUNDS_NANOS.length - 1] / 1e6;
+  }
+}

@@ -1,0 +1,150 @@
+package tidemark.frontend.queries;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+
+/**
+ * What is known of one shape. Only its counts of calls are for all time. In everything else a call
+ * weighs less as it ages, so that a change shows at once.
+ */
+public final class Figures {
+  static final Comparator<Figures> BUSIEST_FIRST =
+      Comparator.comparingDouble(Figures::callsPerSecond).reversed().thenComparing(Figures::query);
+
+  /** The ages at which a call has lost all but 1/e of its weight. */
+  private static final double RATE_SECONDS = 3;
+
+  private static final double RECENT_SECONDS = 30;
+
+  /** Ageing stops here, so that an idle shape keeps its shares and latencies. */
+  private static final double LEAST_WEIGHT = 1e-6;
+
+  private static final double SHARE_WORTH_EXPLAINING = 0.01;
+
+  private final String query;
+  private final Kind kind;
+  private final long[] calls = new long[Place.ALL.length];
+  private final double[] latencies = new double[Buckets.COUNT];
+  private double callsPerSecond;
+  private double recent;
+  private double recentlyLocal;
+  private String whyNotLocal = "";
+  private long agedNanos;
+
+  Figures(String query, Kind kind, long nowNanos) {
+    this.query = query;
+    this.kind = kind;
+    agedNanos = nowNanos;
+  }
+
+  /** Adds up each shape's figures, and gives the busiest first. */
+  public static List<Figures> merge(Collection<Figures> all, int limit) {
+    Map<String, Figures> merged = new HashMap<>();
+    all.forEach(
+        one ->
+            merged.computeIfAbsent(one.query, _ -> new Figures(one.query, one.kind, 0)).add(one));
+    return merged.values().stream().sorted(BUSIEST_FIRST).limit(limit).toList();
+  }
+
+  /** Its text, without values. */
+  public String query() {
+    return query;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public long calls() {
+    return Arrays.stream(calls).sum();
+  }
+
+  long calls(Place place) {
+    return calls[place.index()];
+  }
+
+  public double callsPerSecond() {
+    return callsPerSecond;
+  }
+
+  public double localShare() {
+    return recentlyLocal / recent;
+  }
+
+  public double quantileMillis(double quantile) {
+    return Buckets.quantileMillis(latencies, quantile);
+  }
+
+  /** Why its latest call that left the site did so; empty if hardly any has lately. */
+  public String whyNotLocal() {
+    return 1 - localShare() >= SHARE_WORTH_EXPLAINING ? whyNotLocal : "";
+  }
+
+  void ageTo(long nowNanos) {
+    double seconds = (nowNanos - agedNanos) / (double) Scheduler.SECONDS;
+    agedNanos = nowNanos;
+    callsPerSecond *= Math.exp(-seconds / RATE_SECONDS);
+    double kept = Math.min(1, Math.max(Math.exp(-seconds / RECENT_SECONDS), LEAST_WEIGHT / recent));
+    recent *= kept;
+    recentlyLocal *= kept;
+    Arrays.setAll(latencies, bucket -> latencies[bucket] * kept);
+  }
+
+  void add(Tally tally) {
+    for (Place place : Place.ALL) {
+      int[] counts = tally.counts[place.index()];
+      for (int bucket = 0; bucket < counts.length; bucket++) {
+        calls[place.index()] += counts[bucket];
+        latencies[bucket] += counts[bucket];
+        recent += counts[bucket];
+        recentlyLocal += place.isLocal() ? counts[bucket] : 0;
+      }
+    }
+    callsPerSecond += tally.calls / RATE_SECONDS;
+    whyNotLocal = tally.whyNotLocal.isEmpty() ? whyNotLocal : tally.whyNotLocal;
+  }
+
+  Figures add(Figures other) {
+    if (other.recent - other.recentlyLocal > recent - recentlyLocal) {
+      whyNotLocal = other.whyNotLocal;
+    }
+    Arrays.setAll(calls, place -> calls[place] + other.calls[place]);
+    Arrays.setAll(latencies, bucket -> latencies[bucket] + other.latencies[bucket]);
+    callsPerSecond += other.callsPerSecond;
+    recent += other.recent;
+    recentlyLocal += other.recentlyLocal;
+    return this;
+  }
+
+  Figures copy() {
+    return new Figures(query, kind, agedNanos).add(this);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
+  public void writeTo(ByteWriter out) {
+    out.string(query).int8(kind.ordinal()).string(whyNotLocal);
+    Arrays.stream(calls).forEach(out::varLong);
+    for (double weight : new double[] {callsPerSecond, recent, recentlyLocal}) {
+      out.int64(Double.doubleToLongBits(weight));
+    }
+    Arrays.stream(latencies).forEach(weight -> out.varLong(Float.floatToIntBits((float) weight)));
+  }
+
+  public static Figures readFrom(ByteReader in) {
+    Figures figures = new Figures(in.string(), in.oneOf(Kind.values()), 0);
+    figures.whyNotLocal = in.string();
+    Arrays.setAll(figures.calls, _ -> in.varLong());
+    figures.callsPerSecond = Double.longBitsToDouble(in.int64());
+    figures.recent = Double.longBitsToDouble(in.int64());
+    figures.recentlyLocal = Double.longBitsToDouble(in.int64());
+    Arrays.setAll(figures.latencies, _ -> Float.intBitsToFloat(in.varInt()));
+    return figures;
+  }
+}

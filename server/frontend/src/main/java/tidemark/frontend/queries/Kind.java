@@ -1,0 +1,16 @@
+package tidemark.frontend.queries;
+
+import java.util.Locale;
+
+/** What a statement is for. */
+public enum Kind {
+  READ,
+  /** It changes the database or locks rows. */
+  WRITE,
+  /** It is about a session or a transaction. */
+  OTHER;
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,123 @@
+package tidemark.frontend.queries;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.SqlType;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.plan.Query;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * A query of {@code tidemark.queries}. The ordinary executor runs it, on a table that is filled for
+ * the occasion.
+ *
+ * @param shape its text, which names that table
+ */
+public record QueriesView(Shape shape, Query plan) {
+  private static final String TABLE = "tidemark_queries";
+  private static final Pattern NAME =
+      Pattern.compile("(?i:tidemark|\"tidemark\")\\.(?i:queries\\b|\"queries\")");
+
+  /** It runs on a loop that serves other clients, and each mention multiplies its work. */
+  private static final int MAX_MENTIONS = 2;
+
+  private static final String DEFINITION =
+      """
+      CREATE TABLE tidemark_queries (rank integer PRIMARY KEY, query text, kind text, calls bigint,
+        calls_per_second numeric, local_share numeric, p50_ms numeric, p99_ms numeric,
+        why_not_local text,
+        from_node bigint, from_site bigint, from_home bigint, from_postgres bigint)
+      """;
+
+  /** Null if the query does not name the view. Throws if it cannot be planned. */
+  public static @Nullable QueriesView recognize(String given, List<SqlType> parameterTypes) {
+    if (!mayBeNamedIn(given)) {
+      return null;
+    }
+    StringBuilder sql = new StringBuilder();
+    Matcher name = NAME.matcher(given);
+    Lexer lexer = new Lexer(given);
+    int copied = 0;
+    int mentions = 0;
+    while (lexer.next() != Lexer.Kind.END) {
+      if (name.region(lexer.start(), given.length()).lookingAt()) {
+        sql.append(given, copied, lexer.start()).append(TABLE);
+        copied = name.end();
+        mentions++;
+      }
+    }
+    if (mentions == 0) {
+      return null;
+    }
+    Shape shape = new Shape(sql + given.substring(copied), parameterTypes);
+    if (mentions <= MAX_MENTIONS
+        && emptyTable().plan(shape) instanceof Query plan
+        && !plan.locksRows()) {
+      return new QueriesView(shape, plan);
+    }
+    throw new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "tidemark.queries can only be read, and at most twice in a statement");
+  }
+
+  /** Every statement passes this test, so it looks only beside dots. */
+  private static boolean mayBeNamedIn(String sql) {
+    for (int at = sql.indexOf('.'); at >= 0; at = sql.indexOf('.', at + 1)) {
+      if (sql.regionMatches(true, at + 1, "queries", 0, 7) || sql.startsWith("\"queries", at + 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static MemoryTables emptyTable() {
+    MemoryTables tables = new MemoryTables();
+    tables.execute(DEFINITION);
+    return tables;
+  }
+
+  public ResultRows run(List<Figures> busiestFirst, byte[] arguments, String timeZone) {
+    MemoryTables tables = emptyTable();
+    Table table = Objects.requireNonNull(tables.catalog().tables().iterator().next());
+    long rank = 0;
+    for (Figures figures : busiestFirst) {
+      tables.change(table, null, Rows.encode(row(++rank, figures)));
+    }
+    return plan.execute(new Call(shape, arguments, timeZone, 0), tables, new ArrayList<>());
+  }
+
+  private static @Nullable Object[] row(long rank, Figures figures) {
+    return new @Nullable Object[] {
+      rank,
+      figures.query(),
+      figures.kind().label(),
+      figures.calls(),
+      rounded(figures.callsPerSecond(), 1),
+      rounded(figures.localShare(), 3),
+      rounded(figures.quantileMillis(0.5), 3),
+      rounded(figures.quantileMillis(0.99), 3),
+      figures.whyNotLocal().isEmpty() ? null : figures.whyNotLocal(),
+      figures.calls(Place.NODE),
+      figures.calls(Place.SITE),
+      figures.calls(Place.HOME),
+      figures.calls(Place.POSTGRES)
+    };
+  }
+
+  private static BigDecimal rounded(double value, int places) {
+    return BigDecimal.valueOf(value).setScale(places, RoundingMode.HALF_UP);
+  }
+}

@@ -1,0 +1,88 @@
+package tidemark.frontend.queries;
+
+import java.util.Arrays;
+
+/**
+ * One loop's calls of one shape since its last hand-over.
+ *
+ * <p>Reading the clock twice would add a tenth to a hit. So once a shape is busy, most calls that
+ * did not wait are taken to have lasted as long as the last such call that was timed.
+ */
+public final class Tally {
+  private static final int ALWAYS_TIMED = 16;
+  private static final int TIMED_ONE_IN = 32;
+
+  private static final String MISS =
+      "the site lacked its rows, or the log had not reached its token; if that lasts, pin its"
+          + " tables, give the caches more memory, or index the columns that it filters by";
+
+  final String query;
+  final Kind kind;
+
+  /** By place and bucket. A place that has had no call has no array. */
+  final int[][] counts = new int[Place.ALL.length][0];
+
+  final long[] nanos = new long[Place.ALL.length];
+  int calls;
+  String whyNotLocal = "";
+
+  private int hits;
+  private int hitBucket;
+  private long hitNanos;
+
+  Tally(String query, Kind kind) {
+    this.query = query;
+    this.kind = kind;
+  }
+
+  /** Whether the next call has to be timed even if it does not wait. */
+  public boolean wantsTime() {
+    return hits < ALWAYS_TIMED || hits % TIMED_ONE_IN == 0;
+  }
+
+  /** Counts a call that did not wait, and was not timed. */
+  public void addHit() {
+    hits++;
+    count(Place.NODE, hitBucket, hitNanos);
+  }
+
+  /** Counts a call that did not wait. */
+  public void addHit(long elapsedNanos) {
+    hitNanos = elapsedNanos;
+    hitBucket = Buckets.of(elapsedNanos);
+    addHit();
+  }
+
+  /** Counts a call that the cache answered, be that with home's help. */
+  public void add(Place place, long elapsedNanos) {
+    add(place, elapsedNanos, MISS);
+  }
+
+  /** Counts a call. The reason, which anyone may read, must quote no value. */
+  public void add(Place place, long elapsedNanos, String why) {
+    count(place, Buckets.of(elapsedNanos), elapsedNanos);
+    if (!place.isLocal()) {
+      whyNotLocal = why;
+    }
+  }
+
+  private void count(Place place, int bucket, long elapsedNanos) {
+    int index = place.index();
+    if (counts[index].length == 0) {
+      counts[index] = new int[Buckets.COUNT];
+    }
+    counts[index][bucket]++;
+    nanos[index] += elapsedNanos;
+    calls++;
+  }
+
+  void clear() {
+    for (int[] place : counts) {
+      Arrays.fill(place, 0);
+    }
+    Arrays.fill(nanos, 0);
+    calls = 0;
+    hits = 0;
+    whyNotLocal = "";
+  }
+}
