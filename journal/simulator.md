@@ -159,3 +159,16 @@ Three more planted bugs keep these checks proven. Of seeds 1 to 300, `old-schema
   otherwise commit `'007'` as 7.
 - A catalog query beside other statements in one `Query` gets `0A000`. Clients here send those by the
   extended protocol.
+
+### Checks that were lost on the way
+
+When the clients moved behind the protocol, the checks moved to the client's end with them, and four
+became weaker or went. A review of the changed tests found that. The recovered watermark was taken
+when a read arrived, since at the client a reply is already in the past. Nothing held one read of a
+pipeline to 5 s while others made progress. Nothing saw a request answered twice, or compared a
+result's catalog version with its label's.
+
+`WatchedBackend` now checks all four between the session and its backend, at the moment of each
+reply. Seeds 1 to 600 pass. The planted bug `rejoin-not-checked` lets out an answer that was asked for
+before a rejoin. The check at arrival passed it in all of seeds 1 to 245, and the check at the reply
+failed 20 of about as many.

@@ -72,7 +72,9 @@ class FormatsTest {
       try {
         assertRoundTrips(type, parse.get());
       } catch (SqlException e) {
-        assertTrue(e.state().matches("22...|08P01|0A000|42804|42622"), e.state());
+        boolean isLongName =
+            e.state().equals("42622") && (type == SqlType.NAME || type == SqlType.NAME_ARRAY);
+        assertTrue(isLongName || e.state().matches("22...|08P01|0A000|42804"), e.state());
       }
     }
   }

@@ -199,7 +199,9 @@ final class Cluster {
   }
 
   private Endpoint serve(SimNode node, Backend own, @Nullable SiteFeed feed) {
-    Backend backend = new HandedOverBackend(own, node, node);
+    Backend backend =
+        new WatchedBackend(world, ledger, node, feed == null ? () -> 0 : feed::recoveredWatermark)
+            .around(new HandedOverBackend(own, node, node));
     return new Endpoint(node, backend, new SimulatedPort(node, backend, world.newRandom()), feed);
   }
 

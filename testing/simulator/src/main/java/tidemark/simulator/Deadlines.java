@@ -14,7 +14,7 @@ import tidemark.testkit.World;
  * length, so its time starts again when one of its parts has been served, but not when one fails.
  */
 final class Deadlines {
-  private static final long ANSWER_NANOS = 5 * Scheduler.SECONDS;
+  static final long ANSWER_NANOS = 5 * Scheduler.SECONDS;
 
   /** How long news that home is still running a write may take to arrive and then to grow old. */
   private static final long NEWS_NANOS = 3 * Scheduler.SECONDS;

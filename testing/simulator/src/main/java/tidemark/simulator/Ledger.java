@@ -32,6 +32,7 @@ final class Ledger {
   private final Map<Long, Transaction> byReceipt = new HashMap<>();
   private final TreeMap<Long, State> states = new TreeMap<>(Map.of(0L, State.EMPTY));
   private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
+  private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
   private final List<History.Span> lost = new ArrayList<>();
   private @Nullable Transaction openBare;
   private long transactions;
@@ -75,6 +76,10 @@ final class Ledger {
     return states.floorEntry(ts).getValue();
   }
 
+  long catalogVersionAt(long ts) {
+    return catalogVersions.floorEntry(ts).getValue();
+  }
+
   State newest() {
     return at(closedTs);
   }
@@ -113,6 +118,7 @@ final class Ledger {
     if (restoredToTs != 0) {
       lost.add(new History.Span(restoredToTs, frame.afterTs() - 1));
       states.put(frame.afterTs(), at(restoredToTs));
+      catalogVersions.put(frame.afterTs(), catalogVersionAt(restoredToTs));
       restoredToTs = 0;
     }
     closedTs = frame.closedTs();
@@ -122,6 +128,7 @@ final class Ledger {
       commits.putIfAbsent(record.commitTs(), null);
       if (record instanceof SchemaChange) {
         diary.count("schema changes", 1);
+        catalogVersions.put(record.commitTs(), record.commitTs());
       } else if (record instanceof BulkChange) {
         diary.count("bulk changes", 1);
       } else if (record instanceof RowChange change

@@ -69,13 +69,13 @@ public final class SimulatedPort {
         });
   }
 
-  interface Interceptor {
+  public interface Interceptor {
     @Nullable Object call(Method method, Object @Nullable [] arguments)
         throws ReflectiveOperationException;
   }
 
   /** For changing one or two methods of a wide interface. */
-  static <T> T proxy(Class<T> type, Interceptor interceptor) {
+  public static <T> T proxy(Class<T> type, Interceptor interceptor) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
