@@ -1,9 +1,6 @@
 package tidemark.disk;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,62 +58,15 @@ final class DiskReader implements StoredRows, AutoCloseable {
       allReads.increment();
       out.clear();
       KeyRange got =
-          descending ? readDown(cursor, covered, maxBytes) : readUp(cursor, covered, maxBytes);
+          descending
+              ? Runs.readDown(cursor, covered, maxBytes, out)
+              : Runs.readUp(cursor, covered, maxBytes, out);
       return new Slice(got, open.contents.ts(), out.toBytes());
     } catch (UncheckedIOException e) {
       close();
       onFailure.accept(e);
       return null;
     }
-  }
-
-  private KeyRange readUp(Cursor at, KeyRange range, int maxBytes) {
-    byte[] end = Format.rowKey(range.indexId(), range.high());
-    for (boolean more = at.seek(Format.rowKey(range.indexId(), range.low()));
-        more;
-        more = at.next()) {
-      byte[] key = at.key();
-      if (Arrays.compareUnsigned(key, end) >= 0) {
-        break;
-      }
-      if (out.size() >= maxBytes) {
-        return new KeyRange(range.indexId(), range.low(), Format.indexKey(key));
-      }
-      append(key, at.value());
-    }
-    return range;
-  }
-
-  private KeyRange readDown(Cursor at, KeyRange range, int maxBytes) {
-    byte[] start = Format.rowKey(range.indexId(), range.low());
-    record Row(byte[] key, byte[] value) {}
-    List<Row> found = new ArrayList<>();
-    byte[] low = range.low();
-    int bytes = 0;
-    for (boolean more = at.seekBelow(Format.rowKey(range.indexId(), range.high()));
-        more;
-        more = at.previous()) {
-      byte[] key = at.key();
-      if (Arrays.compareUnsigned(key, start) < 0) {
-        break;
-      }
-      if (bytes >= maxBytes) {
-        low = Format.indexKey(found.getLast().key());
-        break;
-      }
-      byte[] value = at.value();
-      found.add(new Row(key, value));
-      bytes += key.length + value.length;
-    }
-    found.reversed().forEach(row -> append(row.key(), row.value()));
-    return new KeyRange(range.indexId(), low, range.high());
-  }
-
-  private void append(byte[] key, byte[] value) {
-    int keyLength = key.length - Format.KEY_PREFIX_BYTES;
-    int rowLength = Format.rowLength(value);
-    out.varLong(keyLength).raw(key, Format.KEY_PREFIX_BYTES, keyLength);
-    out.varLong(rowLength).raw(value, 1, rowLength);
   }
 
   @Override

@@ -20,17 +20,15 @@ import tidemark.sql.catalog.Catalog;
  * 0                    version, history, timestamp
  * 1                    the catalog at that timestamp
  * 2, index, low key    high key: every row between the two is here, as at that timestamp
- * 3, index, key        1 and the row; or 0 and the timestamp of a change whose row has not come
+ * 3, index, key        a change: 1 and the row; 2 for none; or 0 and the timestamp of a hole
+ * 3, index, key, 0     3 and a run of rows as a slice has them, of which that key is the last
  * </pre>
  */
 final class Format {
   /** Raise it when this, or the encoding of keys, rows or the catalog, changes. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   static final int KEY_PREFIX_BYTES = 1 + Integer.BYTES;
-
-  /** The timestamp of a hole that no repair may fill. */
-  static final long UNDATED = 0;
 
   private static final byte[] HEAD = {0};
   private static final byte[] CATALOG = {1};
@@ -38,6 +36,11 @@ final class Format {
   private static final byte ROW = 3;
   private static final byte IS_HOLE = 0;
   private static final byte IS_ROW = 1;
+  private static final byte IS_DELETION = 2;
+  private static final byte IS_RUN = 3;
+
+  static final byte[] DELETION = {IS_DELETION};
+  static final byte[] EMPTY_RUN = {IS_RUN};
 
   /** Which rows a store holds, and as of when. */
   record Contents(UUID history, long ts, Catalog catalog, Spans coverage) {}
@@ -90,18 +93,57 @@ final class Format {
     return Arrays.copyOfRange(storeKey, KEY_PREFIX_BYTES, storeKey.length);
   }
 
-  /** The value for a row as a slice has it, where no bytes mean a hole. */
+  static boolean isOfIndex(byte[] storeKey, int indexId) {
+    return storeKey[0] == ROW && ByteBuffer.wrap(storeKey).getInt(1) == indexId;
+  }
+
+  static Edit run(int indexId, byte[] lastKey, byte[] entries, int from, int to) {
+    ByteBuffer value = ByteBuffer.allocate(1 + to - from).put(IS_RUN).put(entries, from, to - from);
+    return new Edit(padded(indexId, lastKey, 1), value.array());
+  }
+
+  static Edit noRun(int indexId, byte[] lastKey) {
+    return new Edit(padded(indexId, lastKey, 1), null);
+  }
+
+  static Edit noChange(int indexId, byte[] key) {
+    return new Edit(rowKey(indexId, key), null);
+  }
+
+  /** Sorts after a key's change and run, and before any other's: no column starts with a zero. */
+  static byte[] afterRun(int indexId, byte[] lastKey) {
+    return padded(indexId, lastKey, 2);
+  }
+
+  private static byte[] padded(int indexId, byte[] key, int zeros) {
+    return rowKey(indexId, Arrays.copyOf(key, key.length + zeros));
+  }
+
+  static byte[] lastKeyOfRun(byte[] storeKey) {
+    return Arrays.copyOfRange(storeKey, KEY_PREFIX_BYTES, storeKey.length - 1);
+  }
+
+  static boolean isRun(byte[] value) {
+    return value[0] == IS_RUN;
+  }
+
+  static boolean isDeletion(byte[] value) {
+    return value[0] == IS_DELETION;
+  }
+
+  static boolean isHole(byte[] value) {
+    return value[0] == IS_HOLE;
+  }
+
   static byte[] value(byte[] row) {
-    return row.length == 0
-        ? hole(UNDATED)
-        : ByteBuffer.allocate(1 + row.length).put(IS_ROW).put(row).array();
+    return ByteBuffer.allocate(1 + row.length).put(IS_ROW).put(row).array();
   }
 
   static byte[] hole(long changedTs) {
     return ByteBuffer.allocate(1 + Long.BYTES).put(IS_HOLE).putLong(changedTs).array();
   }
 
-  /** A value's row starts at its second byte, and has this many. A hole has none. */
+  /** A change's row starts at its second byte, and has this many. A hole has none. */
   static int rowLength(byte[] value) {
     return value[0] == IS_HOLE ? 0 : value.length - 1;
   }

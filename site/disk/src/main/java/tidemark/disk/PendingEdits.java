@@ -33,7 +33,7 @@ final class PendingEdits {
     return edits.isEmpty();
   }
 
-  /** What a key will hold after the write. */
+  /** The change that a key will hold after the write. */
   byte @Nullable [] valueAt(byte[] key) {
     for (; indexed < edits.size(); indexed++) {
       byKey.put(ByteBuffer.wrap(edits.get(indexed).key()), edits.get(indexed));

@@ -9,7 +9,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.disk.Format.Contents;
@@ -25,6 +25,7 @@ import tidemark.log.RowPatch;
 import tidemark.log.SchemaChange;
 import tidemark.origin.Slice;
 import tidemark.results.BulkRewrites;
+import tidemark.rows.Entries;
 import tidemark.rows.SliceReplay;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
@@ -40,11 +41,12 @@ import tidemark.sql.plan.Plans;
  * Rows outside the coverage mean nothing, and are cleared before it takes their range in again.
  */
 final class RowKeeper {
-  private static final int EDITS_PER_BULK_WRITE = 10_000;
+  private static final int BYTES_PER_BULK_WRITE = 16 << 10;
 
   private final Store store;
   private final UUID history;
   private final PendingEdits pending;
+  private final ChangeSampler sampler = new ChangeSampler();
   private long ts;
   private Plans plans;
   private Spans coverage;
@@ -80,6 +82,7 @@ final class RowKeeper {
       }
     }
     commit();
+    sampler.fold(store);
   }
 
   /** Saves the timestamp too, which an idle log moves on without a write. */
@@ -140,16 +143,22 @@ final class RowKeeper {
   }
 
   private byte[] rowAt(int indexId, byte[] key) {
-    byte[] value = valueAt(indexId, key);
-    return (value == null || Format.rowLength(value) == 0)
-        ? KeyChange.UNKNOWN
-        : Arrays.copyOfRange(value, 1, value.length);
+    if (coverage.holder(indexId, key) == null) {
+      return KeyChange.UNKNOWN;
+    }
+    byte[] change = pending.valueAt(Format.rowKey(indexId, key));
+    byte[] row =
+        change == null
+            ? storedRow(indexId, key)
+            : Arrays.copyOfRange(change, 1, 1 + Format.rowLength(change));
+    return row.length == 0 ? KeyChange.UNKNOWN : row;
   }
 
-  private byte @Nullable [] valueAt(int indexId, byte[] key) {
-    return coverage.holder(indexId, key) == null
-        ? null
-        : pending.valueAt(Format.rowKey(indexId, key));
+  private byte[] storedRow(int indexId, byte[] key) {
+    ByteWriter found = new ByteWriter();
+    withCursor(cursor -> Runs.readUp(cursor, KeyRange.prefix(indexId, key), 1, found));
+    Entries entry = Entries.of(found.array(), 0, found.size());
+    return entry.next() && entry.compareKeyTo(key) == 0 ? entry.row() : KeyChange.UNKNOWN;
   }
 
   private void apply(KeyChange change, byte[] row) {
@@ -157,8 +166,9 @@ final class RowKeeper {
       byte[] value =
           KeyChange.isUnknown(row)
               ? Format.hole(change.commitTs())
-              : KeyChange.isAbsent(row) ? null : Format.value(row);
+              : KeyChange.isAbsent(row) ? Format.DELETION : Format.value(row);
       pending.add(new Edit(Format.rowKey(change.indexId(), change.key()), value));
+      sampler.onChange(change, value.length);
     }
   }
 
@@ -192,35 +202,44 @@ final class RowKeeper {
       return;
     }
     withdraw(range);
-    List<Edit> edits = new ArrayList<>();
     try {
-      forEachRow(
-          range,
-          (key, cursor) -> {
-            Edit edit = rewritten(key, cursor.value(), statement);
-            if (edit != null && edits.add(edit) && edits.size() == EDITS_PER_BULK_WRITE) {
-              store.write(edits);
-              edits.clear();
-            }
-          });
-      store.write(edits);
+      for (byte[] low = range.low(); Arrays.compareUnsigned(low, range.high()) < 0; ) {
+        low = rewriteStart(new KeyRange(range.indexId(), low, range.high()), statement);
+      }
     } catch (SqlException _) {
       // It succeeded at home on the same rows, so these cannot be trusted.
       drop(range);
     }
   }
 
-  private static @Nullable Edit rewritten(byte[] key, byte[] value, RowRewrite statement) {
-    int length = Format.rowLength(value);
-    if (length == 0) {
-      // The row that a repair would bring is from before this statement.
-      return new Edit(key, Format.hole(Format.UNDATED));
+  /** Gives the key that it got to. */
+  private byte[] rewriteStart(KeyRange range, RowRewrite statement) {
+    List<Edit> edits = new ArrayList<>();
+    KeyRange part;
+    try (Snapshot snapshot = store.snapshot();
+        Cursor cursor = snapshot.cursor()) {
+      ByteWriter before = new ByteWriter(2 * BYTES_PER_BULK_WRITE);
+      part = Runs.readUp(cursor, range, BYTES_PER_BULK_WRITE, before);
+      byte[] after = rewritten(before, statement);
+      if (after != null) {
+        Runs.replace(cursor, part, after, edits::add);
+      }
     }
-    if (!statement.selects(value, 1, length)) {
-      return null;
+    if (!edits.isEmpty()) {
+      store.write(edits);
     }
-    byte[] row = statement.rewrite(value, 1, length);
-    return new Edit(key, row == null ? null : Format.value(row));
+    return part.high();
+  }
+
+  /** Null if nothing needs to be written. */
+  private static byte @Nullable [] rewritten(ByteWriter before, RowRewrite statement) {
+    ByteWriter after = new ByteWriter(before.size());
+    boolean differs = false;
+    for (Entries entry = Entries.of(before.array(), 0, before.size()); entry.next(); ) {
+      // A hole must lose its timestamp, since a repair would bring a row from before the statement.
+      differs |= entry.rewriteTo(after, statement) || entry.isHole();
+    }
+    return differs ? after.toBytes() : null;
   }
 
   private void repair(Frame repair) {
@@ -233,28 +252,31 @@ final class RowKeeper {
 
   private void fillHole(KeyChange change) {
     if (change.after().length > 0
-        && Arrays.equals(valueAt(change.indexId(), change.key()), Format.hole(change.commitTs()))) {
+        && Arrays.equals(
+            pending.valueAt(Format.rowKey(change.indexId(), change.key())),
+            Format.hole(change.commitTs()))) {
       apply(change, change.after());
     }
   }
 
   private void keep(Slice slice) {
     commit();
-    KeyRange range = slice.range();
-    forEachRow(range, (key, _) -> pending.add(new Edit(key, null)));
-    for (ByteReader in = new ByteReader(slice.entries()); in.remaining() > 0; ) {
-      pending.add(new Edit(Format.rowKey(range.indexId(), in.bytes()), Format.value(in.bytes())));
-    }
-    coverage = coverage.with(range);
+    withCursor(cursor -> Runs.replace(cursor, slice.range(), slice.entries(), pending::add));
+    coverage = coverage.with(slice.range());
+    commit();
   }
 
   private void drop(KeyRange range) {
     if (!coverage.within(range).isEmpty()) {
       coverage = coverage.without(range);
       withdraw(range);
-      store.remove(
-          Format.rowKey(range.indexId(), range.low()),
-          Format.rowKey(range.indexId(), range.high()));
+      // The first run may begin with rows that stay.
+      List<Edit> split = new ArrayList<>();
+      KeyRange edge = new KeyRange(range.indexId(), range.low(), range.low());
+      withCursor(cursor -> Runs.replace(cursor, edge, new byte[0], split::add));
+      store.write(split);
+      byte[] from = Format.afterRun(range.indexId(), range.low());
+      store.remove(from, Spans.max(from, Format.rowKey(range.indexId(), range.high())));
     }
   }
 
@@ -281,23 +303,10 @@ final class RowKeeper {
     }
   }
 
-  private interface RowVisitor {
-    void visit(byte[] storeKey, Cursor at);
-  }
-
-  private void forEachRow(KeyRange range, RowVisitor visitor) {
-    byte[] end = Format.rowKey(range.indexId(), range.high());
+  private void withCursor(Consumer<Cursor> reading) {
     try (Snapshot snapshot = store.snapshot();
         Cursor cursor = snapshot.cursor()) {
-      for (boolean more = cursor.seek(Format.rowKey(range.indexId(), range.low()));
-          more;
-          more = cursor.next()) {
-        byte[] key = cursor.key();
-        if (Arrays.compareUnsigned(key, end) >= 0) {
-          return;
-        }
-        visitor.visit(key, cursor);
-      }
+      reading.accept(cursor);
     }
   }
 }

@@ -1,12 +1,14 @@
 package tidemark.rows;
 
 import java.util.Arrays;
+import tidemark.core.ByteWriter;
+import tidemark.sql.RowRewrite;
 
 /**
  * Walks keys and rows packed as in a {@link Slice}. A row of no bytes is a hole: the key exists,
  * but only a summary of its last change has arrived.
  */
-final class Entries {
+public final class Entries {
   private static final byte[] NO_DATA = new byte[0];
 
   byte[] data = NO_DATA;
@@ -18,7 +20,7 @@ final class Entries {
   private int position;
   private int end;
 
-  static Entries of(byte[] data, int from, int end) {
+  public static Entries of(byte[] data, int from, int end) {
     Entries entries = new Entries();
     entries.reset(data, from, end);
     return entries;
@@ -30,7 +32,7 @@ final class Entries {
     end = newEnd;
   }
 
-  boolean next() {
+  public boolean next() {
     start = position;
     if (position >= end) {
       return false;
@@ -45,15 +47,15 @@ final class Entries {
   }
 
   /** Where the current entry ends. */
-  int position() {
+  public int position() {
     return position;
   }
 
-  boolean isHole() {
+  public boolean isHole() {
     return rowLength == 0;
   }
 
-  int compareKeyTo(byte[] key) {
+  public int compareKeyTo(byte[] key) {
     return Arrays.compareUnsigned(data, keyOffset, keyOffset + keyLength, key, 0, key.length);
   }
 
@@ -63,12 +65,29 @@ final class Entries {
     return own < prefix || (own == prefix && compareKeyTo(key) < 0);
   }
 
-  byte[] key() {
+  public byte[] key() {
     return Arrays.copyOfRange(data, keyOffset, keyOffset + keyLength);
   }
 
-  byte[] row() {
+  public byte[] row() {
     return Arrays.copyOfRange(data, rowOffset, rowOffset + rowLength);
+  }
+
+  public void copyTo(ByteWriter out) {
+    out.raw(data, start, position - start);
+  }
+
+  /** Writes what a bulk statement leaves of the entry, and tells whether it selected the row. */
+  public boolean rewriteTo(ByteWriter out, RowRewrite statement) {
+    if (isHole() || !statement.selects(data, rowOffset, rowLength)) {
+      copyTo(out);
+      return false;
+    }
+    byte[] row = statement.rewrite(data, rowOffset, rowLength);
+    if (row != null) {
+      out.varLong(keyLength).raw(data, keyOffset, keyLength).bytes(row);
+    }
+    return true;
   }
 
   /** Copies the row to the start of a buffer, or of a new one if that is too short. Gives which. */

@@ -154,7 +154,15 @@ public final class RocksStore implements Store {
     return new UncheckedIOException(cause.getMessage(), new IOException(cause));
   }
 
-  private record RocksCursor(RocksIterator iterator) implements Cursor {
+  /** Short keys and values come through a buffer: an array that JNI makes costs far more. */
+  private static final class RocksCursor implements Cursor {
+    private final RocksIterator iterator;
+    private final byte[] buffer = new byte[128];
+
+    RocksCursor(RocksIterator iterator) {
+      this.iterator = iterator;
+    }
+
     @Override
     public boolean seek(byte[] key) {
       iterator.seek(key);
@@ -194,12 +202,14 @@ public final class RocksStore implements Store {
 
     @Override
     public byte[] key() {
-      return iterator.key();
+      int length = iterator.key(buffer);
+      return length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.key();
     }
 
     @Override
     public byte[] value() {
-      return iterator.value();
+      int length = iterator.value(buffer);
+      return length <= buffer.length ? Arrays.copyOf(buffer, length) : iterator.value();
     }
 
     @Override
