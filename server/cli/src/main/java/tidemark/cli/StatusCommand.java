@@ -43,7 +43,7 @@ import tools.jackson.core.JacksonException;
 final class StatusCommand implements Callable<Integer> {
   private static final int TIMEOUT_MILLIS = 4_000;
   private static final int RECENT_MILLIS = 1_500;
-  private static final String LINE = "%-14s %-10s %-9s %-10s %8s %9s %9s %9s %9s%n";
+  private static final String LINE = "%-14s %-10s %-9s %-10s %8s %9s %9s %9s %9s %7s %8s%n";
 
   @Option(
       names = "--dir",
@@ -84,7 +84,7 @@ final class StatusCommand implements Callable<Integer> {
         "LOCAL/s",
         "HOME/s",
         "REFUSED/s",
-        "COMMITS/s");
+        "COMMITS/s", "WARM %", "DISK MB");
     lines.forEach(System.out::print);
     MirrorStatus heard = mirror;
     if (heard != null) {
@@ -152,7 +152,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String blankLine(ClusterFile.Entry node, String state) {
-    return LINE.formatted(node.name(), node.site(), node.role(), state, "-", "-", "-", "-", "-");
+    return LINE.formatted(node.name(), node.site(), node.role(), state, "-", "-", "-", "-", "-", "-", "-");
   }
 
   private static String line(NodeState node) {
@@ -166,7 +166,9 @@ final class StatusCommand implements Callable<Integer> {
         rates.local(),
         rates.forwarded(),
         rates.refused(),
-        rates.commits());
+        rates.commits(),
+ Objects.toString(node.warmPercent(), "-"),
+ node.diskBytes() == null ? "-" : node.diskBytes() / ByteSize.MIB);
   }
 
   private Overview fetch(URI uri) throws IOException {

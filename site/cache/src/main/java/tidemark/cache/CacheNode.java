@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.CacheParts;
@@ -103,16 +103,17 @@ public final class CacheNode implements Backend {
         "tidemark_held_holes",
         "Held rows that wait for a lagging partition",
         Holdings::holes);
+    gauge(metrics, "tidemark_warmth", "The part of its planned rows that this node has, from 0 to 1", Holdings::warmth);
     feed.start(new LogFollower());
   }
 
-  private void gauge(Metrics metrics, String name, String help, ToLongFunction<Holdings> value) {
+  private void gauge(Metrics metrics, String name, String help, ToDoubleFunction<Holdings> value) {
     metrics.gauge(
         name,
         help,
         () -> {
           Holdings held = holdings;
-          return held == null ? 0 : (double) value.applyAsLong(held);
+          return held == null ? 0 : value.applyAsDouble(held);
         });
   }
 

@@ -170,6 +170,8 @@ class DiskTest {
     scene.pass(3_000);
     assertTrue(scene.cache(1).isReady() && scene.cache(1).isCold());
     assertFalse(scene.cache(0).isCold());
+    assertEquals(1, metric("tidemark_warmth"));
+    assertEquals(0, scene.metrics(1).value("tidemark_warmth"));
 
     scene.start(2);
     scene.process(0).kill();

@@ -115,6 +115,8 @@ public final class DiskTier {
     metrics.gauge(
         "tidemark_disk_bytes", "Space that rows take on the disk", () -> (double) bytes());
     metrics.gauge(
+        "tidemark_disk_budget_bytes", "Space that they may take", () -> (double) roomBytes());
+    metrics.gauge(
         "tidemark_disk_watermark", "The timestamp of the rows on the disk", this::watermark);
     settings.writer().execute(writer::recover);
     scheduler.repeat(STEP_NANOS, this::step);

@@ -80,7 +80,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "steady (the default), slow, lag, stall, cut, bulk, bulk-reads, hot, kill, restart or all.")
+          "steady (the default), slow, lag, stall, cut, bulk, bulk-reads, hot, kill, restart, rolling or all.")
   private String scenarioName = "steady";
 
   @Option(

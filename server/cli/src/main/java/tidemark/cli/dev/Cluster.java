@@ -108,7 +108,9 @@ final class Cluster {
     flags.add("--site=" + site);
     int caches = sites.stream().mapToInt(Site::caches).sum();
     Place place = place(name, CACHE, site, CACHE_PORTS);
-    flags.add("--data-dir=" + place.dataDir());
+    if (!options.noDisk) {
+ flags.add("--data-dir=" + place.dataDir());
+}
     Optional<String> cpus = pinnedCpus(place);
     // Half of the machine is left to the database, the links and the clients.
     int share = Runtime.getRuntime().availableProcessors() / 2 / caches;

@@ -119,6 +119,9 @@ final class DevOptions {
       description = "Passed to every cache node, as in --cache-flag=--pin=hotel. May be repeated.")
   List<String> cacheFlags = new ArrayList<>();
 
+  @Option(names = "--no-disk", description = "Caches keep their rows in memory only.")
+  boolean noDisk;
+
   @Option(
       names = "--db-flag",
       paramLabel = "FLAG",

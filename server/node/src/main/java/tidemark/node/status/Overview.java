@@ -47,6 +47,8 @@ public record Overview(
    * @param role {@code leader}, {@code follower}, {@code relay} or {@code cache}
    * @param state {@code ready}, {@code not ready} or {@code silent}
    * @param lagMillis of its worst partition; null if it follows no log
+   * @param warmPercent how much of its planned rows a cache has; null for a replica
+   * @param diskBytes what they take on its disk; likewise
    */
   public record NodeState(
       String name,
@@ -55,6 +57,8 @@ public record Overview(
       String state,
       long heardMillisAgo,
       @Nullable Long lagMillis,
+      @Nullable Integer warmPercent,
+      @Nullable Long diskBytes,
       Traffic perSecond) {}
 
   private record Aged(Report report, long ageMillis) {
@@ -124,7 +128,7 @@ public record Overview(
     Peer peer = report.node();
     if (!one.isLive()) {
       return new NodeState(
-          peer.name(), peer.site(), role, "silent", one.ageMillis, null, Traffic.NONE);
+          peer.name(), peer.site(), role, "silent", one.ageMillis, null, null, null, Traffic.NONE);
     }
     return new NodeState(
         peer.name(),
@@ -133,6 +137,8 @@ public record Overview(
         report.isReady() ? "ready" : "not ready",
         one.ageMillis,
         report.partitionLagMillis().stream().max(Long::compare).orElse(null),
+ report.isReplica() ? null : report.warmPercent(),
+ report.isReplica() ? null : report.diskBytes(),
         report.perSecond());
   }
 

@@ -14,6 +14,8 @@ record Report(
     boolean hasDuty,
     boolean isReady,
     List<Long> partitionLagMillis,
+    int warmPercent,
+    long diskBytes,
     Traffic perSecond,
     List<QueryLoad> queries,
     @Nullable MirrorStatus postgres) {
@@ -23,7 +25,7 @@ record Report(
     node.writeTo(out);
     out.bool(isReplica).bool(hasDuty).bool(isReady);
     out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
-    perSecond.writeTo(out);
+    perSecond.writeTo(out.varLong(warmPercent).varLong(diskBytes));
     out.list(queries, QueryLoad::writeTo).bool(postgres != null);
     if (postgres != null) {
       postgres.writeTo(out);
@@ -39,6 +41,8 @@ record Report(
         in.bool(),
         in.bool(),
         in.list(ByteReader::varLong),
+        in.varInt(),
+        in.varLong(),
         Traffic.readFrom(in),
         in.list(QueryLoad::readFrom),
         in.bool() ? MirrorStatus.readFrom(in) : null);

@@ -52,6 +52,8 @@ final class Reporter {
             node.hasDuty(),
             node.isReady(),
             node.partitionLagMillis(),
+            (int) (100 * meters.value("tidemark_warmth")),
+ (long) meters.value("tidemark_disk_bytes"),
             traffic.combine(lastTraffic, rate),
             loads(rate),
             node.mirrorStatus());

@@ -8,7 +8,8 @@
  * @typedef {{name: string, nodes: number, ready_nodes: number, partition_lag_millis: number[],
  *   per_second: Traffic}} Site
  * @typedef {{name: string, site: string, role: string, state: string, heard_millis_ago: number,
- *   lag_millis: number | null, per_second: Traffic}} NodeState
+ *   lag_millis: number | null, warm_percent: number | null, disk_bytes: number | null,
+ *   per_second: Traffic}} NodeState
  * @typedef {{sql: string, reads: number, invalidations: number, invalidated_by: string}} QueryLoad
  * @typedef {{served_by: string, whole_cluster: boolean, sites: Site[], nodes: NodeState[],
  *   queries: QueryLoad[]}} Overview
@@ -157,6 +158,8 @@ function nodeRow(node) {
     cell(node.role),
     cell(node.state + (node.state === "silent" ? silence : ""), isWell(node) ? "" : "trouble"),
     lagCell(node.lag_millis),
+    numberCell(node.warm_percent, "%"),
+    numberCell(node.disk_bytes === null ? null : Math.round(node.disk_bytes / 2 ** 20), " MB"),
     numberCell(node.per_second.local),
     ...slowPathCells(node.per_second),
   ];

@@ -37,6 +37,7 @@ public final class HoldingPlan {
   /** The part of memory for whole indexes, when the rest is for hot rows from the disk. */
   private static final double SMALL_PART = 0.25;
 
+  private static final int SAMPLED_BLOCKS = 128;
   private static final long SMALL_INDEX_BYTES = 1 << 20;
   private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
   private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
@@ -147,6 +148,25 @@ public final class HoldingPlan {
       }
     }
     return true;
+  }
+
+  /** How much of what is planned is in memory or on the disk, going by a sample of the blocks. */
+  double heldPart() {
+    double wanted = 0;
+    double held = 0;
+    for (IndexPlan index : planned) {
+      Blocks blocks = Objects.requireNonNull(index.blocks);
+      int stride = Math.ceilDiv(blocks.count(), SAMPLED_BLOCKS);
+      double bytesEach = (double) index.size() * stride / blocks.count();
+      for (int block = blocks.count() - 1; block >= 0; block -= stride) {
+        if (includes(index, blocks.hash(block))) {
+          KeyRange range = blocks.range(block);
+          wanted += bytesEach;
+          held += rows.holdsStartOf(range) || (disk != null && disk.isCurrent() && disk.holdsStartOf(range)) ? bytesEach : 0;
+        }
+      }
+    }
+    return wanted == 0 ? 0 : held / wanted;
   }
 
   boolean fitsInMemory() {

@@ -100,6 +100,11 @@ public final class Holdings {
     return warmth.defers();
   }
 
+  /** The part of the planned rows that is in memory or on the disk. */
+  public double warmth() {
+    return plan.heldPart();
+  }
+
   public int holes() {
     return holeRefresh.count();
   }

@@ -172,6 +172,10 @@ final class Driver {
     loop.execute(() -> client.write(shared.ledger().plan(write), anonymous(), System.nanoTime()));
   }
 
+  void setWithdrawn(String node, boolean isWithdrawn) {
+    loop.execute(() -> pools.forEach(pool -> pool.setWithdrawn(node, isWithdrawn)));
+  }
+
   void classifyReads(UnaryOperator<Read> classify) {
     loop.execute(() -> this.classify = classify);
   }

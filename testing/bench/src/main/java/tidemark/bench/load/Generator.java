@@ -162,6 +162,11 @@ public final class Generator implements AutoCloseable {
     soleWriter().ifPresent(driver -> driver.write(write));
   }
 
+  /** Sends a node no more requests, or sends it its share again. */
+  public void setWithdrawn(String node, boolean isWithdrawn) {
+    drivers.keySet().forEach(driver -> driver.setWithdrawn(node, isWithdrawn));
+  }
+
   public void classifyReads(UnaryOperator<Read> classify) {
     drivers.keySet().forEach(driver -> driver.classifyReads(classify));
   }

@@ -24,7 +24,11 @@ final class NodePool implements PgConnection.Listener {
   private static final int MAX_WAITING = 200_000;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final String name;
+  final String name;
+
+  /** As by a load balancer: it keeps its connections, and gets no requests. */
+  boolean withdrawn;
+
   private final int spareConnections;
   private final PoolSettings settings;
   private final Bootstrap bootstrap;
@@ -60,7 +64,7 @@ final class NodePool implements PgConnection.Listener {
   }
 
   boolean isUp() {
-    return up;
+    return up && !withdrawn;
   }
 
   String lastFailure() {

@@ -45,6 +45,10 @@ public final class SitePool {
     node.send(request);
   }
 
+  public void setWithdrawn(String node, boolean isWithdrawn) {
+    nodes.stream().filter(pool -> pool.name.equals(node)).forEach(pool -> pool.withdrawn = isWithdrawn);
+  }
+
   public void flush() {
     for (NodePool node : nodes) {
       node.flush();

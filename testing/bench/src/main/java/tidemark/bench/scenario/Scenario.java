@@ -39,6 +39,7 @@ public interface Scenario {
       case "hot" -> new HotQuery();
       case "kill" -> new NodeKilled(site);
       case "restart" -> new SiteRestarted(site);
+      case "rolling" -> new RollingRestart(site);
       case "all" -> new AllTogether(site, choice.bulkRows());
       default -> throw new IllegalArgumentException("no scenario is named " + choice.name());
     };

@@ -9,7 +9,7 @@ import tidemark.bench.report.Result;
 import tidemark.bench.report.Target;
 import tidemark.bench.report.Window;
 
-/** Every cache of a site is killed, and all start again empty under full traffic. */
+/** Every cache of a site is killed, and all start again under full traffic. */
 record SiteRestarted(String site) implements Scenario {
   @Override
   public int seconds() {
@@ -42,8 +42,16 @@ record SiteRestarted(String site) implements Scenario {
         Target.none(
             "failed reads at other sites", after.reads().errors() - after.reads(site).errors()),
         Target.note("seconds until the site answers again", secondsUntilServing(after)),
+        new Target(
+            "seconds from the start until 99% of reads are local",
+            after.secondsUntil(second -> second.reads(site).percentLocal() >= 99),
+            5),
         Target.note(
-            "seconds from then until the local share is back",
+            "seconds from the start until p99 is under 5 ms",
+            after.secondsUntil(second -> second.reads(site).millis(99) <= 5)),
+        Target.note("database reads since the start", after.databaseReads()),
+        Target.note(
+            "seconds from its first answer until the local share is back",
             Outage.secondsToRecover(before, serving, site)),
         Target.note(
             "p99 of its answers in the worst second, ms",

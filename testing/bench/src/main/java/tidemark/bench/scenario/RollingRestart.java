@@ -1,0 +1,123 @@
+package tidemark.bench.scenario;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
+import tidemark.bench.cluster.Node;
+import tidemark.bench.report.Operations;
+import tidemark.bench.report.Result;
+import tidemark.bench.report.Target;
+import tidemark.bench.report.Window;
+
+/**
+ * A site's caches are restarted in turn, as behind a load balancer: each loses its clients, is
+ * stopped and started, and gets clients again once {@code /readyz} passes.
+ */
+final class RollingRestart implements Scenario {
+  private static final int PROBE_MILLIS = 200;
+
+  /** A node serves for this long before the next one leaves. */
+  private static final int PAUSE_SECONDS = 2;
+
+  private enum Step {
+    WITHDRAW,
+    STOP,
+    START,
+    RESTORE
+  }
+
+  private final String site;
+  private Step next = Step.WITHDRAW;
+  private int dueSecond = CALM_SECONDS;
+  private int restarted;
+  private int left;
+  private int startedSecond;
+  private int slowestStartSeconds;
+
+  RollingRestart(String site) {
+    this.site = site;
+  }
+
+  @Override
+  public int seconds() {
+    return CALM_SECONDS + 75;
+  }
+
+  @Override
+  public void act(int second, Stage stage) {
+    List<Node> nodes = stage.cluster().entrances(site);
+    left = nodes.size() - restarted;
+    if (second < dueSecond || left == 0) {
+      return;
+    }
+    Node node = nodes.get(restarted);
+    switch (next) {
+      case WITHDRAW -> {
+        stage.generator().setWithdrawn(node.name(), true);
+        next = Step.STOP;
+      }
+      case STOP -> {
+        stage.fault("stop", node.name());
+        next = Step.START;
+      }
+      case START -> {
+        if (hasEnded(node)) {
+          stage.fault("start", node.name());
+          startedSecond = second;
+          next = Step.RESTORE;
+        }
+      }
+      case RESTORE -> {
+        if (passes(node, "/readyz")) {
+          stage.generator().setWithdrawn(node.name(), false);
+          slowestStartSeconds = Math.max(slowestStartSeconds, second - startedSecond);
+          dueSecond = second + PAUSE_SECONDS;
+          restarted++;
+          next = Step.WITHDRAW;
+        }
+      }
+    }
+  }
+
+  private static boolean hasEnded(Node node) {
+    return node.pid() == 0 ? !passes(node, "/healthz") : ProcessHandle.of(node.pid()).isEmpty();
+  }
+
+  private static boolean passes(Node node, String path) {
+    try {
+      URI uri = URI.create("http://%s:%d%s".formatted(node.host(), node.httpPort(), path));
+      var probe = (HttpURLConnection) uri.toURL().openConnection();
+      probe.setConnectTimeout(PROBE_MILLIS);
+      probe.setReadTimeout(PROBE_MILLIS);
+      int status = probe.getResponseCode();
+      probe.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public List<Target> targets(Result result) {
+    int end = left == 0 ? dueSecond + PAUSE_SECONDS : seconds();
+    Window during = result.timed().part(CALM_SECONDS, end);
+    Operations reads = during.reads(site);
+    return List.of(
+        Target.none("nodes not yet restarted", left),
+        Target.none("failed reads", reads.errors()),
+        Target.note("p99 before, ms", result.timed().part(0, CALM_SECONDS).reads(site).millis(99)),
+        new Target("p99 while nodes restart, ms", reads.millis(99), 5),
+        new Target(
+            "p99 in the worst second, ms", during.peak(one -> one.reads(site).millis(99)), 5),
+        Target.note(
+            "seconds in which it was over 5 ms",
+            IntStream.range(0, during.length())
+                .filter(second -> during.second(second).reads(site).millis(99) > 5)
+                .count()),
+        Target.note("seconds that the restarts took", during.length()),
+        Target.note("reads that went home, %", reads.percentFrom("home")),
+        Target.note("longest from a start to /readyz, s", slowestStartSeconds));
+  }
+}
