@@ -223,13 +223,13 @@ public final class HomeClient {
         reply);
   }
 
-  /** A replica that does not lead may answer with an older snapshot. */
-  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, Reply<Fetched> reply) {
+  /** Gives a compressed {@link Fetched}. A replica that does not lead may use an older snapshot. */
+  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, Reply<byte[]> reply) {
     submitTo(
         replica,
         HomeProtocol.FETCH,
         out -> out.varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
-        Fetched::decompress,
+        in -> in.raw(in.remaining()),
         defaultDeadline(),
         reply);
   }

@@ -84,7 +84,9 @@ final class StatusCommand implements Callable<Integer> {
         "LOCAL/s",
         "HOME/s",
         "REFUSED/s",
-        "COMMITS/s", "WARM %", "DISK MB");
+        "COMMITS/s",
+        "WARM %",
+        "DISK MB");
     lines.forEach(System.out::print);
     MirrorStatus heard = mirror;
     if (heard != null) {
@@ -152,7 +154,8 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String blankLine(ClusterFile.Entry node, String state) {
-    return LINE.formatted(node.name(), node.site(), node.role(), state, "-", "-", "-", "-", "-", "-", "-");
+    return LINE.formatted(
+        node.name(), node.site(), node.role(), state, "-", "-", "-", "-", "-", "-", "-");
   }
 
   private static String line(NodeState node) {
@@ -167,8 +170,8 @@ final class StatusCommand implements Callable<Integer> {
         rates.forwarded(),
         rates.refused(),
         rates.commits(),
- Objects.toString(node.warmPercent(), "-"),
- node.diskBytes() == null ? "-" : node.diskBytes() / ByteSize.MIB);
+        Objects.toString(node.warmPercent(), "-"),
+        node.diskBytes() == null ? "-" : node.diskBytes() / ByteSize.MIB);
   }
 
   private Overview fetch(URI uri) throws IOException {

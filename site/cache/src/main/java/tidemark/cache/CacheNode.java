@@ -103,7 +103,11 @@ public final class CacheNode implements Backend {
         "tidemark_held_holes",
         "Held rows that wait for a lagging partition",
         Holdings::holes);
-    gauge(metrics, "tidemark_warmth", "The part of its planned rows that this node has, from 0 to 1", Holdings::warmth);
+    gauge(
+        metrics,
+        "tidemark_warmth",
+        "The part of its planned rows that this node has, from 0 to 1",
+        Holdings::warmth);
     feed.start(new LogFollower());
   }
 

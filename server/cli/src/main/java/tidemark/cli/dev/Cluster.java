@@ -109,8 +109,8 @@ final class Cluster {
     int caches = sites.stream().mapToInt(Site::caches).sum();
     Place place = place(name, CACHE, site, CACHE_PORTS);
     if (!options.noDisk) {
- flags.add("--data-dir=" + place.dataDir());
-}
+      flags.add("--data-dir=" + place.dataDir());
+    }
     Optional<String> cpus = pinnedCpus(place);
     // Half of the machine is left to the database, the links and the clients.
     int share = Runtime.getRuntime().availableProcessors() / 2 / caches;

@@ -137,8 +137,8 @@ public record Overview(
         report.isReady() ? "ready" : "not ready",
         one.ageMillis,
         report.partitionLagMillis().stream().max(Long::compare).orElse(null),
- report.isReplica() ? null : report.warmPercent(),
- report.isReplica() ? null : report.diskBytes(),
+        report.isReplica() ? null : report.warmPercent(),
+        report.isReplica() ? null : report.diskBytes(),
         report.perSecond());
   }
 

@@ -53,7 +53,7 @@ final class Reporter {
             node.isReady(),
             node.partitionLagMillis(),
             (int) (100 * meters.value("tidemark_warmth")),
- (long) meters.value("tidemark_disk_bytes"),
+            (long) meters.value("tidemark_disk_bytes"),
             traffic.combine(lastTraffic, rate),
             loads(rate),
             node.mirrorStatus());

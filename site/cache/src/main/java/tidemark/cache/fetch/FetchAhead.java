@@ -34,21 +34,29 @@ final class FetchAhead {
   private static final long QUIET_STEP_NANOS = Scheduler.MILLIS / 4;
 
   private static final int MAX_STRIDE = 32;
-  private static final int MAX_NEIGHBOUR_REQUESTS = 8;
+  private static final int MAX_NEIGHBOUR_REQUESTS = 16;
 
   /** Blocks asked of neighbours in one step. */
-  private static final int MAX_COPIES_PER_STEP = 2;
+  private static final int MAX_COPIES_PER_STEP = 6;
 
   /**
    * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
    */
-  private static final int SITE_RANGES = 256;
+  private static final int SITE_RANGES = 1024;
 
-  private static final int MAX_HOME_REQUESTS = 24;
+  private static final int MAX_HOME_REQUESTS = 256;
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
   private static final int MAX_QUEUED = 128;
+
+  /** A cold site's nodes go round side by side, and an owner has a block about this much later. */
+  private static final long OWNER_DELAY_NANOS = 1_200 * Scheduler.MILLIS;
+
+  private static final int MAX_AWAITED = 16_384;
+
+  /** A gap that its owner should have by some time. */
+  private record Awaited(KeyRange gap, long hash, long dueNanos) {}
 
   private final CacheParts parts;
   private final HeldRows rows;
@@ -57,6 +65,8 @@ final class FetchAhead {
   private final RowFetcher fetcher;
   private final ReplicaTurns replicas;
   private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
+
+  private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
 
   /** Where the gaps that are queued or in flight end, so that none is asked for twice. */
   private final Set<KeyRange> underWay = new HashSet<>();
@@ -138,6 +148,13 @@ final class FetchAhead {
     SiteSize site = parts.placement().siteSize();
     int sharers = site.machines() > 1 ? site.nodesHere() : 1;
     int window = Math.max(1, stride * MAX_NEIGHBOUR_REQUESTS / sharers);
+    while (!awaited.isEmpty()
+        && awaited.getFirst().dueNanos <= parts.scheduler().nowNanos()
+        && copiesLeft > 0
+        && !stock.isBusy()
+        && neighbourRequests < window) {
+      askOwner(awaited.removeFirst());
+    }
     while (workLeft > 0
         && copiesLeft > 0
         && !stock.isBusy()
@@ -194,6 +211,19 @@ final class FetchAhead {
     } else if (owned) {
       underWay.add(end(gap));
       forHome.addLast(gap);
+    } else if (homeRequests > 0 && awaited.size() < MAX_AWAITED) {
+      underWay.add(end(gap));
+      awaited.addLast(new Awaited(gap, hash, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
+    }
+  }
+
+  private void askOwner(Awaited block) {
+    Peer owner = parts.placement().owner(block.hash);
+    if (owner == null || stock.isCrowded(block.gap.indexId())) {
+      underWay.remove(end(block.gap));
+    } else {
+      // This says nothing of the odds for a block that is asked for at once.
+      askNeighbour(owner, block.gap, /* owned= */ false, new Odds());
     }
   }
 
@@ -228,7 +258,7 @@ final class FetchAhead {
   private void sendHome(boolean evenIfFew) {
     int ownRanges = Math.ceilDiv(SITE_RANGES * replicas.count(), parts.placement().size());
     int perRequest = Math.min(RANGES_PER_REQUEST, Math.min(ownRanges, fetcher.planned.size()));
-    int window = Math.min(MAX_HOME_REQUESTS * replicas.count(), ownRanges / perRequest);
+    int window = Math.min(MAX_HOME_REQUESTS, ownRanges / perRequest);
     while (homeRequests < window
         && fetcher.planned.room() >= perRequest
         && forHome.size() >= (evenIfFew ? 1 : perRequest)

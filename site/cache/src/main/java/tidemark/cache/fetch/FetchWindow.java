@@ -1,5 +1,6 @@
 package tidemark.cache.fetch;
 
+import java.util.function.IntSupplier;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.protocol.HomeRoute;
@@ -7,18 +8,26 @@ import tidemark.protocol.HomeRoute;
 /**
  * How many ranges a node may have asked of home and not yet got. It follows the time that replies
  * take beyond the round trip, so it finds the size of the link and the room at home alike: it
- * doubles each round trip while nothing queues, and settles where replies wait a little.
+ * multiplies each round trip while nothing queues, and settles where replies wait a little.
  */
 final class FetchWindow {
   /** Long enough that the link never runs dry, and short enough that rows come while wanted. */
   private static final long TARGET_WAIT_NANOS = 400 * Scheduler.MILLIS;
 
+  /** A reply this prompt shows that nothing is full, and makes room for so many more. */
+  private static final long NO_QUEUE_NANOS = 50 * Scheduler.MILLIS;
+
+  private static final int QUICK_GROWTH = 4;
+
   private final Scheduler scheduler;
   private final HomeRoute route;
+  private final IntSupplier leastSize;
   private double size;
   private int inFlight;
 
-  FetchWindow(Scheduler scheduler, HomeRoute route, int firstSize) {
+  /** Replies that are late take it no lower than {@code leastSize}. Only failures do. */
+  FetchWindow(Scheduler scheduler, HomeRoute route, int firstSize, IntSupplier leastSize) {
+    this.leastSize = leastSize;
     this.scheduler = scheduler;
     this.route = route;
     this.size = firstSize;
@@ -52,12 +61,15 @@ final class FetchWindow {
     long waitNanos = Math.max(0, scheduler.nowNanos() - askedNanos - route.roundTripNanos());
     // On a lossy link most large replies wait a round trip or two for a repeated packet.
     double late = (double) waitNanos / (TARGET_WAIT_NANOS + 2 * route.roundTripNanos());
-    if (late > 1) {
-      size = Math.max(1, size - ranges * (1 - 1 / late));
+    if (answered && size < leastSize.getAsInt()) {
+      size += ranges;
+    } else if (late > 1) {
+      size = Math.max(answered ? leastSize.getAsInt() : 1, size - ranges * (1 - 1 / late));
     } else if (answered && 2 * inFlight >= size) {
+      double growth = waitNanos < NO_QUEUE_NANOS ? QUICK_GROWTH : 1 - late;
       // The second term is one range a round trip for any window, which evens out the nodes'
       // shares.
-      size += ranges * (1 - late + 1 / size);
+      size += ranges * (growth + 1 / size);
     }
     inFlight -= ranges;
   }

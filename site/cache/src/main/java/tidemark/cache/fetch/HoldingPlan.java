@@ -134,23 +134,7 @@ public final class HoldingPlan {
         && placement.ranksWithin(index.share.copies(), blockHash);
   }
 
-  /** Whether the disk can be read, and has all that is planned. */
-  boolean isAllOnDisk() {
-    if (disk == null || !disk.isCurrent()) {
-      return false;
-    }
-    for (IndexPlan index : planned) {
-      Blocks blocks = Objects.requireNonNull(index.blocks);
-      for (int block = blocks.count() - 1; block >= 0; block--) {
-        if (includes(index, blocks.hash(block)) && !disk.gaps(blocks.range(block)).isEmpty()) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** How much of what is planned is in memory or on the disk, going by a sample of the blocks. */
+  /** How much of what is planned is where it belongs, going by a sample of the blocks. */
   double heldPart() {
     double wanted = 0;
     double held = 0;
@@ -162,7 +146,11 @@ public final class HoldingPlan {
         if (includes(index, blocks.hash(block))) {
           KeyRange range = blocks.range(block);
           wanted += bytesEach;
-          held += rows.holdsStartOf(range) || (disk != null && disk.isCurrent() && disk.holdsStartOf(range)) ? bytesEach : 0;
+          boolean isThere =
+              index.inMemory
+                  ? rows.holdsStartOf(range)
+                  : disk != null && disk.isCurrent() && disk.holdsStartOf(range);
+          held += isThere ? bytesEach : 0;
         }
       }
     }

@@ -25,6 +25,7 @@ public final class Holdings {
   private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
   private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
   private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+  private static final double WARM_PART = 0.995;
   private static final int EVICTION_PAGES = 4_000;
   private static final int BUSY_PAGES_PER_STEP = 16;
 
@@ -49,6 +50,8 @@ public final class Holdings {
   private long plannedNanos;
   private long holesRefreshedNanos;
   private boolean needsDisk = true;
+  private boolean hasSeenDisk;
+  private boolean foundRowsOnDisk;
   private boolean retired;
 
   public Holdings(CacheParts parts, History history, long ts, Catalog catalog) {
@@ -100,7 +103,7 @@ public final class Holdings {
     return warmth.defers();
   }
 
-  /** The part of the planned rows that is in memory or on the disk. */
+  /** The part of the planned rows that is where it belongs, in memory or on the disk. */
   public double warmth() {
     return plan.heldPart();
   }
@@ -153,7 +156,7 @@ public final class Holdings {
       return;
     }
     boolean allFetched = fetchAhead.isSettled() && !fetchAhead.isBusy();
-    if (!plan.planned().isEmpty() && (allFetched || plan.isAllOnDisk())) {
+    if (!plan.planned().isEmpty() && (allFetched || plan.heldPart() >= WARM_PART)) {
       warmth.onWarm();
     } else {
       warmth.step(rows.bytes() + (parts.disk() == null ? 0 : parts.disk().bytes()));
@@ -169,6 +172,7 @@ public final class Holdings {
     if (nowNanos - plannedNanos >= PLAN_PERIOD_NANOS) {
       plannedNanos = nowNanos;
       plan.update();
+      watchWarmth();
     }
     if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
       holesRefreshedNanos = nowNanos;
@@ -177,7 +181,11 @@ public final class Holdings {
     gossip.maybeAsk();
     DiskTier disk = parts.disk();
     if (disk != null && disk.isCurrent()) {
-      needsDisk = !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
+      foundRowsOnDisk |= !hasSeenDisk && !disk.indexes().isEmpty();
+      hasSeenDisk = true;
+      // A disk that is being filled for the first time has nothing that memory lacks.
+      boolean trailsMemory = !foundRowsOnDisk && !warmth.isWarm() && plan.fitsInMemory();
+      needsDisk = !trailsMemory && !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
       hotRanges.step(disk);
     }
     boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
@@ -185,7 +193,6 @@ public final class Holdings {
     rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     results.setBudget(settings.resultBytes(rows.bytes()));
-    watchWarmth();
     boolean busy =
         pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
     boolean atRest =

@@ -3,12 +3,14 @@ package tidemark.cache.fetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tidemark.cache.placement.Neighbours;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
 import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.origin.Slice;
@@ -26,6 +28,7 @@ final class RowFetcher {
   private static final int MAX_NEIGHBOUR_BYTES = 256 << 10;
 
   private static final long LINK_FULL_NANOS = 30 * Scheduler.SECONDS;
+  private static final int LEAST_SITE_RANGES = 384;
   private static final int FIRST_PLANNED_RANGES = 16;
   private static final int FIRST_UNPLANNED_RANGES = 128;
 
@@ -47,8 +50,17 @@ final class RowFetcher {
     this.stock = stock;
     this.onOtherHistory = onOtherHistory;
     parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
-    planned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_PLANNED_RANGES);
-    unplanned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_UNPLANNED_RANGES);
+    planned =
+        new FetchWindow(parts.scheduler(), parts.route(), FIRST_PLANNED_RANGES, this::leastPlanned);
+    unplanned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_UNPLANNED_RANGES, () -> 1);
+  }
+
+  /**
+   * If the link has room, what delays replies is a flood of reads at one end or the other. Only
+   * rows will end that, so fetching must not give way to it.
+   */
+  private int leastPlanned() {
+    return isLinkFull() ? 1 : Math.ceilDiv(LEAST_SITE_RANGES, parts.placement().size());
   }
 
   /**
@@ -59,15 +71,22 @@ final class RowFetcher {
   void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
     boolean forRead = round == HeldRows.UNPLANNED;
     boolean compressed = !forRead && !parts.placement().isOnThisMachine(peer);
-    parts
-        .neighbours()
-        .ask(
-            peer,
-            Neighbours.Ask.ROWS,
-            out -> out.bool(forRead).bool(compressed).list(ranges, KeyRange::writeTo),
-            forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS,
-            compressed ? Fetched::decompress : Fetched::readFrom,
-            installing(round, done));
+    Reply<Fetched> reply = installing(round, done);
+    Consumer<ByteWriter> request =
+        out -> out.bool(forRead).bool(compressed).list(ranges, KeyRange::writeTo);
+    long timeoutNanos = forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS;
+    Neighbours neighbours = parts.neighbours();
+    if (compressed) {
+      neighbours.ask(
+          peer,
+          Neighbours.Ask.ROWS,
+          request,
+          timeoutNanos,
+          in -> in.raw(in.remaining()),
+          decompressing(reply));
+    } else {
+      neighbours.ask(peer, Neighbours.Ask.ROWS, request, timeoutNanos, Fetched::readFrom, reply);
+    }
   }
 
   /**
@@ -96,7 +115,11 @@ final class RowFetcher {
     FetchWindow window = round == HeldRows.UNPLANNED ? unplanned : planned;
     parts
         .home()
-        .fetch(replica, ranges, maxBytesEach, window.track(ranges.size(), installing(round, done)));
+        .fetch(
+            replica,
+            ranges,
+            maxBytesEach,
+            window.track(ranges.size(), decompressing(installing(round, done))));
   }
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
@@ -110,8 +133,31 @@ final class RowFetcher {
         forRead,
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
-          reply.succeed(compressed ? out -> out.raw(fetched.compress()) : fetched::writeTo);
+          if (compressed) {
+            onWorker(fetched::compress, reply.after(bytes -> reply.succeed(out -> out.raw(bytes))));
+          } else {
+            reply.succeed(fetched::writeTo);
+          }
         });
+  }
+
+  private Reply<byte[]> decompressing(Reply<Fetched> reply) {
+    return reply.after(bytes -> onWorker(() -> Fetched.decompress(bytes), reply));
+  }
+
+  /** The scheduler's thread follows the log, which reads with a token wait for. */
+  private <T> void onWorker(Supplier<T> work, Reply<T> reply) {
+    parts
+        .workers()
+        .execute(
+            () -> {
+              try {
+                T value = work.get();
+                parts.scheduler().execute(() -> reply.succeed(value));
+              } catch (SqlException malformed) {
+                parts.scheduler().execute(() -> reply.fail(malformed));
+              }
+            });
   }
 
   private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {

@@ -46,7 +46,9 @@ public final class SitePool {
   }
 
   public void setWithdrawn(String node, boolean isWithdrawn) {
-    nodes.stream().filter(pool -> pool.name.equals(node)).forEach(pool -> pool.withdrawn = isWithdrawn);
+    nodes.stream()
+        .filter(pool -> pool.name.equals(node))
+        .forEach(pool -> pool.withdrawn = isWithdrawn);
   }
 
   public void flush() {

@@ -44,8 +44,7 @@ record SiteRestarted(String site) implements Scenario {
         Target.note("seconds until the site answers again", secondsUntilServing(after)),
         new Target(
             "seconds from the start until 99% of reads are local",
-            after.secondsUntil(second -> second.reads(site).percentLocal() >= 99),
-            5),
+            after.secondsUntil(second -> second.reads(site).percentLocal() >= 99), 5),
         Target.note(
             "seconds from the start until p99 is under 5 ms",
             after.secondsUntil(second -> second.reads(site).millis(99) <= 5)),
