@@ -16,10 +16,7 @@ public final class JvmOptions {
   private static final int LEAST_HELPERS = 2;
   private static final int MOST_COMPILERS = 4;
 
-  /**
-   * A heap that {@code isClaimed} is touched up to its usual size at the start, since one that
-   * grows under load takes its page faults on the event loops.
-   */
+  /** A heap that {@code isClaimed} gets its usual size from {@link HeapClaim}, and keeps it. */
   private record Heap(long usualBytes, long largestBytes, boolean isClaimed) {}
 
   private JvmOptions() {}
@@ -77,20 +74,17 @@ public final class JvmOptions {
     options.addAll(
         List.of("-XX:MaxInlineLevel=7", "-XX:FreqInlineSize=150", "-XX:InlineSmallCode=1200"));
     options.add("-XX:+UseCompactObjectHeaders");
-    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+    boolean usesZgc = overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
+    if (usesZgc) {
       options.addAll(
           List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + helpers, "-XX:ParallelGCThreads=2"));
-      // Memory taken beyond the usual size goes back after this many seconds.
-      if (heap.isClaimed) {
-        options.add("-XX:ZUncommitDelay=30");
-      }
     }
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
       options.add("-XX:SoftMaxHeapSize=" + size(heap.usualBytes));
-      options.addAll(
-          heap.isClaimed
-              ? List.of("-Xms" + size(heap.usualBytes), "-XX:+AlwaysPreTouch")
-              : List.of("-XX:InitialHeapSize=64m"));
+      options.add("-XX:InitialHeapSize=64m");
+      if (usesZgc && heap.isClaimed) {
+        options.addAll(List.of("-XX:-ZUncommit", "-D" + HeapClaim.BYTES + "=" + heap.usualBytes));
+      }
     }
     options.addAll(overrides);
     return options;

@@ -142,6 +142,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    HeapClaim.begin();
     Node node = assemble(settings());
     if (supervised) {
       Supervision.begin(node);
