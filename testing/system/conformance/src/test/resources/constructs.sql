@@ -151,3 +151,5 @@ select t.id, r.data from t left join lateral (select coalesce(jsonb_agg(d), '[]'
 select e, e ->> 'a', value from jsonb_array_elements('[{"a": 1}, 2]') e
 select * from json_each_text('{"a": "x", "b": [1], "c": null}'), jsonb_object_keys('{"k": 1}') k, json_array_elements_text('["p"]') with ordinality e order by key
 select jsonb_array_length('{}')
+select ((select array[id, a] from u order by id limit 1))[2], interval '-2147483648 days' - interval '-2147483648 days'
+select generate_series(timestamp '2027-01-01', 'infinity', interval '1 month') limit 2

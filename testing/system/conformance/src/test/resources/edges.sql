@@ -256,3 +256,50 @@ insert into distant values ('2027-01-05'), ('2300000-01-01'), ('infinity')
 select d from distant where d > timestamp '2027-01-06' order by d
 select d from distant where d < timestamptz 'infinity' order by d
 drop table distant
+-- A dropped column takes its indexes and checks along, and keeps neither its name nor its place
+create table shrunk (id serial primary key, a int not null unique check (a < b), b int default 9 check (shrunk.b > 0), "C" text check("C"<>'x'))
+insert into shrunk (a, "C") values (1, 'p'), (2, 'q')
+select * from shrunk order by id
+alter table shrunk drop column a, drop if exists nosuch
+select * from shrunk order by id
+select a from shrunk
+alter table shrunk drop a
+insert into shrunk values (7, 1, 'r') returning *
+insert into shrunk values (8, 1, 'r', 1)
+insert into shrunk values (7, 2, 's') on conflict (id) do update set b = excluded.b returning *
+alter table shrunk add a text default 'new'
+update shrunk set b = b + 1 where id = 1 returning *
+select *, row_to_json(shrunk) from shrunk order by id
+select y, z from shrunk s (x, y, z) order by x
+create index shrunk_a_key on shrunk (a)
+-- Checks follow their columns and their table to other names, and sequences keep theirs
+select b, "C" from shrunk order by id
+alter table shrunk rename b to swap
+alter table shrunk rename column "C" to b
+alter table shrunk rename swap to "C"
+select b, "C" from shrunk order by id
+alter table shrunk rename "C" to "select"
+alter table shrunk rename b to a
+alter table shrunk rename b to ctid
+alter table shrunk rename nosuch to other
+alter table shrunk rename to shrunk_pkey
+alter table if exists nosuch rename to other
+alter table shrunk rename to moved
+select * from shrunk
+insert into moved (b) values ('x')
+insert into moved ("select") values (0)
+alter table moved rename id to key
+select pg_get_serial_sequence('public.moved', 'key'), pg_get_serial_sequence('"moved"', 'b')
+select setval(pg_get_serial_sequence('moved', 'key'), coalesce(max(key), 1), max(key) is not null) from moved
+insert into moved default values returning *
+select pg_catalog.setval('public.shrunk_id_seq'::regclass, 20, false)
+insert into moved default values returning key
+select setval('shrunk_id_seq', (select max(key) from moved) + 5), setval(null, 1)
+insert into moved default values returning key
+select setval('shrunk_id_seq', 0)
+select setval('shrunk_id_seq', 2147483648)
+select setval('moved_key_seq', 1)
+select setval('moved', 1)
+select setval('shrunk_id_seq', 2147483647)
+insert into moved default values
+drop table moved

@@ -53,6 +53,17 @@ public record Interval(int months, int days, long micros) {
                 Math.addExact(micros, other.micros)));
   }
 
+  public Interval minus(Interval other) {
+    requireFinite();
+    other.requireFinite();
+    return exactly(
+        () ->
+            new Interval(
+                Math.subtractExact(months, other.months),
+                Math.subtractExact(days, other.days),
+                Math.subtractExact(micros, other.micros)));
+  }
+
   public Interval negated() {
     requireFinite();
     return exactly(

@@ -151,6 +151,19 @@ public final class Keys {
     return columns;
   }
 
+  /** What follows the whole columns of a bound, if that is from {@link #appendTextPrefix}. */
+  static @Nullable String trailingTextPrefix(byte[] bound) {
+    int position = 0;
+    for (int length = -1; length != 0; position += length) {
+      length = firstColumnLength(bound, position, bound.length - position);
+    }
+    if (position == bound.length || bound[position] != TEXT) {
+      return null;
+    }
+    int end = bound[bound.length - 1] == (byte) 0xFF ? bound.length - 1 : bound.length;
+    return new String(bound, position + 1, end - position - 1, StandardCharsets.UTF_8);
+  }
+
   private static @Nullable Object decodeColumn(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {

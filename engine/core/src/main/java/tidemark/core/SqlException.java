@@ -1,5 +1,8 @@
 package tidemark.core;
 
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 
@@ -11,17 +14,40 @@ public final class SqlException extends RuntimeException {
 
   private static final int NO_ROW = -1;
 
-  private final String state;
-  private final int argumentRow;
+  /** What a client is told besides the message. Ordinals are stored, so a new one goes last. */
+  public enum Field {
+    DETAIL('D'),
+    SCHEMA('s'),
+    TABLE('t'),
+    COLUMN('c'),
+    CONSTRAINT('n');
 
-  public SqlException(String state, String message) {
-    this(state, message, NO_ROW);
+    private final char code;
+
+    Field(char code) {
+      this.code = code;
+    }
+
+    /** Its letter in PostgreSQL's protocol. */
+    public char code() {
+      return code;
+    }
   }
 
-  private SqlException(String state, String message, int argumentRow) {
+  private final String state;
+  private final int argumentRow;
+  private final EnumMap<Field, String> fields;
+
+  public SqlException(String state, String message) {
+    this(state, message, NO_ROW, new EnumMap<>(Field.class));
+  }
+
+  private SqlException(
+      String state, String message, int argumentRow, EnumMap<Field, String> fields) {
     super(message, null, false, false);
     this.state = state;
     this.argumentRow = argumentRow;
+    this.fields = fields;
   }
 
   /** The outcome of work that was stopped because nobody wanted it any more. */
@@ -36,7 +62,17 @@ public final class SqlException extends RuntimeException {
 
   /** The same error, as raised while a statement ran with this of its rows of arguments, from 0. */
   public SqlException inArgumentRow(int row) {
-    return new SqlException(state, getMessage(), row);
+    return new SqlException(state, getMessage(), row, fields);
+  }
+
+  public SqlException with(Field field, String value) {
+    EnumMap<Field, String> more = new EnumMap<>(fields);
+    more.put(field, value);
+    return new SqlException(state, getMessage(), argumentRow, more);
+  }
+
+  public Map<Field, String> fields() {
+    return Collections.unmodifiableMap(fields);
   }
 
   public OptionalInt argumentRow() {
@@ -53,11 +89,27 @@ public final class SqlException extends RuntimeException {
     return Objects.requireNonNull(super.getMessage());
   }
 
+  /**
+   * Each field comes first, after an empty string. No state is empty, so what release 0.1.0 stored
+   * reads as an error with no fields.
+   */
+  @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
+    fields.forEach((field, value) -> out.string("").varLong(field.ordinal()).string(value));
     out.string(state).string(getMessage()).varLong(argumentRow + 1L);
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public static SqlException readFrom(ByteReader in) {
-    return new SqlException(in.string(), in.string(), in.varInt() - 1);
+    EnumMap<Field, String> fields = new EnumMap<>(Field.class);
+    String state = in.string();
+    for (; state.isEmpty(); state = in.string()) {
+      int ordinal = in.varInt();
+      if (ordinal >= Field.values().length) {
+        throw ByteReader.malformed();
+      }
+      fields.put(Field.values()[ordinal], in.string());
+    }
+    return new SqlException(state, in.string(), in.varInt() - 1, fields);
   }
 }

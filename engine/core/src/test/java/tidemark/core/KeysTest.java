@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.Arbitrary;
@@ -74,5 +75,16 @@ class KeysTest {
       counts[Keys.partition(Keys.of(id))]++;
     }
     assertTrue(Arrays.stream(counts).allMatch(count -> count > 850 && count < 1150));
+  }
+
+  @Test
+  void boundsAreShownAsUsersWriteThem() {
+    List<SqlType> types = List.of(SqlType.DATE, SqlType.TIMESTAMPTZ, SqlType.NUMERIC, SqlType.TEXT);
+    ZoneId paris = ZoneId.of("Europe/Paris");
+    assertEquals(
+        List.of("'2000-01-03'", "'2000-01-01 01:00:00+01'", "null", "'it''s'"),
+        KeyText.of(Keys.of(2L, 0L, null, "it's"), types, paris));
+    KeyRange like = KeyRange.prefix(1, Keys.appendTextPrefix(new ByteWriter(), "ab").toBytes());
+    assertEquals(List.of("'ab'..."), KeyText.of(like.high(), List.of(SqlType.TEXT), paris));
   }
 }

@@ -47,6 +47,11 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
           }
 
           @Override
+          public void setLastValue(int sequenceId, long value) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
           public long nextValue(int sequenceId) {
             return tables.nextValue(sequenceId);
           }

@@ -301,6 +301,26 @@ class TransactionsTest {
   }
 
   @Test
+  void aSequenceThatIsSetStaysSoUnderTheNextLeader() {
+    db.run("CREATE TABLE s (id serial PRIMARY KEY, n int)");
+    db.run("INSERT INTO s VALUES (70, 0)");
+    db.run("ALTER TABLE s RENAME TO moved");
+    db.run("SELECT setval('s_id_seq', max(id)) FROM moved");
+    db.elect(db.members.getLast());
+    db.settle();
+    db.run("INSERT INTO moved (n) VALUES (1)");
+    db.write(
+        whole(
+            step("SELECT setval('s_id_seq', 5, false)"),
+            Sql.copy(
+                "INSERT INTO moved (n) VALUES ($1)", Collections.nCopies(50, new Object[] {2}))));
+    db.run("INSERT INTO moved (n) VALUES (3)");
+    assertEquals(
+        "0,70,70;1,71,71;2,5,54;3,55,55",
+        db.select("SELECT n, min(id), max(id) FROM moved GROUP BY n ORDER BY n"));
+  }
+
+  @Test
   void aTransactionSeesItsOwnSchemaChanges() {
     WriteOutcome outcome =
         db.write(

@@ -1,16 +1,19 @@
 package tidemark.cache;
 
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.Holdings;
 import tidemark.cache.read.Patience;
 import tidemark.core.KeyRange;
+import tidemark.core.KeyText;
 import tidemark.core.Keys;
 import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.core.TimeZones;
 import tidemark.log.Frame;
 import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
@@ -45,21 +48,25 @@ final class Explanation {
     scanned.forEach(
         one -> byScan.computeIfAbsent(one.scan(), _ -> new ArrayList<>()).add(one.range()));
     List<String> lines = new ArrayList<>();
-    byScan.values().forEach(ranges -> describe(ranges, catalog, lines));
+    ZoneId zone = TimeZones.parse(call.timeZone());
+    byScan.values().forEach(ranges -> describe(ranges, catalog, zone, lines));
     lines.add("Owner: " + owner);
     lines.add("Result: " + keeping(query, call, held));
     lines.add("Refill: " + refill(run));
     return lines;
   }
 
-  private static void describe(List<KeyRange> ranges, Catalog catalog, List<String> lines) {
+  private static void describe(
+      List<KeyRange> ranges, Catalog catalog, ZoneId zone, List<String> lines) {
     int indexId = ranges.getFirst().indexId();
     Table table = Objects.requireNonNull(catalog.tableOfIndex(indexId));
     Index index = Objects.requireNonNull(catalog.index(indexId));
+    List<SqlType> types =
+        table.keyColumns(index).stream().map(column -> table.columns().get(column).type()).toList();
     lines.add("Scan of %s by %s".formatted(table.name(), index.name()));
     ranges.stream()
         .limit(MAX_RANGES_PER_SCAN)
-        .forEach(range -> lines.add("  Range: " + bounds(range)));
+        .forEach(range -> lines.add("  Range: " + bounds(range, types, zone)));
     if (ranges.size() > MAX_RANGES_PER_SCAN) {
       lines.add("  and %d more ranges".formatted(ranges.size() - MAX_RANGES_PER_SCAN));
     }
@@ -72,9 +79,9 @@ final class Explanation {
     lines.add("  Partitions: " + partitions);
   }
 
-  private static String bounds(KeyRange range) {
-    List<@Nullable Object> low = Keys.decode(range.low());
-    List<@Nullable Object> high = Keys.decode(range.high());
+  private static String bounds(KeyRange range, List<SqlType> types, ZoneId zone) {
+    List<String> low = KeyText.of(range.low(), types, zone);
+    List<String> high = KeyText.of(range.high(), types, zone);
     if (low.equals(high)) {
       return low.isEmpty() ? "all keys" : low.toString();
     }

@@ -102,11 +102,12 @@ createIndex
     OPEN sortItem (COMMA sortItem)* CLOSE
   ;
 
-alterTable: ALTER TABLE ifExists? ONLY? qualifiedName alteration (COMMA alteration)*;
+alterTable: ALTER TABLE ifExists? ONLY? qualifiedName (renaming | alteration (COMMA alteration)*);
+renaming: RENAME (COLUMN? column=name)? TO newName=name;
 
 alteration
   : ADD (COLUMN? ifNotExists? columnDefinition | tableConstraint)
-  | DROP CONSTRAINT ifExists? name (CASCADE | RESTRICT)?
+  | DROP (CONSTRAINT | COLUMN)? ifExists? name (CASCADE | RESTRICT)?
   ;
 
 drop: DROP (TABLE | INDEX) ifExists? qualifiedName (COMMA qualifiedName)* (CASCADE | RESTRICT)?;

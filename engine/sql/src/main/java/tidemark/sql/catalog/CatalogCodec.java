@@ -56,10 +56,14 @@ final class CatalogCodec {
         .bool(column.notNull())
         .string(column.generation().name())
         .varLong(column.sequenceId())
-        .bytes(Rows.encode(new @Nullable Object[] {column.missingValue()}))
-        .bool(column.defaultValue() != null);
-    if (column.defaultValue() != null) {
-      writeExpression(column.defaultValue(), out);
+        .bytes(Rows.encode(new @Nullable Object[] {column.missingValue()}));
+    // A column with a sequence has no default, so the two share a place.
+    String sequence = column.keptSequenceName();
+    StoredExpression last =
+        sequence == null ? column.defaultValue() : new StoredExpression(sequence, "");
+    out.bool(last != null);
+    if (last != null) {
+      writeExpression(last, out);
     }
   }
 
@@ -73,14 +77,17 @@ final class CatalogCodec {
     Column.Generation generation = Column.Generation.valueOf(in.string());
     int sequenceId = in.varInt();
     byte[] missing = in.bytes();
+    StoredExpression last = in.bool() ? readExpression(in) : null;
+    boolean isNumbered = generation != Column.Generation.NONE;
     return new Column(
         name,
         declared,
         notNull,
-        in.bool() ? readExpression(in) : null,
+        isNumbered ? null : last,
         generation,
         sequenceId,
-        Rows.decode(missing, 0, missing.length)[0]);
+        Rows.decode(missing, 0, missing.length)[0],
+        isNumbered && last != null ? last.sql() : null);
   }
 
   private static void writeExpression(StoredExpression expression, ByteWriter out) {

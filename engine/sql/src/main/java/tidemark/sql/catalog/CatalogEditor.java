@@ -28,6 +28,13 @@ public final class CatalogEditor {
     tables.put(table.name(), table);
   }
 
+  /** Puts a table in the place of one that had another name. */
+  public void replace(String oldName, Table table) {
+    List<Table> all = List.copyOf(tables.values());
+    tables.clear();
+    all.forEach(each -> put(each.name().equals(oldName) ? table : each));
+  }
+
   public boolean isTaken(String name) {
     return tables.containsKey(name) || ownerOfIndex(name) != null;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Keys;
@@ -34,6 +35,11 @@ public record Table(String name, List<Column> columns, List<Index> indexes, List
       }
     }
     return -1;
+  }
+
+  /** The positions of the columns that statements can name. */
+  public IntStream visiblePositions() {
+    return IntStream.range(0, columns.size()).filter(i -> !columns.get(i).isHidden());
   }
 
   /** The columns that make up an index's key: its own, then the rest of the primary key. */

@@ -78,7 +78,7 @@ public final class Run {
     this(program, call, NO_ROWS, List.of());
   }
 
-  ZoneId zone() {
+  public ZoneId zone() {
     if (zone == null) {
       zone = TimeZones.parse(call.timeZone());
     }

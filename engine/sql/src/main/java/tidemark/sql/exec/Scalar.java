@@ -172,8 +172,8 @@ public interface Scalar extends Expr {
     @Override
     public Object eval(Run run) {
       long value = run.workspace().nextValue(sequenceId);
-      long most = type == SqlType.SMALLINT ? Short.MAX_VALUE : Integer.MAX_VALUE;
-      if (type != SqlType.BIGINT && value > most) {
+      long most = SequenceCall.highest(type);
+      if (value < 1 || value > most) {
         throw Errors.of("2200H", "reached maximum value of sequence (%d)", most);
       }
       return value;

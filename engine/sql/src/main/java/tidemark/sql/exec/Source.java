@@ -1,7 +1,10 @@
 package tidemark.sql.exec;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
@@ -65,11 +68,19 @@ public interface Source {
   }
 
   /**
-   * A row for each element of a list. With several columns, an element is a list of their values.
+   * A row for each element of a list or stream. With several columns, an element is a list of their
+   * values.
    */
   static Source elements(Expr list, int firstSlot, int width) {
     return (run, sink) -> {
-      for (Object element : list.eval(run) instanceof List<?> elements ? elements : List.of()) {
+      Iterator<?> elements =
+          switch (list.eval(run)) {
+            case List<?> all -> all.iterator();
+            case Stream<?> lazy -> lazy.iterator();
+            case null, default -> Collections.emptyIterator();
+          };
+      while (elements.hasNext()) {
+        Object element = elements.next();
         run.visitRow();
         for (int i = 0; i < width; i++) {
           run.slots[firstSlot + i] = width == 1 ? element : ((List<?>) element).get(i);

@@ -9,6 +9,9 @@ public interface Workspace extends RowSource {
   /** Inserts, updates or deletes one row. An update keeps the primary key. */
   void change(Table table, byte @Nullable [] oldRow, byte @Nullable [] newRow);
 
-  /** The next value of an identity column. Values are never handed out twice. */
+  /** The next value of an identity column. Unless it is set back, no value comes twice. */
   long nextValue(int sequenceId);
+
+  /** Makes a sequence go on after a value. Like drawing from it, this is never rolled back. */
+  void setLastValue(int sequenceId, long value);
 }

@@ -13,8 +13,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tidemark.core.Arithmetic;
 import tidemark.core.Casts;
 import tidemark.core.Comparisons;
@@ -93,7 +93,7 @@ final class TimeFunctions {
   private static void addIntervals(Library library) {
     List<SqlType> two = List.of(INTERVAL, INTERVAL);
     library.strict("+", INTERVAL, two, a -> a.interval(0).plus(a.interval(1)));
-    library.strict("-", INTERVAL, two, a -> a.interval(0).plus(a.interval(1).negated()));
+    library.strict("-", INTERVAL, two, a -> a.interval(0).minus(a.interval(1)));
     library.strict("-", INTERVAL, List.of(INTERVAL), a -> a.interval(0).negated());
     library.strict(
         "*",
@@ -137,20 +137,17 @@ final class TimeFunctions {
     return TimeZones.parse(name);
   }
 
-  private static List<Long> series(Arguments a) {
+  private static Stream<Long> series(Arguments a) {
     int direction = Comparisons.compare(a.interval(2), new Interval(0, 0, 0));
     if (direction == 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
     }
     ZoneId zone = a.types().getFirst() == TIMESTAMPTZ ? a.zone() : ZoneOffset.UTC;
-    List<Long> times = new ArrayList<>();
-    for (long time = a.integer(0);
-        direction > 0 ? time <= a.integer(1) : time >= a.integer(1);
-        time = a.interval(2).addTo(time, zone)) {
-      times.add(time);
-      Errors.checkArrayLength(times.size());
-    }
-    return times;
+    long last = a.integer(1);
+    return Stream.iterate(
+        a.integer(0),
+        time -> direction > 0 ? time <= last : time >= last,
+        time -> a.interval(2).addTo(time, zone));
   }
 
   private static long fromUnixSeconds(double seconds) {

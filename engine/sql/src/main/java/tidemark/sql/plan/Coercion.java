@@ -40,6 +40,10 @@ public final class Coercion {
     return bound;
   }
 
+  boolean bindsStored() {
+    return storedZone != null;
+  }
+
   /** Makes a conversion that is known to be implicit. It is left out if it changes no value. */
   Expr implicit(Expr value, SqlType type) {
     if (type == SqlType.BPCHAR) {

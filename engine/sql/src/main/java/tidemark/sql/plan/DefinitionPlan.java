@@ -32,8 +32,13 @@ record DefinitionPlan(Command.Ddl command, List<SqlType> parameterTypes) impleme
       case Command.AlterTable alter -> {
         if (!alter.ifExists() || before.table(alter.table()) != null) {
           TableEditor table = new TableEditor(catalog, before.requireTable(alter.table()), rows);
-          alter.drops().forEach(table::dropConstraint);
+          alter.drops().forEach(table::drop);
           table.addAll(alter.additions());
+        }
+      }
+      case Command.Rename rename -> {
+        if (!rename.ifExists() || catalog.isTaken(rename.table())) {
+          new Renaming(catalog, before, rename).apply();
         }
       }
       case Command.CreateIndex create ->

@@ -4,11 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.core.TimeZones;
 import tidemark.sql.Call;
 import tidemark.sql.Errors;
 import tidemark.sql.RowCursor;
@@ -55,11 +57,7 @@ final class ExistingRows {
           _ -> {
             throw differs
                 ? Errors.unsupported("adding a column with a volatile default to a table with rows")
-                : Errors.of(
-                    "23502",
-                    "column \"%s\" of relation \"%s\" contains null values",
-                    column.name(),
-                    table.name());
+                : violations(table).existingNull(column.name());
           });
     }
     return value;
@@ -72,11 +70,7 @@ final class ExistingRows {
         values -> {
           relation.setRow(values, run);
           if (condition.eval(run) instanceof Boolean holds && !holds) {
-            throw Errors.of(
-                "23514",
-                "check constraint \"%s\" of relation \"%s\" is violated by some row",
-                name,
-                table.name());
+            throw violations(table).existingFailure(name);
           }
         });
   }
@@ -84,7 +78,7 @@ final class ExistingRows {
   /** Sorts a hash of each key, at eight bytes a row, and compares only keys whose hashes clash. */
   void requireUnique(Table table, Index index) {
     LongStream.Builder all = LongStream.builder();
-    forEachKey(table, index, key -> all.add(Keys.hash(key, 0, key.length)));
+    forEachKey(table, index, (key, _) -> all.add(Keys.hash(key, 0, key.length)));
     long[] hashes = all.build().toArray();
     Arrays.sort(hashes);
     for (int i = 1; i < hashes.length; i++) {
@@ -94,25 +88,26 @@ final class ExistingRows {
         forEachKey(
             table,
             index,
-            key -> {
+            (key, values) -> {
               if (Keys.hash(key, 0, key.length) == hash && !seen.add(ByteBuffer.wrap(key))) {
-                throw Errors.of(
-                    "23505",
-                    "could not create unique index \"%s\": a key is duplicated",
-                    index.name());
+                throw violations(table).existingDuplicate(index, values);
               }
             });
       }
     }
   }
 
-  private void forEachKey(Table table, Index index, Consumer<byte[]> action) {
+  private Violations violations(Table table) {
+    return new Violations(table, TimeZones.parse(call.timeZone()));
+  }
+
+  private void forEachKey(Table table, Index index, BiConsumer<byte[], @Nullable Object[]> action) {
     forEach(
         table,
         values -> {
           byte[] key = TargetTable.uniqueKey(index, values);
           if (key != null) {
-            action.accept(key);
+            action.accept(key, values);
           }
         });
   }

@@ -74,11 +74,16 @@ final class FromClause {
   /** Gives its first columns other names. */
   static Relation renamed(Relation relation, List<String> aliases) {
     List<ResultColumn> columns = new ArrayList<>(relation.columns());
-    for (int i = 0; i < aliases.size(); i++) {
-      if (i == columns.size() || columns.get(i).name().equals(Scope.PRESENCE)) {
+    int position = 0;
+    for (String alias : aliases) {
+      while (position < columns.size() && columns.get(position).name().equals(Scope.PRESENCE)) {
+        position++;
+      }
+      if (position == columns.size()) {
         throw Errors.of("42P10", "table \"%s\" has fewer columns than are named", relation.alias());
       }
-      columns.set(i, columns.get(i).named(aliases.get(i)));
+      columns.set(position, columns.get(position).named(alias));
+      position++;
     }
     return new Relation(relation.alias(), relation.firstSlot(), columns, relation.table());
   }
@@ -163,6 +168,9 @@ final class FromClause {
     }
     Relation relation = renamed(input.relation(), item.columnAliases());
     added.add(relation);
+    if (item.origin() instanceof Command.NamedTable && !item.columnAliases().isEmpty()) {
+      added.noteRelabelled(alias);
+    }
     return new JoinOrder.Input(relation, input.derivation(), input.lateral());
   }
 

@@ -23,6 +23,7 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.SequenceCall;
 import tidemark.sql.function.Library;
 
 /** Resolves one call of a function, by its name and the types of its arguments. */
@@ -78,6 +79,17 @@ final class Functions {
       case "current_user", "session_user", "current_role", "user" ->
           session(Name.CURRENT_USER, taking());
       case "pg_backend_pid" -> session(Name.PG_BACKEND_PID, taking());
+      case "setval" -> {
+        List<Expr> typed =
+            new ArrayList<>(
+                arguments.size() == 2
+                    ? ofSequence(TEXT, SqlType.BIGINT)
+                    : ofSequence(TEXT, SqlType.BIGINT, BOOLEAN));
+        typed.add(Binder.TRUE);
+        yield new SequenceCall.SetValue(compilation.catalog, typed.subList(0, 3));
+      }
+      case "pg_get_serial_sequence" ->
+          new SequenceCall.NameOf(compilation.catalog, ofSequence(TEXT, TEXT));
       case "date" -> {
         if (arguments.size() != 1 || !firstType().isTemporal()) {
           throw Errors.unsupported("function date of these arguments");
@@ -201,6 +213,15 @@ final class Functions {
           default -> TEXT;
         };
     return new Scalar.SessionCall(function, type, typed);
+  }
+
+  private List<Expr> ofSequence(SqlType... signature) {
+    if (compilation.catalog.origin() != null || coercion.bindsStored() || firstType().isInteger()) {
+      throw Errors.unsupported("this call of " + name);
+    }
+    compilation.isVolatile = true;
+    compilation.chances++;
+    return taking(signature);
   }
 
   private SqlType commonType() {

@@ -141,7 +141,7 @@ final class InsertPlan implements Mutation {
     }
     for (int index : enforced) {
       if (target.findDuplicate(index, values, run) != null) {
-        throw target.duplicate(index);
+        throw target.duplicate(index, values, run);
       }
     }
     run.workspace().change(target.table, null, row);

@@ -39,7 +39,7 @@ final class InsertedValues {
       positions.add(target.position(name));
     }
     if (positions.isEmpty()) {
-      IntStream.range(0, columns.size()).forEach(positions::add);
+      target.table.visiblePositions().forEach(positions::add);
     }
   }
 

@@ -112,6 +112,11 @@ public final class MemoryTables implements Workspace {
     return sequences.merge(sequenceId, 1L, Long::sum);
   }
 
+  @Override
+  public void setLastValue(int sequenceId, long value) {
+    sequences.put(sequenceId, value);
+  }
+
   private void adopt(Catalog after) {
     for (Table table : after.tables()) {
       for (Index index : table.indexes()) {

@@ -8,6 +8,7 @@ import tidemark.core.TypeModifier;
 import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.catalog.DeclaredType;
+import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.syntax.Command;
@@ -95,10 +96,16 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
     };
   }
 
-  /** The subquery that gives the name is the last operand of each cast or CASE around it. */
+  /**
+   * The subquery that gives the name is the last operand of each cast or CASE around it, or the
+   * array of a subscript.
+   */
   private static String subqueryName(Expr value) {
     return value instanceof Scalar.Subquery subquery
         ? subquery.selection().columns().getFirst().name()
-        : subqueryName(value.operands().getLast());
+        : subqueryName(
+            value instanceof Applied element
+                ? element.operands().getFirst()
+                : value.operands().getLast());
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.sql.plan;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,9 @@ final class Scope {
   private final Set<Expr> outerReferences;
   private final List<Relation> relations = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
+
+  /** The aliases of tables whose columns have aliases too, which their whole rows do not take. */
+  private final Set<String> relabelled = new HashSet<>();
 
   /** Relations that PostgreSQL has here and Tidemark lacks. */
   private Set<String> lacking = Set.of();
@@ -100,6 +104,11 @@ final class Scope {
   void addAll(Scope other) {
     other.relations.forEach(this::addRelation);
     fields.addAll(other.fields);
+    relabelled.addAll(other.relabelled);
+  }
+
+  void noteRelabelled(String alias) {
+    relabelled.add(alias);
   }
 
   /** Puts the columns of a {@code USING} clause first, in place of those that they merge. */
@@ -196,6 +205,9 @@ final class Scope {
     Relation relation = alias == null ? null : find(alias);
     if (relation == null || isScalar(relation)) {
       return null;
+    }
+    if (relabelled.contains(relation.alias())) {
+      throw Errors.unsupported("a whole row of a table whose columns have aliases");
     }
     List<Field> columns = fieldsOf(relation);
     List<Expr> operands = new ArrayList<>(List.of(presence(relation)));

@@ -22,7 +22,10 @@ import tidemark.sql.syntax.Command.NewCheck;
 import tidemark.sql.syntax.Command.NewColumn;
 import tidemark.sql.syntax.Command.NewKey;
 
-/** Adds columns, constraints and indexes to a table, which has none of them if it is new. */
+/**
+ * Adds and drops the columns, constraints and indexes of a table, which has none of them if it is
+ * new.
+ */
 final class TableEditor {
   private final CatalogEditor catalog;
   private final Table original;
@@ -81,7 +84,49 @@ final class TableEditor {
     }
   }
 
-  void dropConstraint(Command.DropConstraint drop) {
+  void drop(Command.DropPart drop) {
+    if (drop.isColumn()) {
+      dropColumn(drop);
+    } else {
+      dropConstraint(drop);
+    }
+  }
+
+  /** The positions of the columns that a check uses. */
+  static BitSet columnsOf(Table.Check check, Table table) {
+    Compilation compilation = new Compilation(Catalog.EMPTY, List.of());
+    Relation relation = compilation.relation(table, table.name());
+    return relation.columnsAmong(
+        Expr.slotsOf(List.of(TargetTable.bindCheck(compilation, relation, check.condition()))));
+  }
+
+  static void requireFreeColumnName(Table table, String name) {
+    if (table.position(name) >= 0) {
+      throw Errors.of(
+          "42701", "column \"%s\" of relation \"%s\" already exists", name, table.name());
+    }
+    if (Scope.SYSTEM_COLUMNS.contains(name)) {
+      throw Errors.of("42701", "column name \"%s\" conflicts with a system column name", name);
+    }
+  }
+
+  /** No row is rewritten, so the column keeps its place. All that uses it goes. */
+  private void dropColumn(Command.DropPart drop) {
+    Table table = current();
+    int position = table.position(drop.name());
+    if (Scope.SYSTEM_COLUMNS.contains(drop.name())
+        || table.primaryKey().columns().contains(position)) {
+      throw Errors.unsupported("dropping a system column or a column of the primary key");
+    } else if (position >= 0) {
+      indexes.removeIf(index -> index.columns().contains(position));
+      checks.removeIf(check -> columnsOf(check, table).get(position));
+      columns.set(position, columns.get(position).dropped());
+    } else if (!drop.ifExists()) {
+      throw Errors.noColumn(table.name(), drop.name());
+    }
+  }
+
+  private void dropConstraint(Command.DropPart drop) {
     String name = drop.name();
     if (original.primaryKey().name().equals(name)) {
       throw Errors.unsupported("dropping a primary key");
@@ -96,17 +141,7 @@ final class TableEditor {
   }
 
   private void addColumn(Column column) {
-    if (current().position(column.name()) >= 0) {
-      throw Errors.of(
-          "42701",
-          "column \"%s\" of relation \"%s\" already exists",
-          column.name(),
-          original.name());
-    }
-    if (Scope.SYSTEM_COLUMNS.contains(column.name())) {
-      throw Errors.of(
-          "42701", "column name \"%s\" conflicts with a system column name", column.name());
-    }
+    requireFreeColumnName(current(), column.name());
     if (columns.size() == Limits.COLUMNS) {
       throw Errors.of("54011", "tables can have at most %d columns", Limits.COLUMNS);
     }

@@ -93,7 +93,13 @@ final class TargetTable {
   Expr[] bindAssignments(Compilation compilation, Scope scope, List<Command.Assignment> clause) {
     Binder binder = new Binder(compilation, scope, "UPDATE");
     Expr[] values = new Expr[notNull.length];
-    Arrays.setAll(values, relation::slot);
+    // A dropped column's value goes when its row is next written.
+    Arrays.setAll(
+        values,
+        i ->
+            table.columns().get(i).isHidden()
+                ? bindDefault(compilation, table.columns().get(i))
+                : relation.slot(i));
     BitSet assigned = new BitSet();
     for (Command.Assignment assignment : clause) {
       int position = position(assignment.column());
@@ -125,21 +131,13 @@ final class TargetTable {
   byte[] accept(@Nullable Object[] values, Run run) {
     for (int i = 0; i < notNull.length; i++) {
       if (notNull[i] && values[i] == null) {
-        throw Errors.of(
-            "23502",
-            "null value in column \"%s\" of relation \"%s\" violates not-null constraint",
-            table.columns().get(i).name(),
-            table.name());
+        throw new Violations(table, run.zone()).nullIn(table.columns().get(i).name(), values);
       }
     }
     relation.setRow(values, run);
     for (int i = 0; i < checks.size(); i++) {
       if (checkConditions.get(i).eval(run) instanceof Boolean holds && !holds) {
-        throw Errors.of(
-            "23514",
-            "new row for relation \"%s\" violates check constraint \"%s\"",
-            table.name(),
-            checks.get(i).name());
+        throw new Violations(table, run.zone()).failedCheck(checks.get(i).name(), values);
       }
     }
     return encode(values);
@@ -160,9 +158,8 @@ final class TargetTable {
     }
   }
 
-  SqlException duplicate(int indexPosition) {
-    String name = table.indexes().get(indexPosition).name();
-    return Errors.of("23505", "duplicate key value violates unique constraint \"%s\"", name);
+  SqlException duplicate(int indexPosition, @Nullable Object[] values, Run run) {
+    return new Violations(table, run.zone()).duplicate(table.indexes().get(indexPosition), values);
   }
 
   /** Replaces a row, after checking those unique indexes in which its values change. */
@@ -174,7 +171,7 @@ final class TargetTable {
       Index index = table.indexes().get(i);
       if (index.unique() && !Arrays.equals(uniqueKey(index, before), uniqueKey(index, after))) {
         if (findDuplicate(i, after, run) != null) {
-          throw duplicate(i);
+          throw duplicate(i, after, run);
         }
         movesPrimaryKey |= i == 0;
       }

@@ -111,11 +111,15 @@ public sealed interface Command {
 
   record CreateTable(String table, boolean ifNotExists, List<Element> elements) implements Ddl {}
 
-  record AlterTable(
-      String table, boolean ifExists, List<DropConstraint> drops, List<Element> additions)
+  record AlterTable(String table, boolean ifExists, List<DropPart> drops, List<Element> additions)
       implements Ddl {}
 
-  record DropConstraint(String name, boolean ifExists) {}
+  /** Drops a column or a constraint. */
+  record DropPart(String name, boolean isColumn, boolean ifExists) {}
+
+  /** Renames a column, or with none, the table. */
+  record Rename(String table, boolean ifExists, @Nullable String column, String newName)
+      implements Ddl {}
 
   record CreateIndex(
       @Nullable String name,

@@ -24,6 +24,7 @@ import tidemark.sql.grammar.SqlGrammar.InsertContext;
 import tidemark.sql.grammar.SqlGrammar.NameContext;
 import tidemark.sql.grammar.SqlGrammar.OnConflictContext;
 import tidemark.sql.grammar.SqlGrammar.QualifiedNameContext;
+import tidemark.sql.grammar.SqlGrammar.RenamingContext;
 import tidemark.sql.grammar.SqlGrammar.ReturningContext;
 import tidemark.sql.grammar.SqlGrammar.SelectContext;
 import tidemark.sql.grammar.SqlGrammar.SortItemContext;
@@ -80,7 +81,7 @@ final class CommandBuilder {
           case Command.Modify modify -> modify.assignments().isEmpty() ? "DELETE" : "UPDATE";
           case Command.CreateTable _ -> "CREATE TABLE";
           case Command.CreateIndex _ -> "CREATE INDEX";
-          case Command.AlterTable _ -> "ALTER TABLE";
+          case Command.AlterTable _, Command.Rename _ -> "ALTER TABLE";
           case Command.Drop drop -> drop.indexes() ? "DROP INDEX" : "DROP TABLE";
           case Command.Truncate _ -> "TRUNCATE TABLE";
         };
@@ -164,11 +165,21 @@ final class CommandBuilder {
   }
 
   private Command alterTable(AlterTableContext tree) {
-    List<Command.DropConstraint> drops = new ArrayList<>();
+    RenamingContext renaming = tree.renaming();
+    if (renaming != null) {
+      return new Command.Rename(
+          Trees.tableName(tree.qualifiedName()),
+          tree.ifExists() != null,
+          Trees.optionalName(renaming.column),
+          Trees.name(renaming.newName));
+    }
+    List<Command.DropPart> drops = new ArrayList<>();
     List<Element> additions = new ArrayList<>();
     for (AlterationContext each : tree.alteration()) {
       if (each.DROP() != null) {
-        drops.add(new Command.DropConstraint(Trees.name(each.name()), each.ifExists() != null));
+        drops.add(
+            new Command.DropPart(
+                Trees.name(each.name()), each.CONSTRAINT() == null, each.ifExists() != null));
       } else if (each.tableConstraint() != null) {
         additions.add(constraint(each.tableConstraint()));
       } else {

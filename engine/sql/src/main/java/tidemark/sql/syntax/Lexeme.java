@@ -3,6 +3,9 @@ package tidemark.sql.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import tidemark.sql.Errors;
+import tidemark.sql.Names;
 
 /**
  * A word or symbol of SQL text, for parsers outside this module.
@@ -11,6 +14,7 @@ import java.util.Set;
  */
 public record Lexeme(Kind kind, String value) {
   private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.keywords());
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** What a lexeme is. */
   public enum Kind {
@@ -45,5 +49,26 @@ public record Lexeme(Kind kind, String value) {
   /** Whether it is this keyword, given in lower case, or this symbol. */
   public boolean is(String word) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equals(word);
+  }
+
+  /** A name, in quotes if it needs them. */
+  public static String written(String name) {
+    return PLAIN_NAME.matcher(name).matches() && !RESERVED_WORDS.contains(name)
+        ? name
+        : Names.quote(name);
+  }
+
+  /** The name in a string such as {@code public."Orders"}, which stands for a relation. */
+  public static String relationName(String written) {
+    List<Lexeme> parts = of(written);
+    boolean hasSchema =
+        parts.size() == 3
+            && parts.get(0).value.matches("public|pg_catalog")
+            && parts.get(1).is(".");
+    if (parts.size() != (hasSchema ? 3 : 1)
+        || (parts.getLast().kind != Kind.WORD && parts.getLast().kind != Kind.QUOTED_NAME)) {
+      throw Errors.unsupported("this way to name a relation");
+    }
+    return parts.getLast().value;
   }
 }

@@ -340,6 +340,15 @@ final class NodeBuilder {
     List<Node> arguments =
         call.STAR() != null ? List.of(new Node.Star(null)) : arguments(call.expressions());
     String name = Trees.builtInName(call.qualifiedName());
+    selects.noteCall(name);
+    if (name.equals("setval")
+        && !arguments.isEmpty()
+        && arguments.getFirst() instanceof Node.NamedCast cast
+        && cast.name().equals("regclass")) {
+      // A sequence has no oid, so it goes by its name.
+      arguments = new ArrayList<>(arguments);
+      arguments.set(0, cast.operand());
+    }
     Node.FunctionCall plain = new Node.FunctionCall(name, arguments, call.DISTINCT() != null);
     if (call.orderBy() == null && call.FILTER() == null && call.OVER() == null) {
       return plain;

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -13,9 +14,11 @@ import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
+import tidemark.sql.Names;
 import tidemark.sql.Shape;
 import tidemark.sql.grammar.SqlGrammar;
 
@@ -56,6 +59,27 @@ public final class Parser {
   /** Parses the text of a default or of a check. */
   public static Node parseExpression(String sql) {
     return new NodeBuilder(true).expression(run(sql, SqlGrammar::expression));
+  }
+
+  /** The text of a check with other names for its columns, and no table before any of them. */
+  public static String withColumnNames(String sql, UnaryOperator<String> newName) {
+    StringBuilder text = new StringBuilder(sql);
+    List<ParseTree> parts =
+        org.antlr.v4.runtime.tree.Trees.getDescendants(run(sql, SqlGrammar::expression));
+    for (ParseTree part : parts.reversed()) {
+      if (part instanceof SqlGrammar.ColumnContext column) {
+        String name = newName.apply(Trees.parts(column.qualifiedName()).getLast());
+        int end = column.getStop().getStopIndex() + 1;
+        // A name that was in quotes may touch a keyword.
+        boolean isQuoted =
+            sql.charAt(end - 1) == '"' || column.getStart().getType() == SqlGrammar.QUOTED_NAME;
+        text.replace(
+            column.getStart().getStartIndex(),
+            end,
+            isQuoted ? Names.quote(name) : Lexeme.written(name));
+      }
+    }
+    return text.toString();
   }
 
   private static Syntax parseAfresh(Shape shape) {

@@ -90,6 +90,7 @@ final class Rejections {
           Map.entry("OPERATOR (", "OPERATOR()"),
           Map.entry("OVERRIDING USER", "OVERRIDING USER VALUE"),
           Map.entry("REFERENCES", "a foreign key"),
+          Map.entry("RENAME CONSTRAINT", "RENAME CONSTRAINT"),
           Map.entry("ROLLBACK TO", "SAVEPOINT"),
           Map.entry("SET (", "assignment to a list of columns"),
           Map.entry("SET NAMES", "SET NAMES"),
@@ -162,8 +163,8 @@ final class Rejections {
     if (at == 1 && DEFINING.contains(first)) {
       return otherObject();
     }
-    if (first.equals("ALTER") && (ALTERATIONS.contains(here) || word(at - 1).equals("DROP"))) {
-      return "ALTER TABLE " + (ALTERATIONS.contains(here) ? here : "DROP COLUMN");
+    if (first.equals("ALTER") && ALTERATIONS.contains(here)) {
+      return "ALTER TABLE " + here;
     }
     if (here.startsWith("U&")) {
       return "U& quoting";

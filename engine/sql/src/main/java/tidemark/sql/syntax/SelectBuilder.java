@@ -50,6 +50,12 @@ final class SelectBuilder {
     return locks ? Statement.Kind.SELECT_FOR_UPDATE : Statement.Kind.SELECT;
   }
 
+  /** Sequences are in the catalog, and setting one is a write. */
+  void noteCall(String function) {
+    hasFrom |= function.equals("setval") || function.equals("pg_get_serial_sequence");
+    locks |= function.equals("setval");
+  }
+
   Command.Select select(SelectContext tree) {
     return select(tree, false);
   }

@@ -94,7 +94,9 @@ public sealed interface Statement {
     /** The columns that each line gives. */
     public List<String> columnsIn(Catalog catalog) {
       Table target = catalog.requireTable(table);
-      return columns.isEmpty() ? target.columns().stream().map(Column::name).toList() : columns;
+      return columns.isEmpty()
+          ? target.visiblePositions().mapToObj(target.columns()::get).map(Column::name).toList()
+          : columns;
     }
 
     /** The {@code INSERT} of one line, whose plan has the type of each field. */

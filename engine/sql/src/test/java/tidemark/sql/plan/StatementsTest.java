@@ -107,7 +107,7 @@ class StatementsTest {
           CREATE TABLE t (a int) WITH (fillfactor = 9) | a storage parameter
           CREATE INDEX ON t (lower(a)) | an index on an expression
           CREATE INDEX ON t (a) WHERE b | a partial index
-          ALTER TABLE t DROP COLUMN a | ALTER TABLE DROP
+          ALTER TABLE t ALTER a TYPE text | ALTER TABLE ALTER
           EXPLAIN ANALYZE SELECT 1 | ANALYZE
           COPY t TO STDOUT (FORMAT binary) | BINARY
           SELECT a IS NOT JSON FROM t | IS JSON

@@ -27,10 +27,17 @@ public final class Sequences {
 
   /** Any thread may call it. */
   public long next(int sequenceId, View view) {
-    return counters
-        .computeIfAbsent(sequenceId, id -> new Counter(Meta.sequence(view.stored(), id)))
-        .value
-        .incrementAndGet();
+    return counter(sequenceId, view).incrementAndGet();
+  }
+
+  /** Any thread may call it. */
+  public void set(int sequenceId, long lastValue, View view) {
+    counter(sequenceId, view).set(lastValue);
+  }
+
+  private AtomicLong counter(int sequenceId, View view) {
+    return counters.computeIfAbsent(sequenceId, id -> new Counter(Meta.sequence(view.stored(), id)))
+        .value;
   }
 
   /** The counters that have moved since the last call. */

@@ -219,5 +219,10 @@ public final class BulkRewrite {
     public long nextValue(int sequenceId) {
       throw new IllegalStateException("a rewrite of no rows drew from a sequence");
     }
+
+    @Override
+    public void setLastValue(int sequenceId, long value) {
+      throw new IllegalStateException("a rewrite of no rows set a sequence");
+    }
   }
 }

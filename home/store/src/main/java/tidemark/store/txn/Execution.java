@@ -173,7 +173,7 @@ public final class Execution implements Workspace {
     StepResult result =
         switch (plan) {
           case Query query -> {
-            ResultRows selected = query.execute(call, rows, scanned);
+            ResultRows selected = query.execute(call, this, scanned);
             yield new StepResult(selected.count(), plan.columns(), selected);
           }
           case Mutation mutation -> once(mutation, call, scanned);
@@ -319,5 +319,12 @@ public final class Execution implements Workspace {
   @Override
   public long nextValue(int sequenceId) {
     return request.draw(sequenceId, () -> sequences.next(sequenceId, view));
+  }
+
+  @Override
+  public void setLastValue(int sequenceId, long value) {
+    if (request.notesNewSetting(sequenceId, value)) {
+      sequences.set(sequenceId, value, view);
+    }
   }
 }

@@ -11,6 +11,7 @@ import tidemark.core.Reply;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.Call;
+import tidemark.store.state.LogEntry.SequenceMark;
 
 /** One part of a transaction, from its arrival until its outcome is durable. */
 public final class Request {
@@ -29,6 +30,8 @@ public final class Request {
   public final List<Reply<WriteOutcome>> replies = new ArrayList<>(1);
   private final Map<Integer, Drawn> drawn = new HashMap<>();
 
+  private final List<SequenceMark> settings = new ArrayList<>(0);
+  private int settingsMet;
   private Stage stage = Stage.ARRIVED;
 
   public Request(Write write, long issuedTs) {
@@ -59,6 +62,23 @@ public final class Request {
   /** Makes the next run reuse the last one's sequence values, so that a retry leaves no gap. */
   void rewind() {
     drawn.values().forEach(sequence -> sequence.used = 0);
+    settingsMet = 0;
+  }
+
+  /**
+   * False if the last run set the sequence alike. Setting it again would hand out what has been
+   * drawn since.
+   */
+  boolean notesNewSetting(int sequenceId, long value) {
+    SequenceMark setting = new SequenceMark(sequenceId, value);
+    int position = settingsMet++;
+    if (position < settings.size() && settings.get(position).equals(setting)) {
+      return false;
+    }
+    settings.subList(position, settings.size()).clear();
+    settings.add(setting);
+    drawn.values().forEach(sequence -> sequence.size = sequence.used);
+    return true;
   }
 
   long draw(int sequenceId, LongSupplier fresh) {

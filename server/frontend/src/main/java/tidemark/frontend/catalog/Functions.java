@@ -87,7 +87,7 @@ final class Functions {
         1,
         (run, v) -> run.tables.objects().constraintDefinition(integer(v[0])));
     define("to_regclass", TEXT, 1, (run, v) -> run.tables.objects().relation(text(v[0])));
-    define("quote_ident", TEXT, 1, (_, v) -> SchemaObjects.quote(text(v[0])));
+    define("quote_ident", TEXT, 1, (_, v) -> Lexeme.written(text(v[0])));
     define("lower", TEXT, 1, (_, v) -> Comparisons.lower(text(v[0])));
     define("upper", TEXT, 1, (_, v) -> Comparisons.upper(text(v[0])));
     define("btrim", TEXT, 2, (_, v) -> trim(text(v[0]), text(v[1])));

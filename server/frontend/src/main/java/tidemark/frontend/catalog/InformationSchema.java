@@ -65,8 +65,8 @@ final class InformationSchema {
 
   private static void columns(SystemTables tables, Sink out) {
     for (Table table : tables.objects().tables()) {
-      int position = 0;
-      for (Column column : table.columns()) {
+      for (int position : table.visiblePositions().toArray()) {
+        Column column = table.columns().get(position);
         SqlType type = column.type();
         TypeModifier modifier = column.declared().modifier();
         Integer declared = modifier.precision() < 0 ? null : modifier.precision();
@@ -84,7 +84,7 @@ final class InformationSchema {
             tables.database(),
             table.name(),
             column.name(),
-            ++position,
+            position + 1,
             SchemaObjects.defaultOf(table, column),
             column.notNull() ? "NO" : "YES",
             type.sqlName(),

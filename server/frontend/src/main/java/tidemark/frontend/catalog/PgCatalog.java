@@ -40,7 +40,7 @@ final class PgCatalog {
                   """
               attrelid:int attname atttypid:int attlen:int2 attnum:int2 atttypmod:int
               attnotnull:bool atthasdef:bool attidentity attcollation:int attstorage
-              attstattarget:int=-1 attndims:int=0 attcompression= attgenerated= attisdropped:bool=f
+              attstattarget:int=-1 attndims:int=0 attcompression= attgenerated= attisdropped:bool
               attislocal:bool=t attinhcount:int=0 attacl:text[]=null attoptions:text[]=null
               """,
                   PgCatalog::attributes)),
@@ -204,8 +204,8 @@ final class PgCatalog {
             };
         out.row(
             stored.oid(),
-            column.name(),
-            type.oid(),
+            column.isHidden() ? "........pg.dropped." + (number + 1) + "........" : column.name(),
+            column.isHidden() ? 0 : type.oid(),
             type.length(),
             ++number,
             column.declared().modifier().typmod(type),
@@ -213,7 +213,8 @@ final class PgCatalog {
             ofTable && SchemaObjects.defaultOf(stored.table(), column) != null,
             identity,
             collation(type),
-            storage(type));
+            storage(type),
+            column.isHidden());
       }
     }
     for (OwnRelations.Own own : OwnRelations.ALL) {
@@ -231,7 +232,8 @@ final class PgCatalog {
             false,
             "",
             collation(type),
-            storage(type));
+            storage(type),
+            false);
       }
     }
   }

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -19,8 +19,6 @@ import tidemark.sql.syntax.Lexeme;
 final class SchemaObjects {
   /** PostgreSQL's first oid for objects that users make. */
   private static final long FIRST_OID = 16_384;
-
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** A row of {@code pg_class}: a table, or one of its indexes. */
   record Stored(long oid, Table table, @Nullable Index index) {
@@ -81,17 +79,12 @@ final class SchemaObjects {
     return FIRST_OID + 2L * index.id() + 1;
   }
 
-  /** The name as it would have to be written. */
-  static String quote(String name) {
-    boolean plain = PLAIN_NAME.matcher(name).matches() && !Lexeme.reservedWords().contains(name);
-    return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
-  }
-
   /** The default as PostgreSQL shows it. Drivers know a serial column by its {@code nextval}. */
   static @Nullable String defaultOf(Table table, Column column) {
     return column.generation() == Column.Generation.SERIAL
         ? "nextval('"
-            + quote(table.name() + "_" + column.name() + "_seq").replace("'", "''")
+            + Lexeme.written(Objects.requireNonNull(column.sequenceName(table.name())))
+                .replace("'", "''")
             + "'::regclass)"
         : column.defaultSql();
   }
@@ -118,13 +111,13 @@ final class SchemaObjects {
       List<Column> columns = stored.columns();
       return column < 0 || column > columns.size()
           ? ""
-          : quote(columns.get((int) column - 1).name());
+          : Lexeme.written(columns.get((int) column - 1).name());
     }
     return "CREATE %sINDEX %s ON public.%s USING btree %s"
         .formatted(
             stored.index().unique() ? "UNIQUE " : "",
-            quote(stored.name()),
-            quote(stored.table().name()),
+            Lexeme.written(stored.name()),
+            Lexeme.written(stored.table().name()),
             columnList(stored));
   }
 
@@ -143,7 +136,7 @@ final class SchemaObjects {
     }
     long oid = Datums.integer(oidOrName);
     String name = nameOf(oid);
-    return new Named(oid, name == null ? Long.toString(oid) : quote(name));
+    return new Named(oid, name == null ? Long.toString(oid) : Lexeme.written(name));
   }
 
   /** Null if there is no such relation. */
@@ -163,7 +156,7 @@ final class SchemaObjects {
     words.expectEnd();
     for (Stored stored : relations()) {
       if (stored.name().equals(name)) {
-        return new Named(stored.oid(), quote(name));
+        return new Named(stored.oid(), Lexeme.written(name));
       }
     }
     OwnRelations.Own own = OwnRelations.named(name);
@@ -179,7 +172,7 @@ final class SchemaObjects {
 
   private static String columnList(Stored index) {
     return index.columns().stream()
-        .map(column -> quote(column.name()))
+        .map(column -> Lexeme.written(column.name()))
         .collect(Collectors.joining(", ", "(", ")"));
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Comparisons;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -188,6 +189,7 @@ final class Json {
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("code", error.state());
     fields.put("message", error.getMessage());
+    error.fields().forEach((field, value) -> fields.put(Comparisons.lower(field.name()), value));
     if (token > 0) {
       fields.put("token", Long.toString(token));
     }

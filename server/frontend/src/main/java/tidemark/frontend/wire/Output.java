@@ -184,6 +184,7 @@ public final class Output {
     }
     begin(type).int8('S').string(severity).int8('V').string(severity);
     int8('C').string(problem.state()).int8('M').string(message);
+    problem.fields().forEach((field, value) -> int8(field.code()).string(value));
     if (message.equals(Prepared.resultTypeChanged().getMessage())) {
       // The routine by which pgjdbc and postgres.js know to prepare again and retry.
       int8('R').string("RevalidateCachedQuery");

@@ -94,7 +94,7 @@ public final class Activity {
     }
     List<String> names = new ArrayList<>();
     for (int i = 0; i < table.columns().size(); i++) {
-      if ((cause.changedColumns() & Table.bit(i)) != 0) {
+      if ((cause.changedColumns() & Table.bit(i)) != 0 && !table.columns().get(i).isHidden()) {
         names.add(table.columns().get(i).name());
       }
     }

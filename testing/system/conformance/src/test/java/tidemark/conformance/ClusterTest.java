@@ -1,12 +1,14 @@
 package tidemark.conformance;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 import tidemark.harness.DevCluster;
 import tidemark.testkit.Postgres;
 
@@ -122,6 +126,49 @@ class ClusterTest {
       }
     }
     engine.run(Step.of("drop table sized"));
+    return found;
+  }
+
+  @Test
+  void brokenConstraintsAreDescribedAlike() throws Exception {
+    try (JdbcEngine postgres = JdbcEngine.to(server, false);
+        JdbcEngine tidemark = new JdbcEngine(cluster.node("eu-1").sqlPort(), "tidemark", false)) {
+      assertEquals(errorFields(postgres), errorFields(tidemark));
+    }
+  }
+
+  private static List<String> errorFields(JdbcEngine engine) throws SQLException {
+    engine.run(
+        Step.of(
+            "create table strict (id int primary key, gone int, \"Day\" date, note text not null, n int check (n > 0), ok bool, unique (\"Day\", note))"));
+    engine.run(Step.of("alter table strict drop gone"));
+    engine.run(Step.of("insert into strict values (1, '2027-01-05', 'a', 1), (2, null, 'a', 1)"));
+    List<String> found = new ArrayList<>();
+    for (String sql :
+        List.of(
+            "insert into strict values (1, null, 'b')",
+            "update strict set \"Day\" = '2027-01-05' where id = 2",
+            "insert into strict values (3, '2027-01-06', null, 1, true)",
+            "update strict set n = 0, note = repeat('é', 50) where id = 1",
+            "alter table strict add unique (n)",
+            "alter table strict add check (n > 1)",
+            "alter table strict add more int not null")) {
+      try (Statement statement = engine.connection().createStatement()) {
+        ServerErrorMessage error =
+            assertThrows(PSQLException.class, () -> statement.execute(sql)).getServerErrorMessage();
+        found.add(
+            String.join(
+                "|",
+                error.getSQLState(),
+                error.getMessage(),
+                error.getDetail(),
+                error.getSchema(),
+                error.getTable(),
+                error.getColumn(),
+                error.getConstraint()));
+      }
+    }
+    engine.run(Step.of("drop table strict"));
     return found;
   }
 

@@ -2,6 +2,7 @@ package tidemark.conformance;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tidemark.conformance.TableModel.Field;
 import tidemark.core.SqlType;
 
@@ -60,6 +61,37 @@ record Definitions(Dice dice) {
             + dice.maybe(70, "column ")
             + declaration(fields.getLast());
     return new Change(Step.of(sql), new TableModel(table.name(), fields, table.uniqueKeys()));
+  }
+
+  /** If the column that it picks is in the primary key, it drops one that the table lacks. */
+  Change dropColumn(TableModel table) {
+    Field field = dice.pick(table.fields());
+    if (table.primaryKey().contains(field)
+        || table.fields().size() == table.primaryKey().size() + 1) {
+      return new Change(Step.of("alter table " + table.name() + " drop if exists nosuch"), table);
+    }
+    return new Change(
+        Step.of(
+            "alter table " + table.name() + " drop " + dice.maybe(50, "column ") + field.name()),
+        new TableModel(
+            table.name(),
+            table.fields().stream().filter(each -> !each.equals(field)).toList(),
+            table.uniqueKeys().stream().filter(key -> !key.contains(field)).toList()));
+  }
+
+  Change renameColumn(TableModel table, String name) {
+    Field field = dice.pick(table.fields());
+    UnaryOperator<List<Field>> renamed =
+        fields ->
+            fields.stream()
+                .map(each -> each.equals(field) ? new Field(name, field.type()) : each)
+                .toList();
+    return new Change(
+        Step.of("alter table " + table.name() + " rename " + field.name() + " to " + name),
+        new TableModel(
+            table.name(),
+            renamed.apply(table.fields()),
+            table.uniqueKeys().stream().map(renamed).toList()));
   }
 
   private Field newField(List<Field> earlier) {

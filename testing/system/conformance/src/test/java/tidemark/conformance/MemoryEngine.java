@@ -125,5 +125,10 @@ final class MemoryEngine implements Engine {
     public long nextValue(int sequenceId) {
       return tables.nextValue(sequenceId);
     }
+
+    @Override
+    public void setLastValue(int sequenceId, long value) {
+      tables.setLastValue(sequenceId, value);
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 
 /** One seed's story: a few tables, then writes, queries and DDL, on both databases. */
 final class Scenario {
+  private static final int RESHAPINGS = 3;
   private static final int ROUNDS = 70;
 
   private final long seed;
@@ -47,6 +48,7 @@ final class Scenario {
     for (int i = 0; i < ROUNDS && !diverged; i++) {
       round();
     }
+    reshape();
     for (TableModel table : tables) {
       run(Step.of("select * from " + table.name(), Step.Leeway.ROW_ORDER));
     }
@@ -77,6 +79,22 @@ final class Scenario {
         case 1, 2 -> change(definitions.addColumn(table));
         default -> change(definitions.createIndex(table, newIndexName()));
       }
+    }
+  }
+
+  /** Drops and renames columns of tables that have rows, indexes and checks. */
+  private void reshape() {
+    for (int i = 0; i < RESHAPINGS && !tables.isEmpty(); i++) {
+      TableModel table = dice.pick(tables);
+      change(
+          dice.percent(50)
+              ? definitions.dropColumn(table)
+              : definitions.renameColumn(table, "r" + i));
+      TableModel after =
+          tables.get(tables.stream().map(TableModel::name).toList().indexOf(table.name()));
+      run(Step.of("select * from " + after.name(), Step.Leeway.ROW_ORDER));
+      dice.repeat(2, 4, () -> run(new Writes(after, tables, dice).any()));
+      run(Queries.over(tables, dice));
     }
   }
 

@@ -18,6 +18,11 @@ final class SchemaReport {
         primary key ("Line", id));
       create table plain (id bigint generated always as identity primary key, flag boolean,
         ratio float8, note text, day date, moment timestamptz, code uuid, total numeric);
+      alter table plain add gone int unique;
+      alter table plain drop gone;
+      alter table plain add later int;
+      alter table "Order Lines" rename id to number;
+      alter table "Order Lines" rename amount to quantity;
       create index on plain (day, note);
       create unique index plain_code on plain (code)""";
 

@@ -37,7 +37,7 @@ final class SitesEngine implements Engine, AutoCloseable {
     }
     inTransaction =
         step.text().equals("begin") || (inTransaction && !step.text().matches("commit|rollback"));
-    if (inTransaction || !step.isQuery()) {
+    if (inTransaction || !step.isQuery() || step.text().contains("setval")) {
       return writer.run(step);
     }
     JdbcEngine reader = readers.get(reads++ % readers.size());
