@@ -67,6 +67,7 @@ final class Sealer {
 
   private boolean isServerQuiet;
   private long lookNanos;
+ private long readNanos;
   private long beatNanos;
 
   Sealer(Source source, Intake intake, Tables tables, Demands demands, Mirror.Counters counters) {
@@ -81,8 +82,9 @@ final class Sealer {
   /** Seals until the connection fails. */
   void run() throws SQLException, InterruptedException {
     while (true) {
-      // However many ask, the fingerprint takes less than half of one of the server's cores.
-      LockSupport.parkNanos(Math.min(lookNanos, MAX_REST_NANOS));
+      // However many ask, the catalog takes less than half of one of the server's cores.
+      LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
+ readNanos = 0;
       if (sent.isEmpty()) {
         demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
       }
@@ -107,7 +109,9 @@ final class Sealer {
       } else {
         checked = null;
         sent.clear();
+        long startNanos = System.nanoTime();
         tables.adopt(source.readChangedCatalog());
+        readNanos += System.nanoTime() - startNanos;
         if (attempt < MAX_ATTEMPTS) {
           continue;
         }
