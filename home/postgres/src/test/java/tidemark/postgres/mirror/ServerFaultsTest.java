@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -158,6 +160,41 @@ class ServerFaultsTest extends MirrorTest {
     app = closing(new Client(standby.port(), database, "app"));
     app.run("UPDATE t SET n = 1");
     assertEquals("1,1;2,1;3,1", home.awaitServed(ALL));
+  }
+
+  @Test
+  void aStandbyThatInheritsTheSlotSparesTheCopy() throws Exception {
+    assumeTrue(Integer.parseInt(app.select("SHOW server_version_num")) >= 17_0000);
+    discardServerAfterwards();
+    makeSmallTable();
+    Postgres standby = closing(server.startStandby());
+    administer("SELECT pg_create_physical_replication_slot('standby')");
+    Client second = closing(new Client(standby.port(), "postgres", "tidemark"));
+    second.run(
+        "ALTER SYSTEM SET primary_conninfo = '%s dbname=postgres'"
+            .formatted(second.select("SHOW primary_conninfo").replace("'", "''")),
+        "ALTER SYSTEM SET primary_slot_name = standby",
+        "ALTER SYSTEM SET hot_standby_feedback = on",
+        "ALTER SYSTEM SET wal_receiver_status_interval = 1",
+        "SELECT pg_reload_conf()");
+    configure("synchronous_standby_names", "standby");
+    configure("synchronized_standby_slots", "standby");
+    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, StreamLimits.DEFAULT));
+    assertMirrored(ALL);
+    int index = indexOf("t");
+    Wait.until(
+        "the standby to have the slot",
+        () -> {
+          administer("SELECT pg_log_standby_snapshot()");
+          second.run("SELECT pg_sync_replication_slots()");
+          return second.select("SELECT synced AND NOT temporary FROM pg_replication_slots").equals("true");
+        });
+    app.run("UPDATE t SET n = 1");
+    server.crash();
+    standby.promote();
+    app = closing(new Client(standby.port(), database, "app"));
+    app.run("UPDATE t SET n = n + 1");
+    assertStillMirrored(index, ALL);
   }
 
   @Test
