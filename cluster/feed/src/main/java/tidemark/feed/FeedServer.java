@@ -145,7 +145,7 @@ public final class FeedServer {
     }
     proofsUnderWay++;
     History asked = database.history();
-    database.prove(
+    database.proveAtLeisure(
         Reply.of(
             closedTs -> {
               proofsUnderWay--;

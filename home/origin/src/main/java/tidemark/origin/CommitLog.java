@@ -38,6 +38,11 @@ public interface CommitLog {
    */
   void prove(Reply<Long> reply);
 
+  /** The same for a caller that can wait some tens of milliseconds, if that makes it cheaper. */
+  default void proveAtLeisure(Reply<Long> reply) {
+    prove(reply);
+  }
+
   /**
    * The log from a timestamp below {@link #closedTs}: at least one batch, and about {@code
    * maxBytes} at most. Fails with 72000 if that part is no longer kept.

@@ -24,17 +24,21 @@ final class Demands {
 
   private final ArrayDeque<Demand> waiting = new ArrayDeque<>();
   private long lastNumber;
-  private long takenNumber;
+  private boolean isHurried;
   private long sealedNanos = System.nanoTime();
   private @Nullable SqlException ending;
 
-  void add(Reply<Long> reply) {
+  /** One that is not urgent waits for the next seal that comes anyway. */
+ void add(boolean isUrgent, Reply<Long> reply) {
     SqlException refusal;
     synchronized (this) {
       refusal = ending != null ? ending : isStalled() ? stalled() : null;
       if (refusal == null) {
         waiting.add(new Demand(++lastNumber, System.nanoTime(), reply));
-        notifyAll();
+ if (isUrgent) {
+ isHurried = true;
+ notifyAll();
+ }
         return;
       }
     }
@@ -44,22 +48,22 @@ final class Demands {
   /** Whether a seal came in time. */
   boolean awaitSeal() throws InterruptedException {
     BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
-    add(Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
+    add(/* isUrgent= */ true, Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
     return outcome.take();
   }
 
-  /** Returns when somebody has asked since the last {@link #take}, or the time is up. */
+  /** Returns when somebody has asked urgently since the last {@link #take}, or the time is up. */
   synchronized void await(long nanos) throws InterruptedException {
     long untilNanos = System.nanoTime() + nanos;
-    while (lastNumber == takenNumber && untilNanos - System.nanoTime() > 0) {
+    while (!isHurried && untilNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, untilNanos - System.nanoTime());
     }
   }
 
   /** Names all who have asked so far, for {@link #answer}. */
   synchronized long take() {
-    takenNumber = lastNumber;
-    return takenNumber;
+    isHurried = false;
+ return lastNumber;
   }
 
   void answer(long taken, long closedTs) {

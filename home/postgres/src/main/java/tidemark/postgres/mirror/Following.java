@@ -78,11 +78,11 @@ final class Following implements Upstream.Follower {
   }
 
   @Override
-  public synchronized void prove(Reply<Long> reply) {
+  public synchronized void prove(boolean isUrgent, Reply<Long> reply) {
     if (isEmpty) {
       demands.restartClock();
     }
-    demands.add(reply);
+    demands.add(isUrgent, reply);
   }
 
   @Override

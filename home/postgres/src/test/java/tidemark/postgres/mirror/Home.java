@@ -120,7 +120,7 @@ final class Home implements AutoCloseable {
   void proveLater(Runnable onProved) {
     for (Running node : running.values()) {
       node.thread.execute(
-          () -> node.store.database().prove(Reply.of(_ -> onProved.run(), _ -> {})));
+          () -> node.store.database().proveAtLeisure(Reply.of(_ -> onProved.run(), _ -> {})));
     }
   }
 

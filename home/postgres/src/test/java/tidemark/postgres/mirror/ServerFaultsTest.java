@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -174,7 +176,7 @@ class ServerFaultsTest extends MirrorTest {
         "ALTER SYSTEM SET primary_conninfo = '%s dbname=postgres'"
             .formatted(second.select("SHOW primary_conninfo").replace("'", "''")),
         "ALTER SYSTEM SET primary_slot_name = standby",
-        "ALTER SYSTEM SET hot_standby_feedback = on",
+        "ALTER SYSTEM SET hot_standby_feedback = on", "ALTER SYSTEM SET sync_replication_slots = on",
         "ALTER SYSTEM SET wal_receiver_status_interval = 1",
         "SELECT pg_reload_conf()");
     configure("synchronous_standby_names", "standby");
@@ -186,7 +188,7 @@ class ServerFaultsTest extends MirrorTest {
         "the standby to have the slot",
         () -> {
           administer("SELECT pg_log_standby_snapshot()");
-          second.run("SELECT pg_sync_replication_slots()");
+          
           return second.select("SELECT synced AND NOT temporary FROM pg_replication_slots").equals("true");
         });
     app.run("UPDATE t SET n = 1");
@@ -205,12 +207,12 @@ class ServerFaultsTest extends MirrorTest {
     Client superuser = connect("tidemark");
     String waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     Wait.until("a heartbeat to wait", () -> !superuser.select("SELECT pid " + waiting).isEmpty());
-    CompletableFuture<Void> write = inBackground(connect("app"), "UPDATE t SET n = 0");
+    AtomicBoolean isOver = new AtomicBoolean();
     // A cancelled heartbeat succeeds, with a warning. And any role can send a message like ours.
     CompletableFuture<Void> forger =
         inBackground(
             () -> {
-              while (!write.isDone()) {
+              while (!isOver.get()) {
                 superuser.run(
                     "SET synchronous_commit = local",
                     "SELECT pg_cancel_backend(pid) "
@@ -221,9 +223,12 @@ class ServerFaultsTest extends MirrorTest {
               return null;
             });
     assertNoProof();
+    CompletableFuture<Void> write = inBackground(connect("app"), "UPDATE t SET n = 0");
+    assertNoProof();
     assertEquals("1,10;2,20;3,30", home.selectAt(0, ALL));
     configure("synchronous_standby_names", "");
     write.join();
+    isOver.set(true);
     forger.join();
     assertMirrored(ALL);
   }

@@ -265,11 +265,20 @@ public final class Replica implements Database {
 
   @Override
   public void prove(Reply<Long> reply) {
+    prove(/* isUrgent= */ true, reply);
+  }
+
+  @Override
+  public void proveAtLeisure(Reply<Long> reply) {
+    prove(/* isUrgent= */ false, reply);
+  }
+
+  private void prove(boolean isUrgent, Reply<Long> reply) {
     if (view == null) {
       reply.fail(recovering());
     } else if (proofQueue.admit(0, reply)) {
       Reply<Long> back = proofQueue.leaving(0, scheduler, reply);
-      sequencer.execute(() -> sequencer.prove(back));
+      sequencer.execute(() -> sequencer.prove(isUrgent, back));
     }
   }
 

@@ -159,11 +159,11 @@ final class Sequencer {
     }
   }
 
-  void prove(Reply<Long> reply) {
+  void prove(boolean isUrgent, Reply<Long> reply) {
     if (tenure == null) {
       reply.fail(StoreErrors.notLeading());
     } else {
-      tenure.prove(reply);
+      tenure.prove(isUrgent, reply);
     }
   }
 

@@ -74,7 +74,7 @@ final class Tenure implements Leadership, Speculator.Decider {
   }
 
   @Override
-  public void prove(Reply<Long> reply) {
+  public void prove(boolean isUrgent, Reply<Long> reply) {
     proofs.add(reply);
     pipeline.afterBatch(
         closedTs -> {

@@ -328,8 +328,8 @@ public final class Intake {
     Upstream.Follower follower = upstream.follow(this);
     return new Leadership() {
       @Override
-      public void prove(Reply<Long> reply) {
-        follower.prove(reply);
+      public void prove(boolean isUrgent, Reply<Long> reply) {
+        follower.prove(isUrgent, reply);
       }
 
       @Override

@@ -6,7 +6,7 @@ import tidemark.store.rows.View;
 
 /** What a replica does while it leads: it runs writes itself, or takes them from an upstream. */
 public interface Leadership {
-  void prove(Reply<Long> reply);
+  void prove(boolean isUrgent, Reply<Long> reply);
 
   /** Its oldest batch has been applied. */
   void onApplied(View newest);

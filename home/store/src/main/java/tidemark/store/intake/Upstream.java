@@ -11,7 +11,7 @@ public interface Upstream {
   /** One spell of following. All calls are on the sequencer's thread, and none may block. */
   interface Follower {
     /** Gives a closed timestamp that covers all that the upstream confirmed before this call. */
-    void prove(Reply<Long> reply);
+    void prove(boolean isUrgent, Reply<Long> reply);
 
     void onTick(long nowNanos);
 
