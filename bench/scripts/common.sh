@@ -10,6 +10,8 @@ work=${WORK:-$(mktemp -d)}
 mkdir -p "$work"
 cluster=$work/cluster
 dev_pid=
+# shellcheck source=bench/scripts/postgres.sh
+source "$scripts/postgres.sh"
 
 # Starts a dev cluster with these flags. Its data outlives stop_cluster.
 start_cluster() {
@@ -29,8 +31,21 @@ start_cluster() {
 start_standard_cluster() {
   local dev_flags
   read -ra dev_flags <<<"${DEV_FLAGS:-}"
+  if [[ -n ${POSTGRES:-} ]]; then
+    start_followable_primary
+    if ! at_primary 'TABLE bench_data' &>/dev/null; then
+      "$tidemark" bench load --site "home=127.0.0.1:$primary_port" --scale "${SCALE:-0.1}"
+      at_primary 'VACUUM (FREEZE, ANALYZE)' CHECKPOINT
+    fi
+    dev_flags+=(--postgres "$primary_url")
+  fi
   start_cluster --sites "${SITES:-eu=80,ap=250}" --nodes "${NODES:-3}" --loss 1 \
     --memory "${MEMORY:-2g}" --db-memory "${DB_MEMORY:-4g}" "${dev_flags[@]}"
+  if [[ -n ${POSTGRES:-} ]]; then
+    until "$servers" status --dir "$cluster" | grep 'following. Tables: [1-9].* 0 being copied'; do
+      sleep 1
+    done
+  fi
 }
 
 run_standard_bench() {
@@ -47,6 +62,7 @@ stop_cluster() {
 
 clean_up() {
   stop_cluster
+  stop_postgres primary
   if [[ -n ${KEEP_LOGS:-} ]]; then
     mkdir -p "$KEEP_LOGS"
     find "$work" -name '*.log' -not -regex '.*/[0-9]+\.log' -exec cp --backup=numbered {} "$KEEP_LOGS" \;

@@ -1,9 +1,10 @@
 # shellcheck shell=bash disable=SC2154
-# A PostgreSQL primary and hot standby for the comparison, tuned as an operator would tune them.
+# A PostgreSQL primary and hot standby for the benchmarks, tuned as an operator would tune them.
 
 primary_port=$((base_port + 900))
 standby_port=$((base_port + 901))
 postgres_dir=$work/postgres
+primary_url=postgresql://tidemark@127.0.0.1:$primary_port/tidemark
 
 # PostgreSQL refuses to run as root.
 as_postgres_user() {
@@ -14,6 +15,7 @@ as_postgres_user() {
   fi
 }
 
+# create_primary CPUS [SETTING...]
 create_primary() {
   chmod a+x "$work"
   mkdir -m 777 "$postgres_dir"
@@ -31,8 +33,28 @@ max_parallel_workers_per_gather = 0
 plan_cache_mode = force_generic_plan
 hot_standby_feedback = on
 CONF
+  printf '%s\n' "${@:2}" >>"$postgres_dir/primary/postgresql.conf"
   start_postgres primary "$primary_port" "$1"
   createdb -h 127.0.0.1 -p "$primary_port" -U tidemark tidemark
+}
+
+# One that Tidemark can run in front of. It keeps the data of an earlier run in the same folder.
+start_followable_primary() {
+  local cpus=${POSTGRES_CPUS:-$(taskset -cp $$ | awk '{print $NF}')}
+  if [[ -d $postgres_dir/primary ]]; then
+    start_postgres primary "$primary_port" "$cpus"
+  else
+    create_primary "$cpus" 'wal_level = logical' 'max_slot_wal_keep_size = 16GB' 'max_connections = 100' \
+      "shared_buffers = ${SHARED_BUFFERS:-8GB}" "max_wal_size = ${MAX_WAL_SIZE:-16GB}"
+  fi
+}
+
+# Runs each argument as a statement at the primary.
+at_primary() {
+  local statement
+  for statement; do
+    psql -qAtX -v ON_ERROR_STOP=1 "$primary_url" -c "$statement"
+  done
 }
 
 create_standby() {

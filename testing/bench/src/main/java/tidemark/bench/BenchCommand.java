@@ -179,6 +179,9 @@ public final class BenchCommand implements Callable<Integer> {
                     settings.shares(),
                     out()::println);
         var generator = new Generator(cluster, data, workload, model, labelled, settings, team)) {
+      if (database.passesThrough()) {
+        generator.expectSeals();
+      }
       long startNanos = generator.start(team.prepare(model));
       boolean isHub = team.seat().isHub();
       if (isHub && (settings.writes() > 0 || !choice.name().equals("steady"))) {

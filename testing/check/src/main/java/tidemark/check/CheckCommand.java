@@ -38,6 +38,7 @@ import tidemark.check.run.Nemesis;
 @Command(
     description = {
       "Run clients against a cluster while it fails, and judge all that they saw against each promise.",
+      "In front of PostgreSQL the user needs REPLICATION, for a slot named check_witness.",
       "It drops and makes the tables check_items, check_shelves and check_receipts. The exit code is 0 only if no promise was broken.",
       "",
       "  tidemark check --dir .tidemark/dev --seed 7       break a dev cluster at random",
@@ -132,6 +133,9 @@ public final class CheckCommand implements Callable<Integer> {
       description = "Default: tidemark. The password is taken from PGPASSWORD.")
   private String user = "tidemark";
 
+  @Option(names = "--database", paramLabel = "NAME", description = "Default: tidemark.")
+  private String database = "tidemark";
+
   @Option(names = "--ca", paramLabel = "FILE", description = "Use TLS, and trust this authority.")
   private @Nullable Path authority;
 
@@ -179,7 +183,8 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean record(Path history) throws IOException, SQLException, InterruptedException {
     DevControl dev = dir == null ? null : devClusters.apply(dir);
     List<Endpoint> endpoints = dev == null ? givenEndpoints() : dev.endpoints();
-    Login login = new Login(user, System.getenv().getOrDefault("PGPASSWORD", ""), authority);
+    Login login =
+        new Login(user, System.getenv().getOrDefault("PGPASSWORD", ""), database, authority);
     try (Recorder recorder = new Recorder(history, seed);
         Load load = new Load(login, recorder, seed, speed, hasRereaders, isWide)) {
       load.start(endpoints);

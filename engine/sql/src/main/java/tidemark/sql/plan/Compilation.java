@@ -35,6 +35,7 @@ public final class Compilation {
   Latitude latitude = Latitude.NONE;
   boolean usesTimeZone;
   boolean isVolatile;
+  boolean dependsOnTimeOrChance;
   boolean usesSession;
 
   /** Whether it makes text of an interval, which depends on a setting. */

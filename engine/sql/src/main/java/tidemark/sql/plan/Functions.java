@@ -65,6 +65,7 @@ final class Functions {
       case "gen_random_uuid" -> {
         taking();
         compilation.isVolatile = true;
+        compilation.dependsOnTimeOrChance = true;
         compilation.chances++;
         yield new Scalar.RandomUuid();
       }
@@ -192,6 +193,7 @@ final class Functions {
   private Expr now(SqlType type) {
     taking();
     compilation.isVolatile = true;
+    compilation.dependsOnTimeOrChance = true;
     return coercion.explicit(new Scalar.Now(), DeclaredType.of(type));
   }
 

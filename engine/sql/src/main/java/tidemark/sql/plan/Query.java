@@ -42,6 +42,9 @@ public non-sealed interface Query extends Plan {
   /** Whether the result depends on the time or on chance, and so may never be stored or shared. */
   boolean isVolatile();
 
+  /** Whether it is volatile for more than its calls on the session. */
+  boolean dependsOnTimeOrChance();
+
   /** Whether the result's values, as opposed to their text, depend on the time zone. */
   boolean usesTimeZone();
 

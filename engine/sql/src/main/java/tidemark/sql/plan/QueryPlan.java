@@ -30,6 +30,7 @@ final class QueryPlan implements Query {
   private final Program program;
   private final Statement.Kind kind;
   private final boolean isVolatile;
+  private final boolean dependsOnTimeOrChance;
   private final boolean usesTimeZone;
   private final boolean writesIntervals;
   private final @Nullable Ranker ranker;
@@ -43,6 +44,7 @@ final class QueryPlan implements Query {
     selection = planner.plan(List.of());
     program = compilation.finish();
     isVolatile = compilation.isVolatile;
+    dependsOnTimeOrChance = compilation.dependsOnTimeOrChance;
     usesTimeZone = compilation.usesTimeZone;
     compilation.writesIntervals |=
         selection.columns().stream().anyMatch(column -> column.type().scalar() == SqlType.INTERVAL);
@@ -118,6 +120,11 @@ final class QueryPlan implements Query {
   @Override
   public boolean isVolatile() {
     return isVolatile;
+  }
+
+  @Override
+  public boolean dependsOnTimeOrChance() {
+    return dependsOnTimeOrChance;
   }
 
   @Override

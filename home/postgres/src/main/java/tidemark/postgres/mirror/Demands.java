@@ -29,16 +29,16 @@ final class Demands {
   private @Nullable SqlException ending;
 
   /** One that is not urgent waits for the next seal that comes anyway. */
- void add(boolean isUrgent, Reply<Long> reply) {
+  void add(boolean isUrgent, Reply<Long> reply) {
     SqlException refusal;
     synchronized (this) {
       refusal = ending != null ? ending : isStalled() ? stalled() : null;
       if (refusal == null) {
         waiting.add(new Demand(++lastNumber, System.nanoTime(), reply));
- if (isUrgent) {
- isHurried = true;
- notifyAll();
- }
+        if (isUrgent) {
+          isHurried = true;
+          notifyAll();
+        }
         return;
       }
     }
@@ -63,7 +63,7 @@ final class Demands {
   /** Names all who have asked so far, for {@link #answer}. */
   synchronized long take() {
     isHurried = false;
- return lastNumber;
+    return lastNumber;
   }
 
   void answer(long taken, long closedTs) {

@@ -67,7 +67,7 @@ final class Sealer {
 
   private boolean isServerQuiet;
   private long lookNanos;
- private long readNanos;
+  private long readNanos;
   private long beatNanos;
 
   Sealer(Source source, Intake intake, Tables tables, Demands demands, Mirror.Counters counters) {
@@ -84,7 +84,7 @@ final class Sealer {
     while (true) {
       // However many ask, the catalog takes less than half of one of the server's cores.
       LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
- readNanos = 0;
+      readNanos = 0;
       if (sent.isEmpty()) {
         demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
       }

@@ -1,18 +1,16 @@
 package tidemark.postgres.mirror;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.SqlException;
@@ -176,7 +174,8 @@ class ServerFaultsTest extends MirrorTest {
         "ALTER SYSTEM SET primary_conninfo = '%s dbname=postgres'"
             .formatted(second.select("SHOW primary_conninfo").replace("'", "''")),
         "ALTER SYSTEM SET primary_slot_name = standby",
-        "ALTER SYSTEM SET hot_standby_feedback = on", "ALTER SYSTEM SET sync_replication_slots = on",
+        "ALTER SYSTEM SET hot_standby_feedback = on",
+        "ALTER SYSTEM SET sync_replication_slots = on",
         "ALTER SYSTEM SET wal_receiver_status_interval = 1",
         "SELECT pg_reload_conf()");
     configure("synchronous_standby_names", "standby");
@@ -188,8 +187,10 @@ class ServerFaultsTest extends MirrorTest {
         "the standby to have the slot",
         () -> {
           administer("SELECT pg_log_standby_snapshot()");
-          
-          return second.select("SELECT synced AND NOT temporary FROM pg_replication_slots").equals("true");
+
+          return second
+              .select("SELECT synced AND NOT temporary FROM pg_replication_slots")
+              .equals("true");
         });
     app.run("UPDATE t SET n = 1");
     server.crash();

@@ -466,7 +466,7 @@ final class LocalRun {
     }
     if (!verdict.query.readsTables()) {
       Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
-      if (verdict.query.isVolatile()) {
+      if (verdict.query.dependsOnTimeOrChance()) {
         throw because("it depends on the time, or on chance");
       }
       return verdict.query.executeInSession(call, session);

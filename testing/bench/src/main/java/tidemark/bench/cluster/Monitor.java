@@ -137,8 +137,14 @@ public final class Monitor implements AutoCloseable {
                     values.merge(Measure.Name.DATABASE_READS, valueOf(line), Double::sum);
                 case "tidemark_home_requests_total", "tidemark_home_shed_total" ->
                     values.merge(Measure.Name.FORWARDED_READS, valueOf(line), Double::sum);
+                case "tidemark_passed_through_total" -> {
+                  if (line.contains("kind=\"read\"")) {
+                    values.merge(Measure.Name.DATABASE_READS, valueOf(line), Double::sum);
+                  }
+                }
                 case "tidemark_watermark" -> {
-                  if (valueOf(line) > 0) {
+                  // In front of PostgreSQL it is a position, and no time.
+                  if (valueOf(line) > askedMicros / 2.0) {
                     values.put(
                         Measure.Name.WATERMARK_LAG_SECONDS, (askedMicros - valueOf(line)) / 1e6);
                   }

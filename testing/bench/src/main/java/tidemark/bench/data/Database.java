@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -30,6 +29,7 @@ import org.postgresql.PGConnection;
 import tidemark.bench.model.Model;
 import tidemark.bench.model.TextRows;
 import tidemark.bench.pg.Login;
+import tidemark.bench.pg.Reply;
 import tidemark.bench.workload.DataSet;
 import tidemark.bench.workload.Workload;
 
@@ -68,6 +68,15 @@ public final class Database {
   public boolean labelsAnswers() throws SQLException {
     try (Connection connection = login.connect(address)) {
       return connection.unwrap(PGConnection.class).getParameterStatus("tidemark.token") != null;
+    }
+  }
+
+  /** Whether the server is Tidemark in front of PostgreSQL. */
+  public boolean passesThrough() throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      execute(connection, "SELECT count(*) FROM pg_catalog.pg_class");
+      return Reply.PASSED_THROUGH.equals(
+          connection.unwrap(PGConnection.class).getParameterStatus("tidemark.source"));
     }
   }
 
@@ -166,9 +175,11 @@ public final class Database {
           survey(connection, survey, model);
         }
       }
-      return Long.parseLong(
-          Objects.requireNonNull(
-              connection.unwrap(PGConnection.class).getParameterStatus("tidemark.snapshot")));
+      String label = connection.unwrap(PGConnection.class).getParameterStatus("tidemark.snapshot");
+      if (label == null || label.isEmpty()) {
+        throw new SQLException("the rows were read in PostgreSQL, which gives them no label");
+      }
+      return Long.parseLong(label);
     }
   }
 

@@ -112,6 +112,11 @@ public final class Generator implements AutoCloseable {
     }
   }
 
+  /** The servers are in front of PostgreSQL. Comes before {@link #start}. */
+  public void expectSeals() {
+    checker.expectSeals();
+  }
+
   /** Connects, and returns the {@link System#nanoTime} at which traffic will begin. */
   public long start(Instant startAt) {
     long startNanos = System.nanoTime() + Duration.between(Instant.now(), startAt).toNanos();

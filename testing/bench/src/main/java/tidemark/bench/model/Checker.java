@@ -2,6 +2,7 @@ package tidemark.bench.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -11,12 +12,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import tidemark.bench.pg.Reply;
 
 /**
  * Replays the writes in commit order, and compares each answer with the model as the replay passes
  * its label. The model keeps no history, so the replay stays behind every label that may still
  * come. One thread calls {@link #advance}; any may call the other methods.
+ *
+ * <p>In front of PostgreSQL a label stands for the next seal, whose place no client is told. So an
+ * answer that differs there is tried again after each later write to its rows, and is wrong only if
+ * it fits none of those states.
  */
 public final class Checker {
   private static final int MAX_WAITING_ANSWERS = 3_000_000;
@@ -49,6 +56,21 @@ public final class Checker {
     }
   }
 
+  /** An answer that may be of a state after its label, though not after {@code horizon}. */
+  private static final class Early {
+    final Answer answer;
+    final long horizon;
+    final byte[] atLabel;
+    Footprint footprint = new Footprint();
+    boolean isUnsure;
+
+    Early(Answer answer, long horizon, byte[] atLabel) {
+      this.answer = answer;
+      this.horizon = horizon;
+      this.atLabel = atLabel;
+    }
+  }
+
   private final Model model;
   private final Function<long[], Write> writes;
   private final Ledger ledger;
@@ -65,7 +87,9 @@ public final class Checker {
   private final LongAdder inDoubt = new LongAdder();
   private final LongAdder dropped = new LongAdder();
   private final Queue<String> examples = new ArrayBlockingQueue<>(MAX_EXAMPLES);
+  private final List<Early> early = new ArrayList<>();
   private long completeThrough;
+  private boolean expectsSeals;
 
   /** {@code writes} rebuilds a write from its words. */
   public Checker(Model model, Function<long[], Write> writes, Ledger ledger) {
@@ -79,6 +103,12 @@ public final class Checker {
     var inlet = new Inlet();
     inlets.add(inlet);
     return inlet;
+  }
+
+  /** The servers are in front of PostgreSQL. Comes before the first {@link #advance}. */
+  public void expectSeals() {
+    expectsSeals = true;
+    ledger.expectSpans();
   }
 
   public void onChapter(Chapter chapter) {
@@ -109,7 +139,46 @@ public final class Checker {
       if (next == null || next.ts() > lowestToCome) {
         return;
       }
-      model.apply(writes.apply(unapplied.remove().words()).effect(), next.kind(), next.found());
+      apply(unapplied.remove());
+    }
+  }
+
+  private void apply(Commit commit) {
+    Consumer<Changes> effect = writes.apply(commit.words()).effect();
+    model.apply(effect, commit.kind(), commit.found());
+    if (!early.isEmpty()) {
+      Footprint changed = new Footprint();
+      effect.accept(changed);
+      early.removeIf(each -> each.footprint.meets(changed) && settles(each));
+    }
+  }
+
+  private boolean settles(Early each) {
+    byte[] expected = model.answer(each.answer.read(), scratch);
+    if (Arrays.equals(expected, each.answer.rows())) {
+      right.increment();
+      waiting.decrementAndGet();
+      return true;
+    }
+    watch(each);
+    each.isUnsure |= expected == null;
+    return false;
+  }
+
+  private void watch(Early each) {
+    each.footprint = model.footprint(each.answer.read(), scratch);
+    each.isUnsure |= model.isUnsure(each.footprint);
+  }
+
+  private void giveUpThrough(long ts) {
+    while (!early.isEmpty() && early.getFirst().horizon < ts) {
+      Early each = early.removeFirst();
+      waiting.decrementAndGet();
+      if (each.isUnsure) {
+        inDoubt.increment();
+      } else {
+        reportDifference(each.answer, each.atLabel);
+      }
     }
   }
 
@@ -118,6 +187,7 @@ public final class Checker {
       compare(byLabel.remove());
       waiting.decrementAndGet();
     }
+    giveUpThrough(ts);
   }
 
   public long answersWaiting() {
@@ -156,14 +226,24 @@ public final class Checker {
       inDoubt.increment();
     } else if (Arrays.equals(expected, answer.rows())) {
       right.increment();
+    } else if (answer.source().equals(Reply.PASSED_THROUGH)) {
+      inDoubt.increment();
+    } else if (expectsSeals) {
+      early.add(new Early(answer, ledger.highestSeen(), expected));
+      watch(early.getLast());
+      waiting.incrementAndGet();
     } else {
-      reportWrong(
-          describe(answer)
-              + "returned\n"
-              + new String(answer.rows(), StandardCharsets.UTF_8)
-              + "in place of\n"
-              + new String(expected, StandardCharsets.UTF_8));
+      reportDifference(answer, expected);
     }
+  }
+
+  private void reportDifference(Answer answer, byte[] expected) {
+    reportWrong(
+        describe(answer)
+            + "returned\n"
+            + new String(answer.rows(), StandardCharsets.UTF_8)
+            + "in place of\n"
+            + new String(expected, StandardCharsets.UTF_8));
   }
 
   private static String describe(Answer answer) {

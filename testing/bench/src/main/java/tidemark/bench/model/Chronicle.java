@@ -36,8 +36,12 @@ public final class Chronicle {
       writer.unended.put(writer.nextNumber++, words);
     }
     for (Progress.Ending ending : progress.endings()) {
-      long[] words = Objects.requireNonNull(writer.unended.remove(ending.number()));
+      long[] words = Objects.requireNonNull(writer.unended.get(ending.number()));
+      if (ending.outcome() != Progress.Outcome.POSSIBLE) {
+        writer.unended.remove(ending.number());
+      }
       switch (ending.outcome()) {
+        case POSSIBLE -> waiting.add(new Commit(ending.ts(), Commit.Kind.POSSIBLE, words));
         case CONFIRMED -> {
           waiting.add(new Commit(ending.ts(), Commit.Kind.CONFIRMED, words));
           highestConfirmed = Math.max(highestConfirmed, ending.ts());

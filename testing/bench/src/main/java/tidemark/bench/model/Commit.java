@@ -10,6 +10,8 @@ public record Commit(long ts, Kind kind, long[] words, long[] found) {
   private static final long[] NOTHING = {};
 
   public enum Kind {
+    /** It may have committed here, and certainly has by its {@link #CONFIRMED}. */
+    POSSIBLE,
     CONFIRMED,
     /** Nobody knows whether it committed. {@code ts} is the earliest place that it could have. */
     UNKNOWN,

@@ -40,6 +40,12 @@ public final class Ledger {
   private long highestSeen;
   private long highestConfirmed;
   private boolean closed;
+  private boolean hasSpans;
+
+  /** Writes will be told only an upper bound of their timestamps. */
+  synchronized void expectSpans() {
+    hasSpans = true;
+  }
 
   /** Made known ahead, so that the others can tell which rows to doubt if this generator dies. */
   public synchronized Entry plan(Write write) {
@@ -55,6 +61,9 @@ public final class Ledger {
 
   public synchronized void committed(Entry entry, long commitTs) {
     confirmed(commitTs);
+    if (hasSpans && commitTs > entry.seenBefore) {
+      endings.add(new Ending(entry.number, Outcome.POSSIBLE, entry.seenBefore + 1));
+    }
     // A write that changed nothing is labelled with the snapshot that it looked at.
     end(entry, commitTs > entry.seenBefore ? Outcome.CONFIRMED : Outcome.NO_EFFECT, commitTs);
   }

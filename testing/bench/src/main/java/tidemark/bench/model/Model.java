@@ -2,6 +2,7 @@ package tidemark.bench.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A workload numbers its changing values as <em>cells</em>, and files the rows that it inserts
  * under an <em>owner</em>. Whatever a write of unknown outcome touches is <em>in doubt</em> until
  * that write is settled.
+ *
+ * <p>In front of PostgreSQL a write has a span of timestamps, and is applied at the end of it. What
+ * it touches is <em>unsure</em> during the span. A cell stays so for good if two spans overlapped
+ * there and their order matters.
  */
 public final class Model {
   private static final int PAGE_BITS = 10;
@@ -34,16 +39,27 @@ public final class Model {
 
   private record Inserted(long id, String otherColumns, @Nullable Inserted older) {}
 
+  /** The changes whose spans have overlapped at a cell, and how many of those are still open. */
+  private static final class Spans {
+    final List<LongUnaryOperator> changes = new ArrayList<>(1);
+    int open;
+  }
+
   private final long[] @Nullable [] differences;
   private final Map<Long, Inserted> newestOfOwner = new HashMap<>();
   private final Map<Integer, Integer> doubtsOfCell = new HashMap<>();
   private final Map<Long, Integer> doubtsOfOwner = new HashMap<>();
+  private final Map<Integer, Spans> spansOfCell = new HashMap<>();
+  private final Map<Long, Integer> spansOfOwner = new HashMap<>();
+  private final BitSet unordered = new BitSet();
   private boolean readDoubt;
+  private @Nullable Footprint looked;
 
   private final Changes confirmed =
       new Changes() {
         @Override
         public void update(int cell, long initial, LongUnaryOperator change) {
+          spansOfCell.computeIfPresent(cell, (_, spans) -> --spans.open == 0 ? null : spans);
           long old = difference(cell);
           if (old != DOUBT) {
             setDifference(cell, change.applyAsLong(old ^ initial) ^ initial);
@@ -52,7 +68,32 @@ public final class Model {
 
         @Override
         public void insert(long owner, Object... row) {
+          spansOfOwner.computeIfPresent(owner, (_, count) -> oneLess(count));
           addRow(owner, (Long) row[0], TextRows.join(row, 1));
+        }
+      };
+
+  private final Changes possible =
+      new Changes() {
+        @Override
+        public void update(int cell, long initial, LongUnaryOperator change) {
+          Spans spans = spansOfCell.computeIfAbsent(cell, _ -> new Spans());
+          long value = get(cell, initial);
+          for (LongUnaryOperator other : spans.changes) {
+            if (change.andThen(other).applyAsLong(value)
+                != other.andThen(change).applyAsLong(value)) {
+              unordered.set(cell);
+            }
+          }
+          if (!unordered.get(cell)) {
+            spans.changes.add(change);
+          }
+          spans.open++;
+        }
+
+        @Override
+        public void insert(long owner, Object... row) {
+          spansOfOwner.merge(owner, 1, Integer::sum);
         }
       };
 
@@ -76,6 +117,9 @@ public final class Model {
 
   /** The cell's value; {@code initial} if nothing has changed it. */
   public long get(int cell, long initial) {
+    if (looked != null) {
+      looked.cells.add(cell);
+    }
     long difference = difference(cell);
     if (difference == DOUBT) {
       readDoubt = true;
@@ -87,6 +131,9 @@ public final class Model {
   /** The owner's inserted rows, in no order. Each is its id, and its other columns as one text. */
   public List<Object[]> inserted(long owner) {
     readDoubt |= doubtsOfOwner.containsKey(owner);
+    if (looked != null) {
+      looked.owners.add(owner);
+    }
     List<Object[]> rows = new ArrayList<>();
     for (Inserted row = newestOfOwner.get(owner); row != null; row = row.older()) {
       rows.add(new Object[] {row.id(), row.otherColumns()});
@@ -102,6 +149,7 @@ public final class Model {
   void apply(Consumer<Changes> effect, Commit.Kind kind, long[] found) {
     effect.accept(
         switch (kind) {
+          case POSSIBLE -> possible;
           case CONFIRMED -> confirmed;
           case UNKNOWN -> unknown;
           case SETTLED -> settlement(Arrays.stream(found).iterator());
@@ -141,7 +189,7 @@ public final class Model {
       public void insert(long owner, Object... row) {
         doubtsOfOwner.computeIfPresent(owner, (_, count) -> oneLess(count));
         if (found.nextLong() == 1) {
-          confirmed.insert(owner, row);
+          addRow(owner, (Long) row[0], TextRows.join(row, 1));
         }
       }
     };
@@ -157,6 +205,20 @@ public final class Model {
     read.answer().accept(this, scratch);
     byte[] rows = scratch.take();
     return readDoubt ? null : rows;
+  }
+
+  Footprint footprint(Read read, TextRows scratch) {
+    Footprint footprint = new Footprint();
+    looked = footprint;
+    var _ = answer(read, scratch);
+    looked = null;
+    return footprint;
+  }
+
+  boolean isUnsure(Footprint read) {
+    return read.cells.stream()
+            .anyMatch(cell -> unordered.get(cell) || spansOfCell.containsKey(cell))
+        || read.owners.stream().anyMatch(spansOfOwner::containsKey);
   }
 
   /** Gives out the cells in rising order, and then the rows. Nothing may be in doubt. */

@@ -13,6 +13,8 @@ import java.util.List;
 public record Progress(
     List<long[]> planned, List<Ending> endings, long completeThrough, long highestSeen) {
   public enum Outcome {
+    /** Comes just before the CONFIRMED of a write whose exact place is not known. */
+    POSSIBLE,
     CONFIRMED,
     UNKNOWN,
     NO_EFFECT

@@ -255,7 +255,7 @@ final class PgConnection extends ByteToMessageDecoder {
       rows.readBytes(answer);
       long asked = sent.request().token();
       long required = sent.replacedToken() ? asked : Math.max(asked, tokenAfterLastReply);
-      reply = new Reply.Answered(label, required, source, answer, node);
+      reply = new Reply.Answered(label == 0 ? token : label, required, source, answer, node);
     }
     rows.clear();
     failure = null;

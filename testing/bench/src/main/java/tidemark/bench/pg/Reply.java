@@ -2,10 +2,14 @@ package tidemark.bench.pg;
 
 /** How a {@link Request} ended. */
 public sealed interface Reply {
+  /** The source of a read that Tidemark left to PostgreSQL. */
+  String PASSED_THROUGH = "postgres";
+
   /**
    * A success.
    *
-   * @param label {@code tidemark.snapshot}; 0 from a server that has no labels
+   * @param label {@code tidemark.snapshot}; 0 from a server that has no labels. For a read that was
+   *     passed through, the token that it returned.
    * @param token the connection's token when the last statement began
    * @param rows the last statement's rows, in COPY's text format
    */

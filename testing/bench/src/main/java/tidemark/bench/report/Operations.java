@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
+import tidemark.bench.pg.Reply;
 
 /** A set of finished operations. A figure of an empty set is NaN. */
 public final class Operations {
@@ -72,6 +73,10 @@ public final class Operations {
 
   public double percentFrom(String source) {
     return 100.0 * outcome(source).count() / count();
+  }
+
+  public double percentFromHome() {
+    return percentFrom("home") + percentFrom(Reply.PASSED_THROUGH);
   }
 
   public double percentLocal() {

@@ -59,7 +59,7 @@ public final class Report {
               site,
               reads.count(),
               reads.millis(99),
-              reads.percentFrom("home")));
+              reads.percentFromHome()));
     }
     return text
         + String.format(
@@ -104,7 +104,7 @@ public final class Report {
           operations.millis(99),
           operations.millis(99.9),
           operations.percentSlow(),
-          operations.percentFrom("home"));
+          operations.percentFromHome());
     }
   }
 
@@ -171,7 +171,7 @@ public final class Report {
           reads.percentSlow(),
           reads.percentFrom("node"),
           reads.percentFrom("site"),
-          reads.percentFrom("home"),
+          reads.percentFromHome(),
           reads.local().millis(99),
           new Window(result.seconds())
               .secondsUntil(second -> second.reads(site).percentLocal() >= 99));

@@ -1,6 +1,7 @@
 package tidemark.bench.report;
 
 import java.util.Set;
+import tidemark.bench.pg.Reply;
 
 /**
  * What a latency is filed under. {@code outcome} is a read's source, {@link #OK}, or an error's
@@ -8,7 +9,8 @@ import java.util.Set;
  */
 public record Series(String site, Role role, String kind, String outcome) {
   public static final String OK = "ok";
-  private static final Set<String> SUCCESSES = Set.of("node", "site", "home", OK);
+  private static final Set<String> SUCCESSES =
+      Set.of("node", "site", "home", Reply.PASSED_THROUGH, OK);
 
   public enum Role {
     READ,

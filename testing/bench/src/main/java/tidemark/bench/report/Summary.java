@@ -67,7 +67,7 @@ public record Summary(Figures timed, @Nullable Figures atHalfRate, Verdict answe
           reads.millis(99.9),
           reads.millis(100),
           reads.percentSlow(),
-          reads.percentFrom("home"),
+          reads.percentFromHome(),
           reads.where(series -> series.role() == Series.Role.READ_BACK).millis(99),
           window.writes(site).millis(50),
           sum(window, Measure.Name.CPU_SECONDS, inSite) / window.length(),

@@ -11,6 +11,8 @@ import tidemark.check.model.Statement;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
+  String PASSED_THROUGH = "postgres";
+
   /** The first line. */
   record Start(int version, long seed, long unixMillis) implements Event {
     public static final int VERSION = 1;
@@ -74,7 +76,12 @@ public sealed interface Event {
     }
 
     public boolean answeredInSite() {
-      return answered() && !source.equals("home");
+      return answered() && !source.equals("home") && !passedThrough();
+    }
+
+    /** PostgreSQL answered it, so it has no label. */
+    public boolean passedThrough() {
+      return source.equals(PASSED_THROUGH);
     }
   }
 
@@ -94,6 +101,7 @@ public sealed interface Event {
    *
    * @param id what its receipt says
    * @param whole it was sent in one piece, and not a statement at a time
+   * @param commitTs in front of PostgreSQL, the token that it returned
    * @param longestWaitUs the longest wait for any one answer
    */
   record Write(
@@ -132,6 +140,16 @@ public sealed interface Event {
 
     public boolean silences(String node) {
       return nodes.contains(node) && !kind.matches("(cut|slow|lag|stall|link)\\b.*");
+    }
+  }
+
+  /**
+   * A commit as PostgreSQL reports it: its position, and a statement for each changed row. Of those
+   * that changed none, only heartbeats are recorded.
+   */
+  record Witnessed(long ts, List<Statement> changes) implements Event {
+    public boolean isHeartbeat() {
+      return changes.isEmpty();
     }
   }
 

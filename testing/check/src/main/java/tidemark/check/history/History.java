@@ -65,6 +65,18 @@ public record History(List<Event> events) {
     return all(Event.Read.class).stream().filter(Event.Read::answered).toList();
   }
 
+  /** One that left its pinned snapshot is among them, so that its label is found wanting. */
+  public List<Event.Read> labelledReads() {
+    return answeredReads().stream()
+        .filter(read -> !read.passedThrough() || read.pinnedTs() > 0)
+        .toList();
+  }
+
+  /** Whether the cluster ran in front of PostgreSQL. */
+  public boolean isWitnessed() {
+    return events.stream().anyMatch(Event.Witnessed.class::isInstance);
+  }
+
   public List<Event.Write> commits() {
     return all(Event.Write.class).stream().filter(Event.Write::committed).toList();
   }

@@ -8,8 +8,14 @@ public final class Judge {
 
   public static Findings judge(History history) {
     Findings findings = new Findings();
-    Labels.judge(history, findings);
-    Replay.judge(history, Receipts.judge(history, findings), findings);
+    Labels.judgeReads(history, findings);
+    if (history.isWitnessed()) {
+      Testimony.judge(history, findings);
+      SealedStates.judge(history, findings);
+    } else {
+      Labels.judgeCommits(history, findings);
+      Replay.judge(history, Receipts.judge(history, findings), findings);
+    }
     Service.judge(history, findings);
     return findings;
   }

@@ -13,8 +13,7 @@ import tidemark.check.history.History;
 final class Labels {
   private Labels() {}
 
-  static void judge(History history, Findings findings) {
-    judgeReads(history, findings);
+  static void judgeCommits(History history, Findings findings) {
     HighWater seen = HighWater.ofLabels(history);
     Set<Long> commitTimestamps = new HashSet<>();
     for (Write write : history.commits()) {
@@ -26,13 +25,13 @@ final class Labels {
     }
   }
 
-  private static void judgeReads(History history, Findings findings) {
+  static void judgeReads(History history, Findings findings) {
     HighWater confirmed = HighWater.ofCommits(history);
     Map<String, HighWater> recovered = new HashMap<>();
     for (Watermark mark : history.all(Watermark.class)) {
       recovered.computeIfAbsent(mark.node(), _ -> new HighWater()).add(mark.seenUs(), mark.ts());
     }
-    for (Read read : history.answeredReads()) {
+    for (Read read : history.labelledReads()) {
       if (read.token() > 0) {
         findings.check(Promise.TOKEN, read.label() >= read.token(), read::toString);
       }

@@ -84,7 +84,7 @@ final class Receipts {
         .orElse(Long.MAX_VALUE);
   }
 
-  private static boolean isSigned(Write write) {
+  static boolean isSigned(Write write) {
     return write.steps().stream().anyMatch(step -> step.statement().form() == Form.SIGN);
   }
 

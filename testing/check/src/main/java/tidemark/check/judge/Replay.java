@@ -206,7 +206,7 @@ final class Replay {
     return new Attempt(state, mismatch);
   }
 
-  private static String difference(List<List<Long>> got, List<List<Long>> expected) {
+  static String difference(List<List<Long>> got, List<List<Long>> expected) {
     return "gave %s and not %s".formatted(onlyIn(got, expected), onlyIn(expected, got));
   }
 

@@ -18,6 +18,9 @@ final class Service {
   /** The promised 5 s, and a little for the client's own thread to be scheduled. */
   private static final long ANSWER_LIMIT_US = 5_250_000;
 
+  /** In PostgreSQL, a transaction whose site has gone keeps its locks for up to this long. */
+  private static final long LOCK_LIMIT_US = 10_000_000;
+
   private static final long LONG_FAULT_US = 2_000_000;
   private static final Set<String> UNAVAILABLE = Set.of("72000", "53000", "57P01", "08006");
 
@@ -25,10 +28,14 @@ final class Service {
 
   static void judge(History history, Findings findings) {
     List<Fault> faults = history.all(Fault.class);
+    boolean isPostgres = history.isWitnessed();
     for (Request request : history.all(Request.class)) {
       String error = request.error();
       if (error != null) {
-        findings.check(Promise.ERRORS, isDocumented(request, error), request::toString);
+        findings.check(
+            Promise.ERRORS,
+            isDocumented(request, error) || (isPostgres && isOfPostgres(request, error)),
+            request::toString);
       }
       if (faults.stream()
           .noneMatch(
@@ -41,7 +48,7 @@ final class Service {
                 : request.answeredUs() - request.sentUs();
         findings.check(
             Promise.IN_TIME,
-            waitUs <= ANSWER_LIMIT_US,
+            waitUs <= ANSWER_LIMIT_US + (isPostgres && mayMeetLocks(request) ? LOCK_LIMIT_US : 0),
             () -> "it waited %d ms: %s".formatted(waitUs / 1000, request));
       }
     }
@@ -63,6 +70,19 @@ final class Service {
                 default -> false;
               };
         };
+  }
+
+  private static boolean mayMeetLocks(Request request) {
+    return !(request instanceof Read read) || read.passedThrough();
+  }
+
+  /** A deadlock, a connection lost in mid-statement, or two clients making the same index. */
+  private static boolean isOfPostgres(Request request, String error) {
+    return error.equals("40P01")
+        || error.equals("08007")
+        || (error.equals("23505")
+            && request instanceof Write write
+            && write.steps().getFirst().statement().form() == Form.CREATE_INDEX);
   }
 
   /** While only far caches are broken, writes at home must be confirmed before they are mended. */

@@ -42,6 +42,7 @@ public final class Load implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
+  private @Nullable Witness witness;
   private volatile boolean isRunning = true;
 
   /** {@code speed} divides the clients' pauses. */
@@ -62,6 +63,10 @@ public final class Load implements AutoCloseable {
     try (Session session = new Session(nodes.getFirst(), login, recorder, true)) {
       for (String definition : Form.SCHEMA) {
         session.execute(definition);
+      }
+      session.execute("SELECT count(*) FROM pg_catalog.pg_class");
+      if (session.wasPassedThrough()) {
+        witness = Witness.start(session);
       }
       Write stock =
           new Transaction(session, recorder, grapevine)
@@ -104,7 +109,7 @@ public final class Load implements AutoCloseable {
   }
 
   /** Stops the clients, and reads all the data through every node. */
-  public void finish() throws InterruptedException, ExecutionException {
+  public void finish() throws InterruptedException, ExecutionException, SQLException {
     isRunning = false;
     for (Future<?> task : tasks) {
       task.get();
@@ -117,6 +122,11 @@ public final class Load implements AutoCloseable {
               .toList();
       for (Future<Boolean> audit : threads.invokeAll(audits)) {
         audit.get();
+      }
+    }
+    if (witness != null) {
+      try (Session session = new Session(endpoints.getFirst(), login, recorder, true)) {
+        witness.testify(session, recorder);
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.Properties;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import tidemark.check.history.Event;
 import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Recorder;
@@ -24,7 +25,7 @@ final class Session implements AutoCloseable {
   static final int DEFAULT_STALENESS_MILLIS = 2000;
 
   /** As {@link Form#STATUS} numbers them. */
-  private static final List<String> SOURCES = List.of("node", "site", "home");
+  private static final List<String> SOURCES = List.of("node", "site", "home", Event.PASSED_THROUGH);
 
   private final Endpoint endpoint;
   private final Recorder recorder;
@@ -44,6 +45,7 @@ final class Session implements AutoCloseable {
     Properties settings = new Properties();
     settings.setProperty("user", login.user());
     settings.setProperty("password", login.password());
+    settings.setProperty("PGDBNAME", login.database());
     settings.setProperty("connectTimeout", "2");
     settings.setProperty("socketTimeout", "12");
     settings.setProperty("preferQueryMode", usesLiterals ? "simple" : "extended");
@@ -53,8 +55,7 @@ final class Session implements AutoCloseable {
     }
     connection =
         DriverManager.getConnection(
-            "jdbc:postgresql://%s:%d/tidemark".formatted(endpoint.host(), endpoint.sqlPort()),
-            settings);
+            "jdbc:postgresql://%s:%d/".formatted(endpoint.host(), endpoint.sqlPort()), settings);
   }
 
   /** The driver has several codes for a connection that is gone; 08007 comes from the server. */
@@ -129,7 +130,7 @@ final class Session implements AutoCloseable {
               freshAsOfUs,
               pinnedTs,
               null,
-              takeLabel(),
+              takeReadLabel(),
               status("source"),
               rows);
     } catch (SQLException e) {
@@ -220,11 +221,36 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** The label of the last read or commit, which from now on is part of the token. */
+  /**
+   * The label of the last read or commit, which from now on is part of the token. Of a read that
+   * was passed through, there is only the token.
+   */
   long takeLabel() throws SQLException {
-    long label = Long.parseLong(status("snapshot"));
+    String snapshot = status("snapshot");
+    long label = snapshot.isEmpty() ? reportedToken() : Long.parseLong(snapshot);
     token = Math.max(token, label);
     return label;
+  }
+
+  private long takeReadLabel() throws SQLException {
+    long label = takeLabel();
+    return wasPassedThrough() ? 0 : label;
+  }
+
+  boolean wasPassedThrough() throws SQLException {
+    return status("source").equals(Event.PASSED_THROUGH);
+  }
+
+  long reportedToken() throws SQLException {
+    return Long.parseLong(status("token"));
+  }
+
+  /** With no limit on the time that it takes. */
+  ResultSet queryPatiently(String sql) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, 0);
+    var statement = connection.createStatement();
+    statement.closeOnCompletion();
+    return statement.executeQuery(sql);
   }
 
   private String status(String name) throws SQLException {

@@ -1,32 +1,33 @@
 package tidemark.e2e.postgres;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CopyOnWriteArrayList;
-import tidemark.harness.DevCluster;
-import java.sql.DriverManager;
-import java.time.Duration;
-import tidemark.harness.Eventually;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import java.nio.file.Path;
-import tidemark.testkit.Postgres;
-import tidemark.harness.Programs;
-import java.sql.SQLException;
-import tidemark.harness.Session;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
 
 /**
  * An application writes straight to PostgreSQL and reads at a far site, while three home nodes and
- * PostgreSQL fail in turn. Reads may fail meanwhile, but none may be torn, behind its token or stale.
+ * PostgreSQL fail in turn. Reads may fail meanwhile, but none may be torn, behind its token or
+ * stale.
  */
 class MirrorFaultsTest {
   private static final String FAR = "eu-1";
@@ -49,11 +50,18 @@ class MirrorFaultsTest {
   void thePromisesHoldForDirectWrites(@TempDir Path dir) throws Exception {
     try (Postgres started = Postgres.startLogical(Postgres.versions().getLast())) {
       server = started;
-      direct("CREATE TABLE a (id int PRIMARY KEY, n bigint); CREATE TABLE b (LIKE a INCLUDING ALL)");
+      direct(
+          "CREATE TABLE a (id int PRIMARY KEY, n bigint); CREATE TABLE b (LIKE a INCLUDING ALL)");
       direct("INSERT INTO a VALUES (1, 0); INSERT INTO b TABLE a");
       String url = "postgresql://tidemark:unused-secret@127.0.0.1:" + server.port() + "/postgres";
       try (DevCluster dev =
-          DevCluster.start(dir, "--postgres=" + url, "--sites=eu=20", "--nodes=1", "--db-nodes=3", "--memory=64m")) {
+          DevCluster.start(
+              dir,
+              "--postgres=" + url,
+              "--sites=eu=20",
+              "--nodes=1",
+              "--db-nodes=3",
+              "--memory=64m")) {
         cluster = dev;
         List<Thread> clients = List.of(repeat(this::writeAndRead), repeat(this::readWithoutToken));
         try {
@@ -66,13 +74,21 @@ class MirrorFaultsTest {
         }
         assertEquals(List.of(), wrong);
         for (String node : List.of("db-1", "db-2", "db-3")) {
-          String command = ProcessHandle.of(dev.node(node).pid()).orElseThrow().info().commandLine().orElseThrow();
+          String command =
+              ProcessHandle.of(dev.node(node).pid())
+                  .orElseThrow()
+                  .info()
+                  .commandLine()
+                  .orElseThrow();
           String log = Files.readString(dir.resolve("logs").resolve(node + ".log"));
           assertFalse((command + log).contains("unused-secret"));
         }
       }
       Programs.run(Programs.tidemark("postgres", "remove", url)).requireSuccess();
-      assertTrue(Programs.run(Programs.tidemark("postgres", "check", url)).requireSuccess().contains("public.a: served"));
+      assertTrue(
+          Programs.run(Programs.tidemark("postgres", "check", url))
+              .requireSuccess()
+              .contains("public.a: served"));
     }
   }
 
@@ -111,7 +127,8 @@ class MirrorFaultsTest {
 
   private void awaitLocalReads(String when) throws InterruptedException {
     long before = localReads.get();
-    Eventually.expect("local reads " + when, () -> localReads.get() > before + 20 || !wrong.isEmpty());
+    Eventually.expect(
+        "local reads " + when, () -> localReads.get() > before + 20 || !wrong.isEmpty());
   }
 
   private void writeAndRead(Session direct, Session far) throws SQLException {
@@ -124,14 +141,18 @@ class MirrorFaultsTest {
     if (written % 2 == 0) {
       far.write("SET tidemark.token = '" + position + "'");
     }
-    check(far.read(written % 2 == 0 ? BOTH : BOTH + " /* tidemark.token=" + position + " */"), written);
+    check(
+        far.read(written % 2 == 0 ? BOTH : BOTH + " /* tidemark.token=" + position + " */"),
+        written);
     if (!far.source().equals("postgres")) {
       localReads.incrementAndGet();
     }
   }
 
-  private void readWithoutToken(Session direct, Session far) throws SQLException, InterruptedException {
-    Map.Entry<Long, Long> due = confirmed.floorEntry(System.nanoTime() - Duration.ofSeconds(2).toNanos());
+  private void readWithoutToken(Session direct, Session far)
+      throws SQLException, InterruptedException {
+    Map.Entry<Long, Long> due =
+        confirmed.floorEntry(System.nanoTime() - Duration.ofSeconds(2).toNanos());
     far.write("RESET tidemark.token");
     check(far.read(BOTH), due == null ? 0 : due.getValue());
     Thread.sleep(5);
@@ -171,6 +192,8 @@ class MirrorFaultsTest {
   private static Session connect(int port) throws SQLException {
     return new Session(
         DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tidemark&password=unused-secret&socketTimeout=30"));
+            "jdbc:postgresql://127.0.0.1:"
+                + port
+                + "/postgres?user=tidemark&password=unused-secret&socketTimeout=30"));
   }
 }

@@ -202,6 +202,8 @@ class SessionsTest {
         reader.read("SELECT tidemark.use_token(?)", position);
         assertEquals("d" + i, reader.read(NAME));
       }
+      reader.read("SELECT tidemark.use_token('')");
+      assertEquals("0", reader.read("SHOW tidemark.token"));
       fronted.direct("UPDATE item SET name = 'seen' WHERE id = 1");
       assertEquals("seen", reader.read("SELECT name FROM names WHERE name <> 'two'"));
       assertEquals(
