@@ -46,6 +46,31 @@ public final class LogPoint {
         .unchangedThrough(scanned.size(), scanned::get, filters, afterTs, 0, Integer.MAX_VALUE);
   }
 
+  /** No earlier than the last time that anything but rows may have changed in PostgreSQL. */
+  public long redefinedTs() {
+    return Math.max(touchedTs(Touch.CATALOG), log.startTs());
+  }
+
+  /**
+   * Whether neither PostgreSQL's catalog nor any row of these tables has changed since a timestamp,
+   * even for a moment.
+   *
+   * @param tables the ids of their primary indexes
+   */
+  public boolean isUntouchedSince(List<Integer> tables, long ts) {
+    for (int table : tables) {
+      if (touchedTs(table) > ts) {
+        return false;
+      }
+    }
+    return redefinedTs() <= ts;
+  }
+
+  private long touchedTs(int indexId) {
+    RecentChanges.IndexLog index = log.index(indexId);
+    return index == null ? 0 : Math.max(index.touchedTs, index.head.stamp(0));
+  }
+
   /** Whether the log is known in full from a timestamp on. */
   boolean isKnownSince(long ts) {
     return ts >= log.startTs();

@@ -45,6 +45,9 @@ public final class RecentChanges {
   static final class IndexLog {
     final ChainHeads head = new ChainHeads(1);
     volatile Bulks bulks = new Bulks(0, List.of());
+
+    /** That of its last bulk change or {@link Touch}. */
+    volatile long touchedTs;
   }
 
   final ChangeArena arena;
@@ -78,6 +81,7 @@ public final class RecentChanges {
     switch (record) {
       case RowChange change -> KeyChange.forEach(change, this::append);
       case BulkChange bulk -> append(bulk, null);
+      case Touch touch -> indexToWrite(touch.table()).touchedTs = touch.commitTs();
       case SchemaChange schema -> {
         startTs = schema.commitTs();
         lastChangeTs = schema.commitTs();
@@ -120,6 +124,7 @@ public final class RecentChanges {
     for (int indexId : bulk.ranges().stream().mapToInt(KeyRange::indexId).distinct().toArray()) {
       IndexLog index = indexToWrite(indexId);
       index.bulks = index.bulks.with(new IndexBulk(bulk, indexId, rewrites));
+      index.touchedTs = bulk.commitTs();
     }
     lastBulkTs = bulk.commitTs();
     lastChangeTs = lastBulkTs;
@@ -141,7 +146,7 @@ public final class RecentChanges {
 
   /** Lets go of what is kept for indexes that the last schema change removed. */
   public void retainIndexes(Predicate<Integer> exists) {
-    indexes.keySet().removeIf(exists.negate());
+    indexes.keySet().removeIf(id -> id != Touch.CATALOG && !exists.test(id));
   }
 
   long startTs() {

@@ -14,6 +14,7 @@ final class RecordCodec {
   private static final int BULK = Frame.PARTITIONS;
   private static final int SCHEMA = BULK + 1;
   private static final int PATCH = SCHEMA + 1;
+  private static final int TOUCH = PATCH + 1;
 
   private RecordCodec() {}
 
@@ -48,6 +49,7 @@ final class RecordCodec {
         }
       }
       case SchemaChange schema -> out.int8(SCHEMA).bytes(schema.catalog());
+      case Touch touch -> out.int8(TOUCH).varLong(touch.table());
     }
   }
 
@@ -70,6 +72,7 @@ final class RecordCodec {
               in.list(ByteReader::varInt),
               in.bool() ? Call.readUnsigned(in) : null);
       case SCHEMA -> new SchemaChange(commitTs, in.bytes());
+      case TOUCH -> new Touch(commitTs, in.varInt());
       default -> throw ByteReader.malformed();
     };
   }

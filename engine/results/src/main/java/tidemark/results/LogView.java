@@ -10,6 +10,7 @@ import tidemark.log.LogRecord;
 import tidemark.log.RecentChanges;
 import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
+import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
 
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
@@ -41,6 +42,7 @@ public final class LogView {
       switch (next) {
         case RowChange change -> KeyChange.forEach(change, addToRun);
         case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all));
+        case Touch touch -> changes.append(touch);
         case SchemaChange schema -> {
           Catalog catalog = Catalog.decode(schema.catalog()).withVersion(schema.commitTs());
           plans = new QueryPlans(catalog);

@@ -20,6 +20,11 @@ public interface Backend {
   /** A catalog that is as fresh as a read with this token and staleness would be. */
   void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply);
 
+  /** The log as a read with this token and staleness finds it; null if the node follows none. */
+  default @Nullable LogSight sight(long token, long maxStalenessNanos) {
+    return null;
+  }
+
   /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
   long nowMicros();
 

@@ -83,6 +83,11 @@ public final class HandedOverBackend implements Backend {
   }
 
   @Override
+  public @Nullable LogSight sight(long token, long maxStalenessNanos) {
+    return backend.sight(token, maxStalenessNanos);
+  }
+
+  @Override
   public long nowMicros() {
     return backend.nowMicros();
   }

@@ -16,6 +16,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
+import tidemark.log.Touch;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.sql.RowRewrite;
@@ -49,6 +50,7 @@ final class LogFollower implements CommitLog.LogListener {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
+        case Touch _ -> {}
         case SchemaChange schema -> adopt(Catalog.decode(schema.catalog()));
       }
     }

@@ -36,6 +36,7 @@ import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.Audits;
+import tidemark.frontend.routing.KeptAnswers;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Sessions;
@@ -133,7 +134,7 @@ public final class Frontend {
   }
 
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
-  public void routeThrough(Gateway gateway, Metrics metrics, Audits audits) {
+  public void routeThrough(Gateway gateway, Metrics metrics, Audits audits, KeptAnswers kept) {
     backends.forEach(
         (each, reached) ->
             routings.put(
@@ -144,7 +145,8 @@ public final class Frontend {
                     gateway,
                     Objects.requireNonNull(tallies.get(each)),
                     metrics,
-                    audits)));
+                    audits,
+                    kept)));
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

@@ -18,6 +18,7 @@ import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.routing.Audits;
+import tidemark.frontend.routing.KeptAnswers;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
 import tidemark.node.status.SiteQueries;
@@ -97,7 +98,11 @@ public final class Node {
                     role::leader,
                     role::mode,
                     wiring.random()));
-    frontend.routeThrough(gateway, metrics, new Audits(settings.auditedShare(), metrics));
+    frontend.routeThrough(
+        gateway,
+        metrics,
+        new Audits(settings.auditedShare(), metrics),
+        new KeptAnswers(settings.memoryBytes() / 16, metrics));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status =

@@ -32,6 +32,7 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.History;
+import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -208,6 +209,18 @@ public final class CacheNode implements Backend {
     if (!floor.proved() || catalogAt(floor.ts()) != null || !logWait.park(floor.ts(), answer)) {
       answer.run();
     }
+  }
+
+  @Override
+  public @Nullable LogSight sight(long token, long maxStalenessNanos) {
+    Holdings held = holdings;
+    if (held == null || held.history.hasLost(token)) {
+      return null;
+    }
+    Floor floor = entrance.floor(held, token, maxStalenessNanos, scheduler.nowNanos());
+    Frontier frontier = held.log.frontier();
+    return new LogSight(
+        held.history.id(), frontier.point(), frontier.catalog(), floor.ts(), floor.proved());
   }
 
   @Override

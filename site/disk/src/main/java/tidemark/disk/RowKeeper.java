@@ -23,6 +23,7 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowPatch;
 import tidemark.log.SchemaChange;
+import tidemark.log.Touch;
 import tidemark.origin.Slice;
 import tidemark.results.BulkRewrites;
 import tidemark.rows.Entries;
@@ -111,6 +112,7 @@ final class RowKeeper {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
+        case Touch _ -> {}
         case SchemaChange schema ->
             adopt(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
       }

@@ -15,15 +15,21 @@ import tidemark.sql.ColumnSource;
  *
  * @param collations those that columns have and that are deterministic, and the default
  * @param hasOwnCasts whether users have made casts between types on which sites compute
+ * @param routines the functions and operators that users have made, in any schema
  */
 public record Definitions(
     int serverVersion,
     Map<String, Role> roles,
     Map<String, Schema> schemas,
     Map<Long, Collation> collations,
-    boolean hasOwnCasts) {
-  public static final Definitions NONE = new Definitions(0, Map.of(), Map.of(), Map.of(), false);
+    boolean hasOwnCasts,
+    Map<String, Routine> routines) {
+  public static final Definitions NONE =
+      new Definitions(0, Map.of(), Map.of(), Map.of(), false, Map.of());
   public static final long DEFAULT_COLLATION = 100;
+
+  /** The name among the routines of all casts that users have made. */
+  public static final String CASTS = "::";
 
   /**
    * A role.
@@ -95,4 +101,15 @@ public record Definitions(
 
   /** Its condition is written as a view's query is. */
   public record Policy(Set<Long> roles, boolean isPermissive, String condition) {}
+
+  /**
+   * All routines of one name. Those that are trusted to read nothing add no source.
+   *
+   * @param isOpaque whether there is no telling what one of them depends on
+   * @param queries the sources of those in SQL
+   * @param programs those in PL/pgSQL, none of them volatile
+   */
+  public record Routine(boolean isOpaque, List<String> queries, List<String> programs) {
+    public static final Routine OPAQUE = new Routine(true, List.of(), List.of());
+  }
 }

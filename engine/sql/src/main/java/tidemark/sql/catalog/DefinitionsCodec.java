@@ -18,6 +18,7 @@ import tidemark.sql.catalog.Definitions.Mirrored;
 import tidemark.sql.catalog.Definitions.PassedThrough;
 import tidemark.sql.catalog.Definitions.Policy;
 import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Definitions.Routine;
 import tidemark.sql.catalog.Definitions.RowSecurity;
 import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Definitions.View;
@@ -38,6 +39,11 @@ final class DefinitionsCodec {
         new TreeMap<>(definitions.collations()).entrySet(),
         (each, to) -> each.getValue().writeTo(to.varLong(each.getKey())));
     out.bool(definitions.hasOwnCasts());
+    writeNamed(
+        definitions.routines(),
+        (each, to) ->
+            writeNames(each.programs(), writeNames(each.queries(), to.bool(each.isOpaque()))),
+        out);
   }
 
   static Definitions read(ByteReader in) {
@@ -46,7 +52,13 @@ final class DefinitionsCodec {
         readMap(in, ByteReader::string, from -> new Role(readIds(from), from.bool(), from.bool())),
         readMap(in, ByteReader::string, DefinitionsCodec::readSchema),
         readMap(in, ByteReader::varLong, Collation::readFrom),
-        in.bool());
+        in.bool(),
+        readMap(
+            in,
+            ByteReader::string,
+            from ->
+                new Routine(
+                    from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))));
   }
 
   private static void writeRole(Role role, ByteWriter out) {

@@ -85,6 +85,12 @@ final class Lookup {
     return settings;
   }
 
+  List<Integer> tableIds() {
+    return tables.keySet().stream()
+        .map(name -> compilation.catalog.requireTable(name).primaryKey().id())
+        .toList();
+  }
+
   boolean appliesPolicies() {
     return !unguarded.isEmpty();
   }
@@ -269,6 +275,7 @@ final class Lookup {
     return relation;
   }
 
+  /** A column that the mirror has added to tell rows apart comes last, and has no name here. */
   private Relation table(Mirrored mirrored, String alias) {
     Table table = compilation.catalog.requireTable(mirrored.name());
     tables.put(table.name(), mirrored);

@@ -37,7 +37,7 @@ final class Proof {
           "restrict_nonsystem_relation_kind", "");
 
   /** Keywords stand for these, so a statement may use one without writing it. */
-  private static final Set<String> IMPLIED_OPERATORS =
+  static final Set<String> IMPLIED_OPERATORS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*");
 
   private final Catalog catalog;
@@ -85,6 +85,7 @@ final class Proof {
         resolved,
         (Query) plans.apply(resolved),
         compilation.latitude,
+        lookup.tableIds(),
         lookup.settings(),
         compilation.vetting.enumParameters(),
         readsMonthFirst(),

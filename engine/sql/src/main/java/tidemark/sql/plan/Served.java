@@ -26,6 +26,7 @@ public final class Served {
   private final Shape shape;
   private final Query plan;
   private final Latitude latitude;
+  private final List<Integer> tables;
   private final List<String> settings;
   private final @Nullable ServerType[] enums;
   private final List<Integer> parameterOids;
@@ -34,13 +35,14 @@ public final class Served {
 
   /** For a query that calls only the session's own functions, in which no catalog has a say. */
   public static Served ofSession(Shape shape, Query plan) {
-    return new Served(shape, plan, Latitude.NONE, List.of(), Map.of(), true, true);
+    return new Served(shape, plan, Latitude.NONE, List.of(), List.of(), Map.of(), true, true);
   }
 
   Served(
       Shape shape,
       Query plan,
       Latitude latitude,
+      List<Integer> tables,
       List<String> settings,
       Map<Integer, ServerType> enumParameters,
       boolean readsMonthFirst,
@@ -48,6 +50,7 @@ public final class Served {
     this.shape = shape;
     this.plan = plan;
     this.latitude = latitude;
+    this.tables = tables;
     this.settings = List.copyOf(settings);
     this.readsMonthFirst = readsMonthFirst;
     this.readsOtherBases = readsOtherBases;
@@ -76,6 +79,11 @@ public final class Served {
 
   public Latitude latitude() {
     return latitude;
+  }
+
+  /** The ids of the primary indexes of the tables that it reads. */
+  public List<Integer> tables() {
+    return tables;
   }
 
   /** The types of the parameters that the client gives. */

@@ -78,6 +78,7 @@ public final class CatalogReader {
         roles(),
         routines(),
         hasUserCasts(),
+        RoutineReader.read(link),
         publication(),
         Fingerprint.read(link, tableIds),
         StoredQueries.NONE);

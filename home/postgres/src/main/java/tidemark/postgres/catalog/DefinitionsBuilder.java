@@ -38,7 +38,8 @@ final class DefinitionsBuilder {
         server.schemas().values().stream()
             .collect(Collectors.toMap(ServerCatalog.Schema::name, builder::schema)),
         server.collations(),
-        server.hasUserCasts());
+        server.hasUserCasts(),
+        server.sources());
   }
 
   private void addRelations(List<Stored> served) {

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.collation.Collation;
 import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.Definitions.Routine;
 
 /**
  * One snapshot of what PostgreSQL's catalog says of a database. Object ids are {@code long}s, and a
@@ -19,6 +20,7 @@ import tidemark.postgres.connect.Link;
  * @param routines the functions and operators that users have made, and that could be chosen for
  *     values of the types on which sites compute
  * @param hasUserCasts between such types
+ * @param sources what all of the users' routines do, by name
  * @param publication Tidemark's, if it exists
  */
 public record ServerCatalog(
@@ -33,6 +35,7 @@ public record ServerCatalog(
     Map<Long, Role> roles,
     List<Name> routines,
     boolean hasUserCasts,
+    Map<String, Routine> sources,
     @Nullable Publication publication,
     Fingerprint fingerprint,
     StoredQueries storedQueries) {
@@ -195,6 +198,7 @@ public record ServerCatalog(
         roles,
         routines,
         hasUserCasts,
+        sources,
         publication,
         fingerprint,
         texts);

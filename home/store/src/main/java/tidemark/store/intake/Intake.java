@@ -16,6 +16,7 @@ import tidemark.core.SqlException;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.SchemaChange;
+import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
@@ -216,6 +217,9 @@ public final class Intake {
     byte[] inline = runIds.isEmpty() ? writes.inline() : NONE;
     byte[] encodedCatalog = schema == null ? NONE : after.encode();
     List<LogRecord> records = writes.records();
+    if (seal.mayRedefine()) {
+      records.add(new Touch(commitTs, Touch.CATALOG));
+    }
     if (schema != null) {
       records.addFirst(new SchemaChange(commitTs, encodedCatalog));
     }

@@ -16,6 +16,7 @@ import tidemark.log.BulkChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
+import tidemark.log.Touch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
@@ -79,10 +80,12 @@ final class IntakeWrites {
         write(moved, change.newRow());
       }
     }
-    if (isLogged && listedBytes + bytes <= MAX_LISTED_BYTES) {
+    if (isLogged && changes.isEmpty()) {
+      records.add(new Touch(commitTs, delta.primaryIndexId()));
+    } else if (isLogged && listedBytes + bytes <= MAX_LISTED_BYTES) {
       listedBytes += bytes;
       records.addAll(changes);
-    } else if (isLogged && !changes.isEmpty()) {
+    } else if (isLogged) {
       outlines.add(outline(delta.table(), changes));
     }
   }

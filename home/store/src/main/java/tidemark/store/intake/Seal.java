@@ -28,4 +28,12 @@ public record Seal(
     byte[] position) {
   /** A catalog, and what the follower wants to remember of its tables. */
   public record Schema(Catalog catalog, byte[] sources) {}
+
+  /**
+   * Whether the follower has connected or found the upstream's catalog changed, which is when it
+   * lists its indexes.
+   */
+  boolean mayRedefine() {
+    return keptIndexes != null;
+  }
 }

@@ -14,6 +14,7 @@ import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.routing.Audits.Outcome;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.Login;
@@ -28,9 +29,9 @@ import tidemark.sql.plan.Latitude;
  * Compares one answer that a client has had from the site with PostgreSQL's, out of the client's
  * sight. PostgreSQL gets the client's own messages, under its login and settings.
  *
- * <p>If the answers differ, the site is asked again with PostgreSQL's token. Should it then give
- * the very result that it had kept, the log has shown that no write touched it from before
- * PostgreSQL's snapshot until after. Otherwise the comparison is made again, from the new result.
+ * <p>If the answers differ, the site is asked again with PostgreSQL's token. The difference counts
+ * if the log then shows that nothing touched the query's tables from the first answer until beyond
+ * that token. Otherwise the comparison is made again, from the new result.
  */
 final class Audit implements Pipe.Listener {
   private static final int MAX_BYTES = 1 << 20;
@@ -51,17 +52,19 @@ final class Audit implements Pipe.Listener {
   private final List<ByteBuffer> theirs = new ArrayList<>();
   private Splitter replies = new Splitter("D", MAX_BYTES);
   private ResultRows ours;
+  private long label;
   private long token;
   private int rounds;
   private boolean hasFailed;
   private @Nullable Pipe pipe;
   private @Nullable Future<?> deadline;
 
-  private Audit(Routing routing, Question question, ResultRows rows, long token) {
+  private Audit(Routing routing, Question question, ResultRows rows, long label) {
     this.routing = routing;
     this.question = question;
     this.ours = rows;
-    this.token = token;
+    this.label = label;
+    token = label;
   }
 
   /** What runs a portal on a connection that has nothing of the session's. */
@@ -76,9 +79,9 @@ final class Audit implements Pipe.Listener {
   }
 
   /** Does nothing if the result is large, or enough audits are running. */
-  static void start(Routing routing, Question question, ResultRows rows, long token) {
+  static void start(Routing routing, Question question, ResultRows rows, long label) {
     if (rows.bytes().length <= MAX_BYTES / 8 && routing.audits.begin()) {
-      Audit audit = new Audit(routing, question, rows, token);
+      Audit audit = new Audit(routing, question, rows, label);
       audit.deadline =
           routing.loop.schedule(
               () -> audit.end(Outcome.UNDECIDED), PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -161,14 +164,17 @@ final class Audit implements Pipe.Listener {
         again, 0, Reply.of(this::confirm, _ -> end(Outcome.UNDECIDED), () -> deadline != null));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal rows may have been changed, and changed back.
   private void confirm(ReadResult again) {
+    LogSight sight = routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
     if (again.rest() != null || again.catalogVersion() != question.verdict.catalogVersion) {
       end(Outcome.UNDECIDED);
-    } else if (again.rows() == ours) {
+    } else if (sight != null
+        && sight.point().closedTs() >= Math.max(token, again.label())
+        && sight.point().isUntouchedSince(question.verdict.served.tables(), label)) {
       end(Outcome.DIFFERENT);
     } else if (rounds < MAX_ROUNDS && deadline != null) {
       ours = again.rows();
+      label = again.label();
       askPostgres();
     } else {
       end(Outcome.UNDECIDED);

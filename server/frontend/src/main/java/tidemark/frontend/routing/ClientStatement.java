@@ -9,7 +9,9 @@ import tidemark.passthrough.wire.Message;
  * What a Parse made. It outlasts any connection to PostgreSQL, so it keeps what the client knows.
  */
 final class ClientStatement {
-  final long id;
+  /** Another one has PostgreSQL parse it again. */
+  long id;
+
   final String name;
   final Text text;
 
@@ -25,6 +27,9 @@ final class ClientStatement {
   /** The last that it had, to spare a look-up. */
   @Nullable Verdict verdict;
 
+  /** What any connection that has it has parsed it under; null if that is not known. */
+  Recorder.@Nullable Basis basis;
+
   ClientStatement(long id, String name, Text text) {
     this.id = id;
     this.name = name;
@@ -33,8 +38,11 @@ final class ClientStatement {
 
   /** Prepares it in such a way that the client's values keep their types. */
   Message parse() {
-    List<Integer> types = toldTypes != null ? toldTypes : text.declaredTypes;
-    return Message.parse(name, text.forPostgres(), Objects.requireNonNull(types));
+    return Message.parse(name, text.forPostgres(), types());
+  }
+
+  List<Integer> types() {
+    return Objects.requireNonNull(toldTypes != null ? toldTypes : text.declaredTypes);
   }
 
   long heldBytes() {

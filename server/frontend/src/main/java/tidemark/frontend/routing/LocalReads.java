@@ -163,6 +163,21 @@ final class LocalReads {
     hasProvedCatalog = false;
   }
 
+  /** Has the run wait until the node's log has reached a timestamp. */
+  void awaitLog(long ts, Request request) {
+    // The first place may hold the outcome of an earlier run's read.
+    Fetch<?> fetch = request.fetch(1);
+    if (fetch == null || fetch.token < ts) {
+      Fetch<Catalog> asked = new Fetch<>(request, ts, state.staleness.nanos());
+      request.keep(1, asked);
+      routing.backend.catalog(ts, asked.maxStalenessNanos, 0, asked);
+      fetch = asked;
+    }
+    if (outcomeOf(fetch) != null) {
+      throw LocalRun.because("the site's log is behind");
+    }
+  }
+
   /** The verdict rests on the rights and names in its catalog. */
   private void requireVersion(long version) {
     if (version != Objects.requireNonNull(catalog).version()) {

@@ -39,6 +39,7 @@ import tidemark.sql.syntax.Statement;
  * to wait is dropped, and made again when the session is woken.
  */
 final class LocalRun {
+  private static final String FAILED = "its transaction has failed";
   private static final List<Step> SIGNALS = List.of(signal('1'), signal('2'), signal('3'));
 
   /**
@@ -60,6 +61,7 @@ final class LocalRun {
   final State state;
   final LocalReads reads;
   final List<Step> steps = new ArrayList<>();
+  final List<Runnable> onCommit = new ArrayList<>();
 
   /** The text that was being looked at last, and so is to blame for a failure. */
   @Nullable Text current;
@@ -76,8 +78,9 @@ final class LocalRun {
   private final Map<String, @Nullable ClientStatement> changed = new HashMap<>();
 
   private final Map<String, Portal> unexecuted = new HashMap<>();
-  private final List<Runnable> onCommit = new ArrayList<>();
+
   private final List<Answered> answered = new ArrayList<>(1);
+  private @Nullable Recall recall;
   private int statementsRun;
   private int readsInTransaction;
   private boolean hasMetQuery;
@@ -95,6 +98,12 @@ final class LocalRun {
     reads = new LocalReads(routing, state, router.wake, impatience);
   }
 
+  /** Has it answer queries with what PostgreSQL has said before, rather than run them. */
+  LocalRun recalling() {
+    recall = new Recall(routing, this);
+    return this;
+  }
+
   /** The reason, in words, why something is passed through. */
   static SqlException because(String reason) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
@@ -107,14 +116,17 @@ final class LocalRun {
         return;
       }
       try {
-        if (!state.skipsToSync || request.type == 'S') {
+        if ((!state.skipsToSync || request.type == 'S')
+            && (recall == null || !recall.take(request))) {
           take(request);
         }
       } catch (SessionStatements.Refusal refusal) {
         fail(refusal.error, request);
       }
     }
-    if (!unexecuted.isEmpty() || (hasSuspended && (state.status != 'I' || !endsInSync(group)))) {
+    if (!unexecuted.isEmpty()
+        || (recall != null && recall.hasPortals())
+        || (hasSuspended && (state.status != 'I' || !endsInSync(group)))) {
       throw because("its portal outlasts its pipeline");
     }
   }
@@ -171,7 +183,7 @@ final class LocalRun {
     }
   }
 
-  private void ready() {
+  void ready() {
     if (state.status == 'I') {
       state.endTransaction(true);
       readsInTransaction = 0;
@@ -182,9 +194,13 @@ final class LocalRun {
     steps.add(Step.of(out -> reporter.ready(shown, out)));
   }
 
+  void closeUnnamed() {
+    changed.put("", null);
+  }
+
   private void query(Request request) {
     current = request.text();
-    changed.put("", null);
+    closeUnnamed();
     List<Parsed> statements = statementsOf(request.text());
     for (int i = 0; i < statements.size() && !reads.isSaturated(); i++) {
       Planned planned = plan(statements.get(i), request.text(), null);
@@ -213,16 +229,20 @@ final class LocalRun {
   }
 
   private void parse(Request request) {
+    plan(prepare(request));
+    steps.add(SIGNALS.get(0));
+  }
+
+  ClientStatement prepare(Request request) {
     if (!request.statement.isEmpty() && statement(request.statement) != null) {
       throw because("the statement's name is taken");
     }
     ClientStatement statement = namespace.create(request.statement, request.text());
-    plan(statement);
     changed.put(statement.name, statement);
-    steps.add(SIGNALS.get(0));
+    return statement;
   }
 
-  private @Nullable ClientStatement statement(String name) {
+  @Nullable ClientStatement statement(String name) {
     return changed.containsKey(name) ? changed.get(name) : namespace.get(name);
   }
 
@@ -252,7 +272,7 @@ final class LocalRun {
     Statement statement = parsed.statement();
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     if (state.status == 'E' && !ends) {
-      throw because("its transaction has failed");
+      throw because(FAILED);
     }
     return switch (statement) {
       case Statement.Plannable query -> {
@@ -290,11 +310,37 @@ final class LocalRun {
     if (!isTableless && query.kind() != Statement.Kind.SELECT) {
       throw because(Reasons.WRITES);
     }
+    admitQuery(text);
+    return reads.verdictOn(query, prepared);
+  }
+
+  /** Throws if the session may see other tables or rows than everyone else. */
+  void admitQuery(Text text) {
+    current = text;
+    hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
+    if (state.status == 'E') {
+      throw because(FAILED);
+    }
     session.requireNoTransactionAtHome();
     if (passage.hasTemporaries()) {
       throw because("its session has temporary tables");
     }
-    return reads.verdictOn(query, prepared);
+  }
+
+  void admitPortal(String name) {
+    if (!name.isEmpty() && passage.isOpen()) {
+      throw because("PostgreSQL may have a portal of that name");
+    }
+    if (unexecuted.containsKey(name)) {
+      throw because("a portal is bound and not run");
+    }
+  }
+
+  void admitKeptRows(Text text) {
+    statementsRun++;
+    requireOwnSnapshot();
+    reportLabels();
+    answered.add(new Answered(text.shown(), Place.NODE));
   }
 
   private static @Nullable QueriesView viewIn(Shape shape) {
@@ -308,19 +354,14 @@ final class LocalRun {
   private void bind(Request request) {
     ClientStatement statement = requireStatement(request.statement);
     Planned planned = plan(statement);
-    if (!request.portal.isEmpty() && passage.isOpen()) {
-      throw because("PostgreSQL may have a portal of that name");
-    }
+    admitPortal(request.portal);
     byte[] message = request.message.bytes();
     Fields fields = new Fields(message, request.valuesStart, message.length);
     byte[] arguments = arguments(fields, planned.verdict);
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(planned.columns.size(), "result columns");
-    if (unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats, request))
-        != null) {
-      throw because("a portal is bound and not run");
-    }
+    unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats, request));
     steps.add(SIGNALS.get(1));
   }
 
@@ -409,8 +450,8 @@ final class LocalRun {
             verdict,
             all,
             format(planned, formats));
-    long token = state.token;
-    onCommit.add(() -> Audit.start(routing, question, rows, token));
+    long label = state.snapshot;
+    onCommit.add(() -> Audit.start(routing, question, rows, label));
   }
 
   private void close(Request request) {
@@ -471,16 +512,27 @@ final class LocalRun {
       }
       return verdict.query.executeInSession(call, session);
     }
+    requireOwnSnapshot();
+    Served served = verdict.served;
+    byte[] all =
+        served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
+    return reads.read(verdict, all, request, index);
+  }
+
+  private void requireOwnSnapshot() {
     // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
     String isolation = session.isolation();
     boolean isAlone = state.status == 'I' && readsInTransaction++ == 0;
     if (!isolation.startsWith("read ") && !(isAlone && isolation.equals("repeatable read"))) {
       throw because("its transaction is " + isolation);
     }
-    Served served = verdict.served;
-    byte[] all =
-        served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
-    return reads.read(verdict, all, request, index);
+  }
+
+  private void reportLabels() {
+    long snapshot = state.snapshot;
+    long token = state.token;
+    String source = state.source;
+    steps.add(Step.of(out -> reporter.reportLabels(snapshot, token, source, out)));
   }
 
   private void answer(ResultRows rows, RowFormat format, Request request, String tag, long count) {
@@ -488,10 +540,7 @@ final class LocalRun {
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
-    long snapshot = state.snapshot;
-    long token = state.token;
-    String source = state.source;
-    steps.add(Step.of(out -> reporter.reportLabels(snapshot, token, source, out)));
+    reportLabels();
     if (request.type == 'Q') {
       steps.add(Step.of(format::describe));
     }

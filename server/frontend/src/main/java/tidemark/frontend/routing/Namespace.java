@@ -43,6 +43,10 @@ final class Namespace {
     return new ClientStatement(++lastId, name, text);
   }
 
+  void renew(ClientStatement statement) {
+    statement.id = ++lastId;
+  }
+
   @Nullable ClientStatement get(String name) {
     ArrayDeque<Change> changes = unanswered.get(name);
     return changes != null ? changes.getLast().statement : statements.get(name);

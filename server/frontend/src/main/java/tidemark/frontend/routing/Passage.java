@@ -30,6 +30,7 @@ final class Passage implements Pipe.Listener {
   private final Awaited<Outbound.Sent> awaited =
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
+  private final Recorder recorder;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
 
@@ -58,6 +59,7 @@ final class Passage implements Pipe.Listener {
   Passage(Router router) {
     this.router = router;
     outbound = new Outbound(router.routing, router.namespace, awaited);
+    recorder = new Recorder(router.routing, router.namespace);
     session = router.routing.random.nextLong();
   }
 
@@ -103,7 +105,7 @@ final class Passage implements Pipe.Listener {
   }
 
   long heldBytes() {
-    return replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
+    return recorder.heldBytes() + replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
   }
 
   @Nullable Text textOf(Request request) {
@@ -127,6 +129,9 @@ final class Passage implements Pipe.Listener {
    */
   void send(List<Request> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = router.state;
+    if (!isBusy() && !isInTransaction) {
+      recorder.begin(state, !isFallback && !hasTemporaries);
+    }
     if (pipe == null) {
       pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
       Note.Need need =
@@ -140,7 +145,7 @@ final class Passage implements Pipe.Listener {
         outbound.beginGroup(requests, state);
         isInGroup = true;
       }
-      outbound.send(request, why);
+      recorder.send(request, () -> outbound.send(request, why));
       if (Awaited.endsGroup(request.type)) {
         isInGroup = false;
         router.namespace.endGroup();
@@ -246,6 +251,7 @@ final class Passage implements Pipe.Listener {
         settleChanges(request, isDone);
       }
     }
+    recorder.onReply(reply);
     switch (reply.type()) {
       case 'Z' -> {
         onReady(reply.status(), out);
@@ -268,7 +274,7 @@ final class Passage implements Pipe.Listener {
     forward(reply, out);
   }
 
-  private static void remember(ClientStatement statement, Message reply) {
+  static void remember(ClientStatement statement, Message reply) {
     if (reply.type() == 't') {
       ByteBuffer body = reply.body();
       Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
@@ -320,6 +326,7 @@ final class Passage implements Pipe.Listener {
     isPinned = settled.isPinned() || !state.settings.profile.isMirrored();
     hasTemporaries = settled.hasTemporaries();
     state.raiseToken(settled.token());
+    recorder.onSettled(settled.token());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     hasChanged |= last != null && writes(last);
@@ -427,6 +434,7 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     close();
     forgetConnection();
+    recorder.drop();
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
       if (!groupHasFailed) {
         groupHasFailed = true;

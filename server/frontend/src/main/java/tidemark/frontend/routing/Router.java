@@ -7,6 +7,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Message;
 import tidemark.passthrough.wire.Profile;
@@ -245,11 +246,15 @@ public final class Router {
     try {
       run.run(group);
     } catch (SqlException reason) {
-      if (run.current != null) {
-        run.current.wasPassedThrough = !run.reads.hasFallenBack;
+      LocalRun recalled = recall(run, group);
+      if (recalled == null) {
+        if (run.current != null) {
+          run.current.wasPassedThrough = !run.reads.hasFallenBack;
+        }
+        passThrough(group, reason, run.current, run.reads.hasFallenBack);
+        return true;
       }
-      passThrough(group, reason, run.current, run.reads.hasFallenBack);
-      return true;
+      run = recalled;
     }
     if (run.reads.waits()) {
       awaitSite(run, requests, group.size());
@@ -266,6 +271,22 @@ public final class Router {
       passage.forgetConnection();
     }
     return true;
+  }
+
+  /** A second try at a group whose query the site cannot run. Null if that fails too. */
+  private @Nullable LocalRun recall(LocalRun failed, List<Request> group) {
+    if (failed.reads.hasFallenBack
+        || failed.current == null
+        || failed.current.kind() != Kind.READ) {
+      return null;
+    }
+    LocalRun run = new LocalRun(this, state, impatience()).recalling();
+    try {
+      run.run(group);
+      return run;
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   /** The pool's connections take on a role's new defaults, so its sessions have to as well. */

@@ -36,8 +36,10 @@ public final class Routing {
   final LongAdder passedReads;
   final LongAdder passedOthers;
   final Audits audits;
+  final KeptAnswers kept;
   final RowFormat.Recent formats = new RowFormat.Recent();
   final Verdicts verdicts = new Verdicts(formats);
+  final Footprints footprints = new Footprints(verdicts);
   final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   /** Recent texts, by hash. A collision only costs time. */
@@ -49,7 +51,8 @@ public final class Routing {
       Gateway gateway,
       Tallies tallies,
       Metrics metrics,
-      Audits audits) {
+      Audits audits,
+      KeptAnswers kept) {
     this.loop = loop;
     this.backend = backend;
     this.gateway = gateway;
@@ -59,6 +62,7 @@ public final class Routing {
     passedReads = metrics.counter(name, help, "kind", "read");
     passedOthers = metrics.counter(name, help, "kind", "other");
     this.audits = audits;
+    this.kept = kept;
   }
 
   public Gateway.Mode mode() {

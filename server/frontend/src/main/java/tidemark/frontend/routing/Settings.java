@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Profile;
 
@@ -41,6 +43,7 @@ final class Settings {
   final String isolation;
   final boolean readsAsWeDo;
   private Verdicts.@Nullable View view;
+  private @Nullable String bearingOnAnswers;
 
   Settings(Profile profile, Map<String, String> changed) {
     this.profile = profile;
@@ -74,6 +77,26 @@ final class Settings {
       view = verdicts.viewOf(this);
     }
     return view;
+  }
+
+  /** Whether a query that reads this setting may have its answer kept. */
+  boolean bearsOnAnswers(String name) {
+    return get(name) != null && !name.equals("application_name") && !name.endsWith("_timeout");
+  }
+
+  /** All such settings, the role among them, as one text that sessions share. */
+  String bearingOnAnswers() {
+    if (bearingOnAnswers == null) {
+      bearingOnAnswers =
+          Stream.concat(profile.settings().keySet().stream(), changed.keySet().stream())
+              .distinct()
+              .filter(this::bearsOnAnswers)
+              .sorted()
+              .map(name -> name + '\0' + get(name))
+              .collect(Collectors.joining("\0"))
+              .intern();
+    }
+    return bearingOnAnswers;
   }
 
   /** Null if it takes PostgreSQL to say whether the value is good. */

@@ -98,6 +98,11 @@ public final class Output {
     INTS.set(out.array(), position, value);
   }
 
+  public Output raw(byte[] bytes, int offset, int length) {
+    out.raw(bytes, offset, length);
+    return this;
+  }
+
   public Output raw(byte[] bytes) {
     out.raw(bytes);
     return this;

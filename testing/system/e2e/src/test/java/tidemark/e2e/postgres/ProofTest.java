@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tidemark.testkit.Postgres;
  *
  * <ul>
  *   <li>{@code +} for a query that the site must answer itself, with any values after {@code ;;}
+ *   <li>{@code *} for one that it must answer once PostgreSQL has
  *   <li>{@code -} for one that it may pass through, and could easily get wrong
  *   <li>{@code =} for one that it must pass through
  *   <li>{@code >} for a statement that changes both sessions
@@ -42,6 +44,7 @@ class ProofTest {
   private final List<String> failures = new ArrayList<>();
 
   private int lineNumber;
+  private int texts;
   private Fronted fronted;
   private RawClient direct;
   private RawClient far;
@@ -74,12 +77,7 @@ class ProofTest {
         }
         String rest = line.substring(2);
         switch (line.charAt(0)) {
-          case '+' -> compare(rest, true);
-          case '-' -> compare(rest, false);
-          case '=' -> {
-            compare(rest, false);
-            assertEquals("postgres", far.parameters.get("tidemark.source"), rest);
-          }
+          case '+', '*', '-', '=' -> compare(rest, line.charAt(0));
           case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
           case '@' -> connect(List.of(rest.split("[ =]")));
           case '!' -> change(rest);
@@ -88,7 +86,7 @@ class ProofTest {
       }
       far.close();
       far = new RawClient(fronted.port("db-1"), "app");
-      compare("SELECT *, 'at home', w, w, w, w, w, w FROM large ORDER BY id", false);
+      compare("SELECT *, 'at home', w, w, w, w, w, w FROM large ORDER BY id", '-');
       direct.close();
       far.close();
     }
@@ -115,17 +113,17 @@ class ProofTest {
     far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
   }
 
-  private void compare(String line, boolean mustBeLocal) throws Exception {
+  private void compare(String line, char demand) throws Exception {
     String[] parts = line.split(" ;; ", -1);
     String[] values = Arrays.copyOfRange(parts, 1, parts.length);
-    List<Message[]> ways = new ArrayList<>();
+    List<Function<String, Message[]>> ways = new ArrayList<>();
     if (values.length == 0) {
-      ways.add(new Message[] {RawClient.query(parts[0])});
+      ways.add(sql -> new Message[] {RawClient.query(sql)});
     }
-    ways.add(prepared(parts[0], values, 0));
-    ways.add(prepared(parts[0], values, 1));
-    for (Message[] way : ways) {
-      String failure = compare(way, mustBeLocal);
+    ways.add(sql -> prepared(sql, values, 0));
+    ways.add(sql -> prepared(sql, values, 1));
+    for (Function<String, Message[]> way : ways) {
+      String failure = compare(parts[0], way, demand);
       if (!failure.isEmpty()) {
         failures.add(lineNumber + ": " + line + "\n  in way " + ways.indexOf(way) + " " + failure);
         return;
@@ -133,25 +131,36 @@ class ProofTest {
     }
   }
 
-  private String compare(Message[] messages, boolean mustBeLocal) throws Exception {
-    List<String> expected = direct.exchange(messages);
+  /** It asks at least twice, since the second answer may be a kept one. */
+  private String compare(String sql, Function<String, Message[]> way, char demand)
+      throws Exception {
+    boolean mustBeLocal = demand == '+' || demand == '*';
+    List<String> expected = direct.exchange(way.apply(sql));
     if (mustBeLocal && expected.stream().anyMatch(line -> line.startsWith("E "))) {
       return "PostgreSQL refuses it: " + expected;
     }
-    for (Duration patience = PATIENCE; ; patience = patience.minus(PAUSE)) {
-      List<String> actual = far.exchange(messages);
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    for (int round = 0; ; round++) {
+      // No answer is kept for a text that is new.
+      List<String> actual =
+          far.exchange(
+              way.apply(demand == '+' ? sql.replaceFirst(" ", " /* " + texts++ + " */ ") : sql));
       for (int i = 0; i < expected.size(); i++) {
         if (!expected.get(i).equals(actual.get(i))) {
           return "PostgreSQL gave " + expected.get(i) + "\n  and the site " + actual.get(i);
         }
       }
-      if (!mustBeLocal || !far.parameters.get("tidemark.source").equals("postgres")) {
+      boolean isLocal = !far.parameters.get("tidemark.source").equals("postgres");
+      if (isLocal && (demand != '-' || round > 0)) {
+        return demand == '=' ? "it was not passed through" : "";
+      }
+      if (!mustBeLocal && round > 0) {
         return "";
       }
-      if (patience.isNegative()) {
+      if (System.nanoTime() > deadlineNanos) {
         return "it was passed through";
       }
-      Thread.sleep(PAUSE);
+      Thread.sleep(round == 0 ? Duration.ZERO : PAUSE);
     }
   }
 

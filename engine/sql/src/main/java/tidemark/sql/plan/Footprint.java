@@ -1,0 +1,176 @@
+package tidemark.sql.plan;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import tidemark.core.SqlException;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Definitions.Entry;
+import tidemark.sql.catalog.Definitions.Mirrored;
+import tidemark.sql.catalog.Definitions.PassedThrough;
+import tidemark.sql.catalog.Definitions.Routine;
+import tidemark.sql.catalog.Definitions.RowSecurity;
+import tidemark.sql.catalog.Definitions.Schema;
+import tidemark.sql.catalog.Definitions.View;
+import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.syntax.Mentions;
+import tidemark.sql.syntax.Mentions.Form;
+import tidemark.sql.syntax.Mentions.Name;
+
+/**
+ * All that PostgreSQL's answer to a query can depend on, besides its catalog and the session's role
+ * and settings. It goes by words, through views, policies and functions, so it needs no plan.
+ *
+ * @param query its text, without the comments around it
+ * @param token the one that a comment hands in, or 0
+ * @param tables the ids of their primary indexes
+ * @param settings those that it reads by name
+ */
+public record Footprint(String query, long token, List<Integer> tables, List<String> settings) {
+  /** Bounds the work on one query. */
+  private static final int MAX_CHARS = 1 << 20;
+
+  /** Throws the reason if the answer may depend on anything else. */
+  public static Footprint of(String sql, Viewer viewer, Catalog catalog) {
+    Origin origin = catalog.origin();
+    if (origin == null) {
+      throw Refusal.because("the site has no catalog yet");
+    }
+    List<String> path = viewer.searchPath();
+    if (path.contains("information_schema")) {
+      throw Refusal.because("its search path has information_schema");
+    }
+    Walk walk = new Walk(catalog, origin.definitions());
+    walk.call(Definitions.CASTS);
+    Proof.IMPLIED_OPERATORS.forEach(walk::call);
+    Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
+    return new Footprint(
+        mentions.core, mentions.token, List.copyOf(walk.tables), List.copyOf(walk.settings));
+  }
+
+  private static final class Walk {
+    private static final int MAX_DEPTH = 32;
+
+    /** The columns of built-in functions, and of {@code VALUES}. */
+    private static final String GIVEN_COLUMNS = "key|value|ordinality|column\\d+";
+
+    final Set<Integer> tables = new TreeSet<>();
+    final Set<String> settings = new TreeSet<>();
+    private final Catalog catalog;
+    private final Definitions definitions;
+    private final Set<String> columns = new HashSet<>();
+    private final Set<Name> seenRelations = new HashSet<>();
+    private final Set<String> seenRoutines = new HashSet<>();
+    private int chars;
+    private int depth;
+
+    Walk(Catalog catalog, Definitions definitions) {
+      this.catalog = catalog;
+      this.definitions = definitions;
+    }
+
+    Mentions visit(String sql, Form form, Collection<String> path) {
+      chars += sql.length();
+      if (chars > MAX_CHARS || ++depth > MAX_DEPTH) {
+        throw Refusal.because("it is too large, with its views and functions");
+      }
+      Mentions mentions = new Mentions(sql, form);
+      settings.addAll(mentions.settings);
+      for (Name name : mentions.names) {
+        boolean mustBeFound = mentions.relations.contains(name);
+        if (mustBeFound
+            && (name.name().startsWith("pg_") || name.qualifier().equals("information_schema"))) {
+          throw Refusal.because("it reads PostgreSQL's catalog");
+        }
+        if (!read(name, path) && mustBeFound) {
+          throw Refusal.because("the site knows of no " + name.name());
+        }
+      }
+      mentions.possibleCalls.forEach(this::call);
+      for (String name : mentions.calls) {
+        if (!call(name) && !SteadyFunctions.NAMES.contains(name)) {
+          throw unsteady(name);
+        }
+      }
+      for (Name field : mentions.fields) {
+        String name = field.name();
+        if (!call(name)
+            && !columns.contains(name)
+            && !name.matches(GIVEN_COLUMNS)
+            && !SteadyFunctions.NAMES.contains(name)
+            && !definitions.schemas().containsKey(field.qualifier())) {
+          throw Refusal.because("sites cannot tell whether " + name + " is a column or a call");
+        }
+      }
+      depth--;
+      return mentions;
+    }
+
+    /** Takes in every relation that a name may stand for, and gives whether there is any. */
+    private boolean read(Name name, Collection<String> path) {
+      boolean isFound = false;
+      for (String schemaName : name.qualifier().isEmpty() ? path : List.of(name.qualifier())) {
+        Schema schema = definitions.schemas().get(schemaName);
+        Entry entry = schema == null ? null : schema.relations().get(name.name());
+        if (entry != null && seenRelations.add(new Name(schemaName, name.name()))) {
+          read(name.name(), entry);
+        }
+        isFound |= entry != null;
+      }
+      return isFound;
+    }
+
+    private void read(String name, Entry entry) {
+      switch (entry) {
+        case PassedThrough(String reason) ->
+            throw Refusal.because(name + " is not in the sites, as " + reason);
+        case View view -> {
+          columns.addAll(view.names());
+          visit(view.sql(), Form.STATEMENT, List.of());
+        }
+        case Mirrored mirrored -> {
+          Table table = catalog.requireTable(mirrored.name());
+          tables.add(table.primaryKey().id());
+          table.columns().forEach(column -> columns.add(column.name()));
+          RowSecurity security = mirrored.security();
+          if (security != null) {
+            security
+                .policies()
+                .forEach(each -> visit("SELECT " + each.condition(), Form.STATEMENT, List.of()));
+          }
+        }
+      }
+    }
+
+    /** Takes in the users' routines of a name, and gives whether there is any. */
+    boolean call(String name) {
+      Routine routine = definitions.routines().get(name);
+      if (routine != null && seenRoutines.add(name)) {
+        if (routine.isOpaque()) {
+          throw unsteady(name);
+        }
+        // A function may have a search path of its own.
+        List<String> anywhere = new ArrayList<>(definitions.schemas().keySet());
+        try {
+          routine.queries().forEach(body -> visit(body, Form.QUERIES, anywhere));
+          routine.programs().forEach(body -> visit(body, Form.PROGRAM, anywhere));
+        } catch (SqlException reason) {
+          throw Refusal.because("in its function " + name + ", " + reason.getMessage());
+        }
+      }
+      return routine != null;
+    }
+
+    private static SqlException unsteady(String routine) {
+      return Refusal.because(
+          routine.equals(Definitions.CASTS)
+              ? "the database has a cast that may give another value each time"
+              : "it calls " + routine + ", which may give another value each time");
+    }
+  }
+}

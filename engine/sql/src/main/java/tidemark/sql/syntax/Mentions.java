@@ -1,0 +1,318 @@
+package tidemark.sql.syntax;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tidemark.core.Comparisons;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.sql.syntax.Lexer.Kind;
+
+/**
+ * What a text of any of PostgreSQL's SQL may refer to, going by its words alone. It errs wide. It
+ * throws if the words show that the text writes, locks or reads the clock.
+ */
+public final class Mentions {
+  /** As a date, PostgreSQL reads each of these from its clock. */
+  public static final Pattern CLOCK_WORD =
+      Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
+
+  private static final Set<String> QUERIES = words("select with values table");
+  private static final Set<String> WRITES = words("insert update delete merge");
+  private static final Set<String> CLOCKS =
+      words("current_date current_time current_timestamp localtime localtimestamp");
+  private static final Set<String> UNFOLLOWED =
+      words(
+          "ctid xmin xmax cmin cmax tableoid tablesample system_user regclass regcollation"
+              + " regnamespace regoper regoperator regproc regprocedure regrole regtype");
+
+  /** In PL/pgSQL these run what no word names, or reach beyond the call. */
+  private static final Set<String> NOT_IN_PROGRAMS =
+      words("execute show explain fetch move open refcursor debug log info notice warning");
+
+  private static final Set<String> AFTER_FROM =
+      words(
+          "select values where group having window order limit offset fetch for union intersect except into loop");
+  private static final Set<String> HAVE_OWN_FROM = words("extract substring trim overlay");
+
+  /** Before a parenthesis, these call nothing. */
+  private static final Set<String> KEYWORDS =
+      words(
+          """
+          all and any array as asymmetric between bit by case cast char character coalesce cube dec
+          decimal distinct else elsif escape except exists filter first float from greatest group
+          grouping having if ilike in intersect interval is join lateral least like limit
+          materialized next not nullif numeric offset on only or over overlaps perform placing query
+          range return rollup row rows second select sets some symmetric then time timestamp to trim
+          union using values varchar variadic varying when where while zone for""");
+
+  /** What a text is. */
+  public enum Form {
+    /** One query. */
+    STATEMENT,
+    /** The body of a function in SQL. */
+    QUERIES,
+    /** The body of a function in PL/pgSQL, in which PostgreSQL itself forbids writes. */
+    PROGRAM
+  }
+
+  /** A name, and the one before its dot or else nothing. */
+  public record Name(String qualifier, String name) {}
+
+  /**
+   * @param keyword the text of a symbol, or of a word that can be a keyword here; otherwise empty
+   */
+  private record Token(Kind kind, String text, String keyword) {
+    static final Token NONE = new Token(Kind.END, "", "");
+
+    boolean isName() {
+      return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
+    }
+
+    boolean is(String other) {
+      return keyword.equals(other);
+    }
+  }
+
+  /** Where the text stands within one pair of brackets. */
+  private static final class Level {
+    boolean hasOwnFrom;
+    boolean isInFrom;
+    boolean isInWith;
+    boolean expectsRelation;
+  }
+
+  /** Every name that is no call, of which any may be a relation's. */
+  public final Set<Name> names = new HashSet<>();
+
+  /** Those that stand where only a relation can, other than the text's own. */
+  public final Set<Name> relations = new HashSet<>();
+
+  public final Set<String> calls = new HashSet<>();
+
+  /** Operators, and other words before a parenthesis, for which users may have routines. */
+  public final Set<String> possibleCalls = new HashSet<>();
+
+  /** Names after a dot that the text does not define. PostgreSQL lets {@code x.f} call f. */
+  public final Set<Name> fields = new HashSet<>();
+
+  public final Set<String> settings = new HashSet<>();
+
+  /** The text without the comments around it, and the token that any comment hands in. */
+  public final String core;
+
+  public final long token;
+
+  private final Form form;
+  private final List<Token> tokens = new ArrayList<>();
+  private final ArrayDeque<Level> levels = new ArrayDeque<>(List.of(new Level()));
+  private final Set<String> withQueries = new HashSet<>();
+
+  public Mentions(String sql, Form form) {
+    this.form = form;
+    Lexer lexer = new Lexer(sql);
+    int start = 0;
+    int end = 0;
+    for (Kind kind = lexer.next(); kind != Kind.END; kind = lexer.next()) {
+      start = tokens.isEmpty() ? lexer.start() : start;
+      end = lexer.isSymbol(';') ? end : lexer.end();
+      tokens.add(token(kind, lexer.source()));
+    }
+    core = sql.substring(start, Math.max(start, end));
+    token = lexer.takeToken();
+    requireQuery(0);
+    for (int i = 0; i < tokens.size(); i++) {
+      take(i);
+    }
+    relations.removeIf(each -> each.qualifier.isEmpty() && withQueries.contains(each.name));
+    fields.removeIf(each -> !each.qualifier.isEmpty() && names.contains(new Name("", each.name)));
+  }
+
+  private Token token(Kind kind, String source) {
+    Token previous = at(tokens.size() - 1);
+    return switch (kind) {
+      case WORD, QUOTED_NAME -> {
+        String name = Literals.name(source);
+        boolean isLabel =
+            previous.is(".") || (previous.is("as") && !name.matches("not|materialized"));
+        yield new Token(kind, name, kind == Kind.WORD && !isLabel ? name : "");
+      }
+      case STRING -> new Token(kind, Literals.string(source), "");
+      case SYMBOL -> new Token(kind, source, source.equals("!=") ? "<>" : source);
+      case NUMBER, PARAMETER, END -> new Token(kind, source, "");
+    };
+  }
+
+  private Token at(int index) {
+    return index >= 0 && index < tokens.size() ? tokens.get(index) : Token.NONE;
+  }
+
+  private void requireQuery(int start) {
+    int first = start;
+    while (at(first).is("(")) {
+      first++;
+    }
+    boolean mayFollow = start == 0 || form == Form.QUERIES;
+    if (form != Form.PROGRAM && !(mayFollow && QUERIES.contains(at(first).keyword))) {
+      throw because("it is not a single query");
+    }
+  }
+
+  private void take(int i) {
+    Token token = at(i);
+    if (token.kind == Kind.STRING && CLOCK_WORD.matcher(token.text).find()) {
+      throw because("it has a word such as 'now', which may stand for the time");
+    } else if (token.kind == Kind.SYMBOL) {
+      takeSymbol(i);
+    } else if (token.isName()) {
+      requireFollowed(i);
+      takeName(i);
+    }
+  }
+
+  private void takeSymbol(int i) {
+    Level level = levels.getLast();
+    String symbol = at(i).keyword;
+    switch (symbol) {
+      case "(", "[" -> {
+        Level inner = new Level();
+        inner.hasOwnFrom = HAVE_OWN_FROM.contains(at(i - 1).keyword);
+        inner.isInFrom = level.expectsRelation;
+        inner.expectsRelation = level.expectsRelation;
+        level.expectsRelation = false;
+        levels.add(inner);
+      }
+      case ")", "]" -> {
+        if (levels.size() == 1) {
+          throw because("its brackets do not match");
+        }
+        levels.removeLast();
+      }
+      case "," -> level.expectsRelation = level.isInFrom;
+      case ";" -> {
+        level.isInFrom = false;
+        if (i + 1 < tokens.size()) {
+          requireQuery(i + 1);
+        }
+      }
+      default -> {
+        if (Character.isLetter(symbol.charAt(0))) {
+          throw because("it has Unicode escapes");
+        }
+        possibleCalls.add(symbol);
+      }
+    }
+  }
+
+  private void requireFollowed(int i) {
+    String word = at(i).keyword;
+    if (WRITES.contains(word)
+        || (word.equals("into") && form != Form.PROGRAM)
+        || (word.equals("share") && (at(i - 1).is("for") || at(i - 1).is("key")))) {
+      throw because("it writes or locks rows");
+    }
+    if (CLOCKS.contains(word)) {
+      throw because("it reads the clock");
+    }
+    if (UNFOLLOWED.contains(at(i).text)
+        || (form == Form.PROGRAM && NOT_IN_PROGRAMS.contains(word))) {
+      throw because("it uses " + at(i).text + ", which sites do not follow");
+    }
+  }
+
+  private void takeName(int i) {
+    Token token = at(i);
+    Level level = levels.getLast();
+    boolean isDotted = at(i - 1).is(".");
+    Name name = new Name(isDotted && at(i - 2).isName() ? at(i - 2).text : "", token.text);
+    if (startsWithQuery(i)) {
+      level.isInWith = true;
+      withQueries.add(token.text);
+      return;
+    }
+    boolean isClause = movesOn(i, level);
+    if (at(i + 1).is("(")) {
+      takeCall(i, level);
+      level.expectsRelation &= isClause;
+      return;
+    }
+    names.add(name);
+    if (level.expectsRelation && !isClause && !at(i + 1).is(".")) {
+      relations.add(name);
+      level.expectsRelation = false;
+    } else if (isDotted) {
+      fields.add(name);
+    }
+  }
+
+  /** Follows the clauses. Gives whether the word belongs to them. */
+  private boolean movesOn(int i, Level level) {
+    String word = at(i).keyword;
+    if (AFTER_FROM.contains(word) || (word.equals("with") && level.expectsRelation)) {
+      level.isInFrom = false;
+      level.isInWith = false;
+      level.expectsRelation = false;
+    } else if (word.equals("table")
+        || word.equals("join")
+        || (word.equals("from") && !level.hasOwnFrom && !at(i - 1).is("distinct"))) {
+      level.isInFrom = true;
+      level.isInWith = false;
+      level.expectsRelation = true;
+    } else {
+      return word.equals("only")
+          || word.equals("lateral")
+          || (word.equals("rows") && at(i + 1).is("from"));
+    }
+    return true;
+  }
+
+  private boolean startsWithQuery(int i) {
+    Token previous = at(i - 1);
+    if (!(previous.is("with")
+        || previous.is("recursive")
+        || (previous.is(",") && levels.getLast().isInWith))) {
+      return false;
+    }
+    int next = i + 1;
+    if (at(next).is("(")) {
+      do {
+        next += 2;
+      } while (at(next).is(","));
+      next++;
+    }
+    return at(next).is("as") && at(next + 1).keyword.matches("\\(|not|materialized");
+  }
+
+  private void takeCall(int i, Level level) {
+    Token token = at(i);
+    Token previous = at(i - 1);
+    boolean isTypeOrAlias =
+        previous.is("as")
+            || previous.is("::")
+            || (level.isInFrom && (previous.is(")") || previous.is("ordinality")));
+    if (isTypeOrAlias || KEYWORDS.contains(token.keyword)) {
+      possibleCalls.add(token.text);
+    } else if (token.text.equals("current_setting") && namesSetting(i + 2)) {
+      possibleCalls.add(token.text);
+      settings.add(Comparisons.lower(at(i + 2).text));
+    } else {
+      calls.add(token.text);
+    }
+  }
+
+  private boolean namesSetting(int i) {
+    Token after = at(at(i + 1).is("::") ? i + 3 : i + 1);
+    return at(i).kind == Kind.STRING && (after.is(")") || after.is(","));
+  }
+
+  private static Set<String> words(String list) {
+    return Set.of(list.split("\\s+"));
+  }
+
+  private static SqlException because(String reason) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
+  }
+}

@@ -1,0 +1,83 @@
+package tidemark.frontend.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Footprint;
+import tidemark.sql.syntax.Mentions;
+
+/** Remembers, for one loop, of which queries PostgreSQL's answers may be kept. */
+final class Footprints {
+  private static final int MAX_QUERY_CHARS = 64 << 10;
+  private static final long MAX_CHARS = 2 << 20;
+  private static final int ENTRY_CHARS = 256;
+
+  /** It has either a footprint, or a reason if it is a query. */
+  record Finding(@Nullable Footprint footprint, String reason) {
+    private static final Finding NO_QUERY = new Finding(null, "");
+  }
+
+  private record Question(Verdicts.View view, String sql) {}
+
+  private final Verdicts verdicts;
+  private final Cache<Question, Finding> findings =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CHARS)
+          .<Question, Finding>weigher((question, _) -> ENTRY_CHARS + 2 * question.sql.length())
+          .build();
+  private long catalogVersion;
+
+  Footprints(Verdicts verdicts) {
+    this.verdicts = verdicts;
+  }
+
+  Finding on(Text text, Settings settings, Catalog catalog) {
+    Traits traits = text.traits();
+    if (!traits.onlyReads || !traits.isData || traits.namesOurs || !settings.readsAsWeDo) {
+      return Finding.NO_QUERY;
+    }
+    if (text.sql.length() > MAX_QUERY_CHARS) {
+      return new Finding(null, "it is too long");
+    }
+    if (catalogVersion != catalog.version()) {
+      catalogVersion = catalog.version();
+      findings.invalidateAll();
+    }
+    Finding finding =
+        findings.get(
+            new Question(settings.view(verdicts), text.sql), question -> find(question, catalog));
+    if (finding.footprint != null) {
+      for (String name : finding.footprint.settings()) {
+        if (!settings.bearsOnAnswers(name)) {
+          return new Finding(
+              null, "it reads the setting " + name + ", which the site does not follow");
+        }
+      }
+    }
+    return finding;
+  }
+
+  /** Whether PostgreSQL may read one of a Bind's values from its clock. */
+  static boolean mayReadClock(Request bind) {
+    return Mentions.CLOCK_WORD
+        .matcher(StandardCharsets.ISO_8859_1.decode(bind.message.body().position(bind.valuesStart)))
+        .find();
+  }
+
+  private static Finding find(Question question, Catalog catalog) {
+    try {
+      String sql = Message.toText(question.sql);
+      // Texts that are not UTF-8 would be decoded alike.
+      return Message.fromText(sql).equals(question.sql)
+          ? new Finding(Footprint.of(sql, question.view.viewer, catalog), "")
+          : Finding.NO_QUERY;
+    } catch (SqlException reason) {
+      return new Finding(null, reason.getMessage());
+    }
+  }
+}

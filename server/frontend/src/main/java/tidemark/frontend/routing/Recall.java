@@ -1,0 +1,176 @@
+package tidemark.frontend.routing;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.KeptAnswers.Answer;
+import tidemark.frontend.routing.KeptAnswers.Part;
+import tidemark.frontend.routing.KeptAnswers.Question;
+import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.plan.Footprint;
+
+/**
+ * Answers the queries of a {@link LocalRun} from {@link KeptAnswers}, and leaves it the other
+ * messages. It throws if any reply is missing.
+ */
+final class Recall {
+  private record Portal(
+      ClientStatement statement, Footprint footprint, Settings settings, Request bind) {}
+
+  private final Routing routing;
+  private final LocalRun run;
+  private final State state;
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  Recall(Routing routing, LocalRun run) {
+    this.routing = routing;
+    this.run = run;
+    state = run.state;
+  }
+
+  boolean hasPortals() {
+    return !portals.isEmpty();
+  }
+
+  /** Gives false if the message is not of a query whose answers are kept. */
+  boolean take(Request request) {
+    Portal portal = portals.get(request.portal);
+    if (portal != null && (request.type == 'E' || request.isOfPortal)) {
+      takeOfPortal(request, portal);
+      return true;
+    }
+    if (portal != null && request.type == 'B') {
+      throw missing();
+    }
+    boolean namesStatement = request.type == 'B' || (request.type == 'D' && !request.isOfPortal);
+    ClientStatement statement = namesStatement ? run.statement(request.statement) : null;
+    Text text =
+        request.type == 'Q' || request.type == 'P'
+            ? request.text()
+            : statement == null ? null : statement.text;
+    Footprint footprint =
+        text == null
+            ? null
+            : routing.footprints.on(text, state.settings, sight().catalog()).footprint();
+    if (text == null || footprint == null) {
+      return false;
+    }
+    run.admitQuery(text);
+    if (request.type == 'Q') {
+      run.closeUnnamed();
+      sendRows(find(Part.QUERY, footprint, null, null, request), text, request);
+      run.ready();
+    } else if (statement == null) {
+      send(find(Part.PARSE, footprint, run.prepare(request), null, request));
+    } else if (request.type == 'D') {
+      describe(find(Part.STATEMENT_DESCRIPTION, footprint, statement, null, request), statement);
+    } else {
+      run.admitPortal(request.portal);
+      portals.put(request.portal, new Portal(statement, footprint, state.settings, request));
+      run.steps.add(Step.of(out -> out.signal('2')));
+    }
+    return true;
+  }
+
+  private void takeOfPortal(Request request, Portal portal) {
+    if (request.type == 'C' || !portal.settings.equals(state.settings)) {
+      throw missing();
+    }
+    ClientStatement statement = portal.statement;
+    run.admitQuery(statement.text);
+    if (request.type == 'E') {
+      portals.remove(request.portal);
+      sendRows(
+          find(Part.EXECUTE, portal.footprint, statement, portal.bind, request),
+          statement.text,
+          request);
+      return;
+    }
+    Answer answer =
+        find(Part.PORTAL_DESCRIPTION, portal.footprint, statement, portal.bind, request);
+    if (statement.name.isEmpty()) {
+      send(answer);
+    } else {
+      describe(answer, statement);
+    }
+  }
+
+  /** If the log has yet to come far enough, the run is left waiting, and will be made again. */
+  private Answer find(
+      Part part,
+      Footprint footprint,
+      @Nullable ClientStatement statement,
+      @Nullable Request bind,
+      Request request) {
+    state.raiseToken(routing.resolve(footprint.token()));
+    LogSight sight = sight();
+    Answer answer =
+        routing.kept.get(Question.of(part, state.settings, footprint, statement, bind), sight);
+    if (answer == null || !sight.isFloorProved()) {
+      throw missing();
+    }
+    long closedTs = sight.point().closedTs();
+    long neededTs = Math.max(sight.floorTs(), answer.tokenTs());
+    if (closedTs < neededTs) {
+      run.reads.awaitLog(neededTs, request);
+    } else if (part.hasRows()) {
+      state.snapshot = closedTs;
+      state.raiseToken(closedTs);
+      state.source = "node";
+    }
+    return answer;
+  }
+
+  private LogSight sight() {
+    LogSight sight = routing.backend.sight(state.token, state.staleness.nanos());
+    if (sight == null) {
+      throw missing();
+    }
+    return sight;
+  }
+
+  private void describe(Answer answer, ClientStatement statement) {
+    send(answer);
+    run.onCommit.add(
+        () -> {
+          for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
+            byte[] bytes = new byte[lengthOfNext(rest)];
+            rest.get(bytes);
+            Passage.remember(statement, new Message((char) bytes[0], bytes, true, true));
+          }
+        });
+  }
+
+  private void sendRows(Answer answer, Text text, Request request) {
+    if (request.type == 'E' && answer.rows() >= request.maxRows) {
+      throw missing();
+    }
+    run.admitKeptRows(text);
+    run.onCommit.add(routing.kept.hits::increment);
+    send(answer);
+  }
+
+  private void send(Answer answer) {
+    ByteBuffer rest = ByteBuffer.wrap(answer.messages());
+    run.steps.add(
+        out -> {
+          while (rest.hasRemaining() && out.size() < Router.CHUNK_BYTES) {
+            int length = lengthOfNext(rest);
+            out.raw(answer.messages(), rest.position(), length);
+            rest.position(rest.position() + length);
+          }
+          return !rest.hasRemaining();
+        });
+  }
+
+  private static int lengthOfNext(ByteBuffer messages) {
+    return 1 + messages.getInt(messages.position() + 1);
+  }
+
+  private static SqlException missing() {
+    return LocalRun.because("no answer to it is kept");
+  }
+}

@@ -1,0 +1,87 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+class AuditTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE item (id int PRIMARY KEY, n int);
+      INSERT INTO item VALUES (3, -3), (2, -2), (1, -1);
+      CREATE TABLE flag (id int PRIMARY KEY, up bool);
+      INSERT INTO flag VALUES (1, true);
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir, Postgres.versions().getLast(), "", 20, 8, SCHEMA, "--cache-flag=--audit=1");
+    fronted.awaitLocal("SELECT count(*) FROM item, flag");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (fronted != null) {
+      fronted.close();
+    }
+  }
+
+  @Test
+  void anotherOrderOrAWriteInBetweenIsNoDifference() throws Exception {
+    double different = audits("different");
+    try (Session far = fronted.far();
+        Session admin = fronted.admin()) {
+      for (String sql : List.of("SELECT id FROM item", "SELECT id FROM item LIMIT 1")) {
+        double before = audits("unordered");
+        Eventually.expect(
+            "an audit of " + sql, () -> far.read(sql) != null && audits("unordered") > before);
+      }
+      for (int i = 0; i < 300; i++) {
+        far.read("SELECT up FROM flag WHERE id = 1");
+        admin.read("UPDATE flag SET up = NOT up RETURNING id");
+        Thread.sleep(3);
+      }
+      double same = audits("same");
+      Eventually.expect(
+          "an audit once the writes have stopped",
+          () -> far.read("SELECT up FROM flag WHERE id = 1") != null && audits("same") > same + 8);
+      assertNotEquals("postgres", far.source());
+    }
+    assertEquals(different, audits("different"));
+  }
+
+  /** The proof takes PostgreSQL's own functions on trust, and a superuser can replace them. */
+  @Test
+  void aQueryThatDiffersIsPassedThrough() throws Exception {
+    String sql = "SELECT abs(n) FROM item WHERE id = 2";
+    fronted.direct(
+        "CREATE OR REPLACE FUNCTION pg_catalog.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 42'");
+    double before = audits("different");
+    try (Session far = fronted.far()) {
+      Eventually.expect("PostgreSQL's answer", () -> far.read(sql).equals("42"));
+      Eventually.expect("it to be counted", () -> audits("different") > before);
+      assertEquals("42", far.read(sql));
+    }
+    fronted.awaitLocal("SELECT n FROM item WHERE id = 2");
+  }
+
+  private static double audits(String outcome) throws Exception {
+    return fronted
+        .cluster()
+        .metric(Fronted.FAR, "tidemark_audits_total{outcome=\"" + outcome + "\"}");
+  }
+}

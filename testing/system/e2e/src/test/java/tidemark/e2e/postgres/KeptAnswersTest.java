@@ -1,0 +1,257 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.plan.SteadyFunctions;
+
+/** The races and protocols of kept answers. {@link ProofTest} has which queries may have them. */
+class KeptAnswersTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE item (id int PRIMARY KEY, n int);
+      INSERT INTO item VALUES (1, 1), (2, 2);
+      CREATE TABLE job (id int PRIMARY KEY);
+      CREATE TABLE other (id int PRIMARY KEY, n int);
+      INSERT INTO other VALUES (1, 0);
+      CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+      """;
+
+  private static final Message SYNC = Message.SYNC;
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 2, 8, SCHEMA);
+    Files.writeString(
+        fronted.server().data().resolve("pg_hba.conf"),
+        "host all,replication all 127.0.0.1/32 trust\n");
+    fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+    fronted.awaitLocal("SELECT count(*) FROM item, job, other");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (fronted != null) {
+      fronted.close();
+    }
+  }
+
+  @Test
+  void noSteadyFunctionIsVolatile() throws Exception {
+    assertEquals(
+        "0",
+        fronted.direct(
+            "SELECT count(*) FROM pg_proc WHERE provolatile = 'v' AND proname IN ('%s')"
+                .formatted(String.join("', '", SteadyFunctions.NAMES))));
+  }
+
+  @Test
+  void anAnswerOutlastsWritesToOtherTablesOnly() throws Exception {
+    String sql = "SELECT same(n) FROM item WHERE id = 2";
+    try (Session far = fronted.far()) {
+      for (int n = 10; n < 15; n++) {
+        far.read("UPDATE item SET n = " + n + " WHERE id = 2 RETURNING n");
+        assertEquals("" + n, far.read(sql));
+        fronted.awaitLocal(sql);
+        far.read("UPDATE other SET n = n + 1 RETURNING n");
+        assertEquals("" + n, far.read(sql + " /* whatever the comment */"));
+        assertEquals("node", far.source());
+      }
+    }
+  }
+
+  /** A row that comes and goes within one seal is in no state of the mirror. */
+  @Test
+  void aPassingRowIsNotKept() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      String sql = "SELECT same(count(*)), %d FROM job".formatted(round);
+      try (RawClient far = far();
+          RawClient direct = direct()) {
+        List<String> empty = direct.run(sql);
+        direct.run("INSERT INTO job VALUES (1)");
+        far.run(sql);
+        direct.run("DELETE FROM job");
+        catchUp(far);
+        assertEquals(empty, far.run(sql));
+      }
+    }
+  }
+
+  @Test
+  void aPassingDefinitionIsNotKept() throws Exception {
+    String define = "CREATE OR REPLACE FUNCTION chosen() RETURNS int LANGUAGE sql AS 'SELECT %d'";
+    try (RawClient far = far();
+        RawClient direct = direct()) {
+      direct.run(define.formatted(1));
+      catchUp(far);
+      for (int round = 0; round < 10; round++) {
+        String sql = "SELECT chosen(), " + round;
+        List<String> lasting = direct.run(sql);
+        direct.run(define.formatted(2));
+        far.run(sql);
+        direct.run(define.formatted(1));
+        catchUp(far);
+        assertEquals(lasting, far.run(sql));
+      }
+    }
+  }
+
+  @Test
+  void whatATransactionHasDoneIsNotKept() throws Exception {
+    String sql = "SELECT same(n), same('2020-01-01 00:00+00'::timestamptz) FROM item WHERE id = 1";
+    try (RawClient far = far();
+        RawClient direct = direct()) {
+      for (String change : List.of("UPDATE item SET n = -1", "SET LOCAL TimeZone = 'Asia/Tokyo'")) {
+        direct.run("UPDATE item SET n = 1 WHERE id = 1");
+        catchUp(far);
+        far.run("BEGIN");
+        far.run(change);
+        assertNotEquals(direct.run(sql).get(1), far.run(sql).get(1));
+        far.run("ROLLBACK");
+        assertEquals(direct.run(sql), far.run(sql));
+      }
+    }
+  }
+
+  @Test
+  void aReadingTransactionIsLocalTheSecondTime() throws Exception {
+    try (Session far = fronted.far()) {
+      far.jdbc().setAutoCommit(false);
+      Eventually.expect(
+          "a transaction in the site",
+          () -> {
+            far.read("SELECT same(1) FROM job");
+            assertEquals("7", far.read("SELECT same(7) FROM item WHERE id = 1"));
+            boolean isLocal = far.source().equals("node");
+            far.jdbc().commit();
+            return isLocal;
+          });
+    }
+  }
+
+  /** PostgreSQL reads the string once, as it parses. */
+  @Test
+  void aStatementFromOtherSettingsSpoilsNothing() throws Exception {
+    String sql = "SELECT same('2020-01-01'::timestamptz)";
+    String zone = "SET TimeZone = 'Asia/Tokyo'";
+    Message[] run = {RawClient.bind("", "s"), RawClient.execute("", 0), SYNC};
+    try (RawClient early = far();
+        RawClient late = far();
+        RawClient direct = direct()) {
+      early.run("LISTEN pinned");
+      early.exchange(RawClient.parse("s", sql), SYNC);
+      early.run(zone);
+      early.exchange(run);
+      for (RawClient client : List.of(late, direct)) {
+        client.run(zone);
+        client.exchange(RawClient.parse("s", sql), SYNC);
+      }
+      assertEquals(direct.exchange(run), late.exchange(run));
+    }
+  }
+
+  @Test
+  void preparingApartIsLocalToo() throws Exception {
+    List<Message[]> steps =
+        List.of(
+            new Message[] {
+              RawClient.parse("s", "SELECT same(id) FROM item WHERE id <= $1 ORDER BY 1"),
+              Message.about('D', 'S', "s"),
+              SYNC
+            },
+            new Message[] {RawClient.bind("", "s", "2"), RawClient.execute("", 0), SYNC});
+    Message[] inParts = {
+      RawClient.bind("", "s", "2"),
+      RawClient.execute("", 1),
+      RawClient.execute("", 1),
+      RawClient.execute("", 1),
+      SYNC
+    };
+    String passed = "tidemark_passed_through_total{kind=\"read\"}";
+    Eventually.expect(
+        "a new session to need no PostgreSQL",
+        () -> {
+          try (RawClient far = far();
+              RawClient direct = direct()) {
+            String token = far.parameters.get("tidemark.token");
+            double before = fronted.cluster().metric(Fronted.FAR, passed);
+            for (Message[] step : steps) {
+              assertEquals(direct.exchange(step), far.exchange(step));
+            }
+            boolean isLocal = fronted.cluster().metric(Fronted.FAR, passed) == before;
+            assertNotEquals(token, far.parameters.get("tidemark.token"));
+            assertEquals(direct.exchange(inParts), far.exchange(inParts));
+            return isLocal;
+          }
+        });
+  }
+
+  @Test
+  void noReadIsBehindItsTokenUnderWrites() throws Exception {
+    String sql = "SELECT same(n) FROM other";
+    AtomicBoolean isOver = new AtomicBoolean();
+    FutureTask<Integer> reader = inBackground(() -> readRising(sql, isOver));
+    try (RawClient direct = direct();
+        Session far = fronted.far();
+        Session admin = fronted.admin()) {
+      for (int i = 0; i < 60; i++) {
+        String written = admin.read("UPDATE other SET n = n + 1 RETURNING n");
+        String position = admin.read("SELECT pg_current_wal_insert_lsn()");
+        assertEquals(written, far.read("/* tidemark.token=" + position + " */ " + sql));
+        direct.run("SELECT pg_sleep(%s)".formatted(i % 4 * 0.02));
+      }
+      fronted.awaitLocal(sql);
+    } finally {
+      isOver.set(true);
+    }
+    assertTrue(reader.get() > 0);
+  }
+
+  private static int readRising(String sql, AtomicBoolean isOver) throws SQLException {
+    int kept = 0;
+    try (Session far = fronted.far()) {
+      for (int last = 0; !isOver.get(); kept += far.source().equals("node") ? 1 : 0) {
+        int next = Integer.parseInt(far.read(sql));
+        assertTrue(next >= last, next + " after " + last);
+        last = next;
+      }
+    }
+    return kept;
+  }
+
+  private static <T> FutureTask<T> inBackground(Callable<T> work) {
+    FutureTask<T> task = new FutureTask<>(work);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
+  }
+
+  private static void catchUp(RawClient far) throws Exception {
+    far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
+    far.run("SELECT id FROM job");
+  }
+
+  private static RawClient far() throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "app");
+  }
+
+  private static RawClient direct() throws IOException {
+    return new RawClient(fronted.server().port(), "app");
+  }
+}
