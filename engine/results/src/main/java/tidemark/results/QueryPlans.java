@@ -23,7 +23,7 @@ final class QueryPlans {
     all = new Plans(catalog);
   }
 
-  /** Null if the shape is no query under this catalog. */
+  /** Null if the shape is no query under this catalog, or so long that only home is to plan it. */
   @SuppressWarnings("ReferenceEquality") // Sessions share their shapes.
   @Nullable Query of(Shape shape) {
     int slot = shape.sql().hashCode() & (RECENT_SHAPES - 1);
@@ -39,7 +39,7 @@ final class QueryPlans {
 
   private @Nullable Query plan(Shape shape) {
     try {
-      return all.plan(shape) instanceof Query query ? query : null;
+      return !shape.isLong() && all.plan(shape) instanceof Query query ? query : null;
     } catch (SqlException e) {
       return null;
     }

@@ -18,6 +18,11 @@ public record Shape(String sql, List<SqlType> parameterTypes, long signature, Vi
   private static final SqlType[] TYPES = SqlType.values();
   private static final int ENTRY_WEIGHT = 64;
 
+  /** About 9,000 values in a list, which take 20 ms to parse. */
+  public static final int LONG_WEIGHT = 64 << 10;
+
+  private static final long NANOS_PER_WEIGHT = 250;
+
   public Shape(String sql, List<SqlType> parameterTypes) {
     this(sql, parameterTypes, UNSIGNED, Viewpoint.PUBLIC);
   }
@@ -37,6 +42,16 @@ public record Shape(String sql, List<SqlType> parameterTypes, long signature, Vi
   /** What it counts for in a cache that is bounded by characters of SQL. */
   public int weight() {
     return ENTRY_WEIGHT + sql.length() + parameterTypes.size();
+  }
+
+  /** Whether planning it takes too long for a thread that others wait on. */
+  public boolean isLong() {
+    return weight() > LONG_WEIGHT;
+  }
+
+  /** The time to allow for planning it. The plan of a short shape is likely to be at hand. */
+  public long planningNanos() {
+    return isLong() ? NANOS_PER_WEIGHT * weight() : 0;
   }
 
   @SuppressWarnings("EnumOrdinal")

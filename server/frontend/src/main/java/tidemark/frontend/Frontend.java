@@ -1,5 +1,6 @@
 package tidemark.frontend;
 
+import tidemark.frontend.postgres.Parsers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -117,6 +118,8 @@ public final class Frontend {
         sqlPorts.put(each, first.beside(counted(sessions.beside(reached), each), share));
       }
     }
+    Parsers parsers = Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+    sqlPorts.values().forEach(port -> port.parseOn(parsers));
   }
 
   private Sessions counted(Sessions uncounted, EventExecutor on) {

@@ -64,7 +64,16 @@ public final class Plans {
    * Signature#mismatch} if the shape was signed under a catalog that reads it otherwise.
    */
   public Plan plan(Shape shape) {
-    return cache.get(shape);
+    if (!shape.isLong()) {
+      return cache.get(shape);
+    }
+    // The cache would keep other shapes waiting while it loads this one.
+    Plan plan = cache.getIfPresent(shape);
+    if (plan == null) {
+      plan = compileAsSigned(shape, catalog);
+      cache.put(shape, plan);
+    }
+    return plan;
   }
 
   /**

@@ -67,6 +67,16 @@ public final class Statements {
     return lexer.takeToken();
   }
 
+  /** Throws if the text is malformed. */
+  public static int wordsAndSymbolsIn(String text) {
+    Lexer lexer = new Lexer(text);
+    int count = 0;
+    while (lexer.next() != Lexer.Kind.END) {
+      count++;
+    }
+    return count;
+  }
+
   /** Loads the parser and planner, so that a node's first client does not wait for that. */
   public static void warmUp() {
     MemoryTables tables = new MemoryTables();

@@ -1,5 +1,7 @@
 package tidemark.sql.syntax;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
@@ -36,13 +38,30 @@ public final class Parser {
           .weigher((Shape shape, Syntax syntax) -> shape.weight())
           .build(Parser::parseAfresh);
 
+  /** The grammar's tree takes some 500 bytes a token, so a process holds one long one at most. */
+  private static final Lock LONG_PARSE = new ReentrantLock(/* fair= */ true);
+
   /** A statement, with its tree if it is one that is planned. */
   public record Syntax(Statement statement, @Nullable Command command, Spelling spelling) {}
 
   private Parser() {}
 
   public static Syntax parse(Shape shape) {
-    return CACHE.get(shape);
+    if (!shape.isLong()) {
+      return CACHE.get(shape);
+    }
+    // The cache would keep other shapes waiting while it loads this one.
+    Syntax syntax = CACHE.getIfPresent(shape);
+    if (syntax == null) {
+      LONG_PARSE.lock();
+      try {
+        syntax = parseAfresh(shape);
+      } finally {
+        LONG_PARSE.unlock();
+      }
+      CACHE.put(shape, syntax);
+    }
+    return syntax;
   }
 
   /**

@@ -332,6 +332,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     environment
         .writers()
         .execute(
+            part.planningNanos(),
             () -> {
               Runnable next = attempt(work, part);
               environment

@@ -16,7 +16,7 @@ final class Costs {
 
   long expectedNanos(Shape shape) {
     long known = nanos.get(slotOf(shape));
-    return known == 0 ? UNKNOWN_NANOS : known;
+    return known == 0 ? UNKNOWN_NANOS + shape.planningNanos() : known;
   }
 
   /** Falls faster than it rises, since a first run or a pause can be a thousand times too long. */

@@ -55,12 +55,13 @@ public final class Rebase {
     return null;
   }
 
-  /** Null unless a single call is all that the transaction has done. */
+  /** Null unless a single call, short enough to plan again, is all the transaction has done. */
   public static @Nullable Call onlyCall(Write write) {
     return write.part() == 0
             && write.earlierReads().isEmpty()
             && write.steps().size() == 1
             && write.steps().getFirst().moreArguments().isEmpty()
+            && !write.steps().getFirst().call().shape().isLong()
         ? write.steps().getFirst().call()
         : null;
   }

@@ -55,6 +55,10 @@ public final class Request {
     return replies.stream().anyMatch(Reply::isWanted);
   }
 
+  public long planningNanos() {
+    return write.steps().stream().mapToLong(step -> step.call().shape().planningNanos()).sum();
+  }
+
   public Id id() {
     return new Id(write.transaction(), write.part());
   }

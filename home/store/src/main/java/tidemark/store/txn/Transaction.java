@@ -70,7 +70,7 @@ public final class Transaction {
   /** Plans a statement, and notes that the transaction depends on its meaning. */
   Plan plan(Shape shape) {
     Plan plan = plans.plan(shape);
-    if (plan instanceof Definition || shapes.size() == MAX_SHAPES) {
+    if (plan instanceof Definition || shape.isLong() || shapes.size() == MAX_SHAPES) {
       dependsOnWholeSchema = true;
     } else {
       shapes.add(shape);

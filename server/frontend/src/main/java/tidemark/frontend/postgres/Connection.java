@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,6 +35,8 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private final MessageDecoder decoder = new MessageDecoder();
   private final Shortcut shortcut;
   private final Inbox inbox;
+  private final LongTexts longTexts;
+  private final Consumer<Message> onMessage = this::onMessage;
   private final Turn turn;
   private final Output out;
   private final Session session;
@@ -58,6 +61,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
     out = port.output;
     session = port.sessions.open(identity, this::wake);
     inbox = new Inbox(session::nowNanos);
+    longTexts = new LongTexts(port.parsers, channel.eventLoop(), session, inbox, this::onParsed);
     turn = new Turn(session::nowNanos);
     conversation = new Conversation(session, inbox, out, port.rowFormats);
   }
@@ -84,7 +88,20 @@ final class Connection extends ByteToMessageDecoder implements Client {
     if (ended) {
       in.skipBytes(in.readableBytes());
     } else {
-      decoder.decode(in, inbox);
+      decoder.decode(in, onMessage);
+    }
+  }
+
+  private void onMessage(Message message) {
+    inbox.add(message);
+    longTexts.onArrival(message);
+  }
+
+  private void onParsed(@Nullable Throwable bug) {
+    if (bug == null) {
+      run();
+    } else {
+      closeAfter(bug);
     }
   }
 
@@ -167,7 +184,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
     }
   }
 
-  private void closeAfter(RuntimeException bug) {
+  private void closeAfter(Throwable bug) {
     LOG.error("Closing {} after an internal error", this, bug);
     out.clear();
     evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
@@ -175,7 +192,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   private void converse() {
     cancelIfAsked();
-    for (int steps = 1; channel.isWritable() && conversation.step(); steps++) {
+    for (int steps = 1; channel.isWritable() && longTexts.areBack() && conversation.step(); steps++) {
       if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
         flush();
         yieldTurn();
@@ -204,7 +221,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private void settle() {
     if (inbox.peek(0) instanceof Message.Last last && !conversation.isBusy()) {
       leave(last.error);
-    } else if (account.isDraining() && conversation.isIdle()) {
+    } else if (account.isDraining() && conversation.isIdle() && longTexts.areBack()) {
       leave(Clients.shuttingDown());
     } else {
       if (reading != (channel.isWritable() && !inbox.isFull())) {
@@ -280,15 +297,14 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   private void leave(@Nullable SqlException reason) {
     SqlException reported = reason == null ? null : session.abort(reason);
-    ended = true;
-    session.close();
-    stopTimeout();
+    end();
     account.hold(Clients.unsentBytes(channel));
     Sockets.closeAfter(channel, reported == null ? null : SqlPort.fatal(channel, reported));
   }
 
   private void end() {
     ended = true;
+    longTexts.abandon();
     session.close();
     stopTimeout();
   }

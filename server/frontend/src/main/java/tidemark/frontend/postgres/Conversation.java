@@ -156,7 +156,7 @@ final class Conversation implements Script {
 
   long heldBytes() {
     long bytes = namespace.heldBytes() + session.heldBytes();
-    bytes += query == null ? 0 : query.heldBytes() + query.resultBytes();
+    bytes += query == null ? 0 : query.heldBytes() + query.preparedBytes() + query.resultBytes();
     return bytes + (transfer == null ? 0 : transfer.heldBytes());
   }
 

@@ -15,6 +15,7 @@ final class Inbox {
   private int size;
   private int groupEnds;
   private long bytes;
+  private long preparedBytes;
 
   Inbox(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -54,7 +55,13 @@ final class Inbox {
     head = slot(1);
     size--;
     bytes -= message.heldBytes();
+    preparedBytes -= message instanceof Message.Text text ? text.preparedBytes() : 0;
     groupEnds -= message.endsGroup() ? 1 : 0;
+  }
+
+  /** Counts what has been made of a message that is still queued. */
+  void onPrepared(Message.Text text) {
+    preparedBytes += text.preparedBytes();
   }
 
   private int slot(int index) {
@@ -75,6 +82,6 @@ final class Inbox {
   }
 
   long heldBytes() {
-    return bytes + (long) (Integer.BYTES + Long.BYTES) * messages.length;
+    return bytes + preparedBytes + (long) (Integer.BYTES + Long.BYTES) * messages.length;
   }
 }

@@ -1,5 +1,7 @@
 package tidemark.frontend.postgres;
 
+import tidemark.sql.plan.Statements;
+import tidemark.frontend.session.Groundwork;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +64,52 @@ abstract sealed class Message {
     }
   }
 
-  static final class SimpleQuery extends Message {
+  /** A message with SQL in it. */
+  abstract static sealed class Text extends Message {
+    /** For the tree, the plan and the lifted values together. */
+    private static final int BYTES_PER_TOKEN = 64;
+
+    private @Nullable Groundwork groundwork;
+    private @Nullable SqlException malformed;
+    private long preparedBytes;
+
+    Text(int bodyBytes) {
+      super(bodyBytes);
+    }
+
+    abstract String sql();
+
+    /** Parses the text, and keeps its commands. */
+    abstract List<Command> parse(String sql);
+
+    /** Does the parsing and planning that its turn would do, and keeps any error for then. */
+    final void prepareAhead(Groundwork work) {
+      try {
+        String sql = sql();
+        parse(sql).forEach(work::plan);
+        groundwork = work;
+        preparedBytes = (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql);
+      } catch (SqlException error) {
+        malformed = error;
+      }
+    }
+
+    final void requireParsed(boolean isParsed) {
+      if (malformed != null) {
+        throw malformed;
+      }
+      if (!isParsed) {
+        parse(sql());
+      }
+    }
+
+    /** The memory of what was made ahead. */
+    final long preparedBytes() {
+      return groundwork == null ? 0 : preparedBytes;
+    }
+  }
+
+  static final class SimpleQuery extends Text {
     private final byte[] body;
     private @Nullable List<Command> commands;
     private @Nullable Portal[] portals = {};
@@ -77,16 +124,25 @@ abstract sealed class Message {
       this.body = body;
     }
 
+    @Override
+    String sql() {
+      Fields fields = new Fields(body);
+      String sql = fields.string();
+      fields.end();
+      return sql;
+    }
+
+    @Override
+    List<Command> parse(String sql) {
+      commands = Command.allOf(sql);
+      portals = new Portal[commands.size()];
+      return commands;
+    }
+
     /** Throws if any statement is malformed, so that none of them runs. */
     int statementCount() {
-      if (commands == null) {
-        Fields fields = new Fields(body);
-        String sql = fields.string();
-        fields.end();
-        commands = Command.allOf(sql);
-        portals = new Portal[commands.size()];
-      }
-      return commands.size();
+      requireParsed(commands != null);
+      return portals.length;
     }
 
     @Nullable Portal portal(int index, Scope scope) {
@@ -117,7 +173,7 @@ abstract sealed class Message {
     }
   }
 
-  static final class Parse extends Message {
+  static final class Parse extends Text {
     final String name;
     final String sql;
     private final int[] typeOids;
@@ -133,13 +189,23 @@ abstract sealed class Message {
       Arrays.setAll(typeOids, i -> fields.int32());
     }
 
+    @Override
+    String sql() {
+      return sql;
+    }
+
+    @Override
+    List<Command> parse(String text) {
+      command = Command.of(text, parameterTypes());
+      return List.of(command);
+    }
+
     @Nullable ClientStatement statement(Scope scope) {
-      if (command == null) {
-        command = Command.of(sql, parameterTypes());
-      }
-      rethrow(failure, scope, command);
+      requireParsed(command != null);
+      Command parsed = Objects.requireNonNull(command);
+      rethrow(failure, scope, parsed);
       if (statement == null) {
-        Prepared prepared = scope.prepare(command);
+        Prepared prepared = scope.prepare(parsed);
         statement = prepared == null ? null : new ClientStatement(prepared, !name.isEmpty());
       }
       return statement;

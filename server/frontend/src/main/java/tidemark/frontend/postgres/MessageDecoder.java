@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -22,14 +23,14 @@ final class MessageDecoder {
   }
 
   /** Takes every whole message from the bytes. */
-  void decode(ByteBuf in, Inbox out) {
+  void decode(ByteBuf in, Consumer<Message> out) {
     while (!ended && in.isReadable()) {
       Message message = next(in);
       if (message == null) {
         return;
       }
       ended = message instanceof Message.Last;
-      out.add(message);
+      out.accept(message);
     }
     in.skipBytes(in.readableBytes());
   }

@@ -60,6 +60,7 @@ final class Namespace {
         new Entry(
             statement,
             BYTES_PER_STATEMENT
+                + message.preparedBytes()
                 + (long) BYTES_PER_CHAR * message.sql.length()
                 + (long) BYTES_PER_COLUMN * statement.prepared().columns().size());
     if (name.isEmpty()) {

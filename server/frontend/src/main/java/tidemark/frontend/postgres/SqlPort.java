@@ -23,6 +23,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
 
   final CancelKeys cancelKeys;
   @Nullable Routing routing;
+  Parsers parsers = Parsers.INLINE;
 
   /** Without security, anyone may connect in the clear under any name, and write. */
   public SqlPort(Sessions sessions, Clients clients, @Nullable Security security) {
@@ -45,6 +46,11 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
   public void routeWith(Routing given) {
     routing = given;
+  }
+
+  /** Moves the parsing of long texts off its thread. Call it before the first connection. */
+  public void parseOn(Parsers given) {
+    parsers = given;
   }
 
   @Override

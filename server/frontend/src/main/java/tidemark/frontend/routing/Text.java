@@ -1,5 +1,6 @@
 package tidemark.frontend.routing;
 
+import tidemark.sql.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -79,6 +80,9 @@ final class Text {
     }
     byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
     String text = TextFormat.utf8(bytes, 0, bytes.length);
+    if (text.length() > Shape.LONG_WEIGHT) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
+    }
     return declaredTypes == null
         ? Statements.simple(text)
         : List.of(

@@ -1,5 +1,6 @@
 package tidemark.frontend.session;
 
+import tidemark.core.SqlException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
@@ -51,6 +52,18 @@ final class Schema {
   private final Plans plans;
   private final Cache<Shape, Planned> planned;
 
+  /**
+   * Long shapes, by identity, for as long as the messages and statements that own them. They are
+   * counted as their connections' memory.
+   */
+  private final Cache<Shape, Planned> owned = byOwner();
+
+  private final Cache<Shape, SqlException> ownedFailures = byOwner();
+
+  private static <T> Cache<Shape, T> byOwner() {
+    return Caffeine.newBuilder().executor(Runnable::run).weakKeys().weakValues().build();
+  }
+
   Schema(Catalog catalog) {
     plans = new Plans(catalog);
     planned =
@@ -90,11 +103,26 @@ final class Schema {
   }
 
   Planned plan(Shape shape) {
-    Planned known = planned.getIfPresent(shape);
+    SqlException failure = shape.isLong() ? ownedFailures.getIfPresent(shape) : null;
+    if (failure != null) {
+      throw failure;
+    }
+    Cache<Shape, Planned> cache = shape.isLong() ? owned : planned;
+    Planned known = cache.getIfPresent(shape);
     if (known == null) {
       known = new Planned(shape, plans.plan(shape), plans);
-      planned.put(shape, known);
+      cache.put(shape, known);
     }
     return known;
+  }
+
+  /** Gives what the caller must keep for {@link #plan} to have the same outcome at no cost. */
+  Object planAhead(Shape shape) {
+    try {
+      return plan(shape);
+    } catch (SqlException failure) {
+      ownedFailures.put(shape, failure);
+      return failure;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.e2e;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -161,6 +162,32 @@ class GreedyClientsTest {
       }
     }
     assertEquals("" + DOCS, sort.call());
+  }
+
+  /** Each takes a third of such a cache's heap to parse. */
+  @Test
+  void manyVeryLongStatementsAtOnceAreAnsweredOrRefused() throws Exception {
+    AtomicInteger values = new AtomicInteger(150_000);
+    Callable<String> count =
+        () -> {
+          try (Connection connection = cluster.connect("home-1");
+              Statement statement = connection.createStatement();
+              ResultSet rows =
+                  statement.executeQuery(
+                      "SELECT count(*) FROM doc WHERE id IN (%s2)"
+                          .formatted("1,".repeat(values.incrementAndGet())))) {
+            assertTrue(rows.next());
+            return rows.getString(1);
+          } catch (SQLException e) {
+            return e.getSQLState();
+          }
+        };
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> outcome : clients.invokeAll(Collections.nCopies(12, count))) {
+        assertTrue(Set.of("2", "53000", "53200").contains(outcome.get()), outcome.get());
+      }
+    }
+    assertEquals("2", count.call());
   }
 
   private static double underWay() throws Exception {
