@@ -61,7 +61,13 @@ public final class HomeClient {
 
   private static final long OBSTACLE_KEPT_NANOS = 10 * Scheduler.SECONDS;
   private static final int MAX_PENDING = 50_000;
-  private static final long MAX_PENDING_BYTES = 256L << 20;
+
+  /** A request keeps its values as well as its message, so they take twice this. */
+  private static final long MAX_PENDING_BYTES =
+      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** The rest is for small requests, so that large ones cannot crowd them out. */
+  private static final long MAX_PENDING_BYTES_FOR_LARGE = MAX_PENDING_BYTES * 3 / 4;
 
   private static final class Request<T> extends PendingRequest<T> {
     final int kind;
@@ -170,6 +176,10 @@ public final class HomeClient {
       reply.fail(explained(refusal()));
       return;
     }
+    if (hasNoRoomFor(read.call().shape().weight() + read.call().arguments().length)) {
+      reply.fail(tooManyWaiting());
+      return;
+    }
     ration.want(nowNanos);
     boolean proved = read.floor().proved();
     if ((isLinkDown() || (!proved && !route.hasFreshProof()))
@@ -202,12 +212,26 @@ public final class HomeClient {
   }
 
   public void write(Write write, long waitedNanos, Reply<WriteOutcome> reply) {
+    if (hasNoRoomFor(write.bytes())) {
+      reply.fail(tooManyWaiting());
+      return;
+    }
     submit(
         HomeProtocol.WRITE,
         out -> write.writeTo(out.varLong(route.homeMicros())),
         WriteOutcome::readFrom,
         defaultDeadline() - waitedNanos,
         reply);
+  }
+
+  private boolean hasNoRoomFor(long bytes) {
+    return bytes > Write.SMALL_BYTES
+        && pending.bytes() > 0
+        && pending.bytes() + bytes > MAX_PENDING_BYTES_FOR_LARGE;
+  }
+
+  private static SqlException tooManyWaiting() {
+    return new SqlException(SqlState.OVERLOADED, "too many requests are waiting for home");
   }
 
   public void catalog(Floor floor, long deadlineNanos, Reply<Catalog> reply) {
@@ -308,10 +332,7 @@ public final class HomeClient {
       long deadlineNanos,
       Reply<T> reply) {
     if (pending.size() >= MAX_PENDING || pending.bytes() >= MAX_PENDING_BYTES) {
-      reply.fail(
-          kind != HomeProtocol.WRITE && isLinkDown()
-              ? refusal()
-              : new SqlException(SqlState.OVERLOADED, "too many requests are waiting for home"));
+      reply.fail(kind != HomeProtocol.WRITE && isLinkDown() ? refusal() : tooManyWaiting());
       return;
     }
     Request<T> request = new Request<>(kind, body, decoder, reply);
@@ -426,7 +447,10 @@ public final class HomeClient {
     // This attempt did nothing, but another copy of it may yet commit. Only an outcome settles it.
     if (request.kind == HomeProtocol.WRITE && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
       request.lastObjection = " (its last answer: " + error.getMessage() + ")";
-      request.resendNanos = scheduler.nowNanos() + SWEEP_NANOS * Math.min(request.attempts, 10);
+      request.resendNanos =
+          scheduler.nowNanos()
+              + SWEEP_NANOS * Math.min(request.attempts, 10)
+              + NANOS_PER_BYTE / 8 * request.encoded.length;
       return;
     }
     pending.fail(request, error);

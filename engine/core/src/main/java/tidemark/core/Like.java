@@ -10,6 +10,9 @@ public final class Like {
   /** An escape with nothing after it. As in PostgreSQL, it fails only once text is held to it. */
   private static final int DANGLING_ESCAPE = -3;
 
+  /** A match cannot be stopped, and may take the text's length times the pattern's. */
+  private static final long MAX_RETRACED_CHARS = 100_000_000;
+
   /** Code points and wildcards. */
   private final int[] pattern;
 
@@ -68,6 +71,7 @@ public final class Like {
     // After a mismatch, only the latest % needs to take one more character.
     int stepAfterRun = -1;
     int runEnd = 0;
+    long retraced = 0;
     while (position < text.length()) {
       int next = text.codePointAt(position);
       if (step < pattern.length && pattern[step] == DANGLING_ESCAPE) {
@@ -83,6 +87,11 @@ public final class Like {
         step++;
         position += Character.charCount(next);
       } else if (stepAfterRun >= 0) {
+        retraced += position - runEnd;
+        if (retraced > MAX_RETRACED_CHARS) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED, "LIKE pattern is too complex for so long a text");
+        }
         runEnd += Character.charCount(text.codePointAt(runEnd));
         position = runEnd;
         step = stepAfterRun;

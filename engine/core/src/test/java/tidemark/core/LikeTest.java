@@ -32,6 +32,14 @@ class LikeTest {
   }
 
   @Test
+  void aMatchThatWouldTakeMinutesFails() {
+    String text = "a".repeat(1_000_000);
+    assertFalse(Like.compile("%aaaaaaaaaz%", "").matches(text));
+    Like endless = Like.compile("%" + "a_".repeat(100_000) + "z%", "");
+    assertEquals("54000", assertThrows(SqlException.class, () -> endless.matches(text)).state());
+  }
+
+  @Test
   void anEscapedWildcardIsALiteral() {
     Like like = Like.compile("100#%", "#");
     assertTrue(like.isExact());

@@ -42,6 +42,9 @@ public record Write(
    */
   public record Step(Call call, List<byte[]> moreArguments) {}
 
+  /** Larger writes run on workers, and leave part of each queue to the smaller ones. */
+  public static final int SMALL_BYTES = 64 << 10;
+
   private static final Ending[] ENDINGS = Ending.values();
 
   /**
@@ -52,6 +55,25 @@ public record Write(
   public boolean staysOpenAfter(WriteOutcome outcome) {
     SqlException error = outcome.error();
     return error == null ? ending == Ending.STAY_OPEN : part > 0 && Signature.isMismatch(error);
+  }
+
+  /** About what it takes in memory, or in a message. */
+  public long bytes() {
+    long bytes = 256;
+    for (EarlierRead read : earlierReads) {
+      bytes += bytes(read.call());
+    }
+    for (Step step : steps) {
+      bytes += bytes(step.call());
+      for (byte[] arguments : step.moreArguments()) {
+        bytes += arguments.length + 24;
+      }
+    }
+    return bytes;
+  }
+
+  private static long bytes(Call call) {
+    return call.shape().sql().length() + call.arguments().length + 64L;
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -1,6 +1,5 @@
 package tidemark.frontend;
 
-import tidemark.frontend.postgres.Parsers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -33,6 +32,7 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
+import tidemark.frontend.postgres.Parsers;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;

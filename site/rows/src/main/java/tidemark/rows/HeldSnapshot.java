@@ -2,6 +2,7 @@ package tidemark.rows;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ public final class HeldSnapshot implements RowSource {
 
   private static final long MAX_RESULT_BYTES = 8 << 20;
 
+  /** The most that one query takes. A result is copied as it grows. */
+  public static final long MAX_BYTES = MAX_WORKING_BYTES + 2 * MAX_RESULT_BYTES;
+
+  private static final long SMALL_BYTES = 1 << 20;
+
   private static final int WORK_PER_POLL = 256;
 
   /** What the executor does between two checkpoints, at least. */
@@ -56,6 +62,8 @@ public final class HeldSnapshot implements RowSource {
   private long usedIndexes;
 
   private @Nullable Prefetcher prefetched;
+  private @Nullable Semaphore places;
+  private boolean hasPlace;
   private boolean complete = true;
   private boolean hopeless;
   private boolean interrupted;
@@ -154,16 +162,39 @@ public final class HeldSnapshot implements RowSource {
 
   @Override
   public void onWorkingBytes(long bytes) {
-    if (bytes > MAX_WORKING_BYTES) {
+    if (bytes > MAX_WORKING_BYTES || !hasRoomFor(bytes)) {
       throw interrupt();
     }
   }
 
   @Override
   public void onResultBytes(long bytes) {
-    if (bytes > MAX_RESULT_BYTES) {
+    if (bytes > MAX_RESULT_BYTES || !hasRoomFor(bytes)) {
       throw interrupt();
     }
+  }
+
+  /**
+   * Has the query take one of these places if it needs much memory, and stop if there is none. The
+   * caller must {@link #leavePlace} when the query has ended.
+   */
+  public void growOnlyIn(Semaphore largeRuns) {
+    places = largeRuns;
+  }
+
+  public void leavePlace() {
+    if (places != null && hasPlace) {
+      hasPlace = false;
+      places.release();
+    }
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    if (bytes <= SMALL_BYTES || places == null) {
+      return true;
+    }
+    hasPlace = hasPlace || places.tryAcquire();
+    return hasPlace;
   }
 
   @Nullable Page firstPage(HeldIndex index, KeyRange range) {

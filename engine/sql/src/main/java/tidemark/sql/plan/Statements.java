@@ -3,6 +3,7 @@ package tidemark.sql.plan;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
@@ -102,8 +103,11 @@ public final class Statements {
         Statement whole = new Statement.SetParameter(set.name(), value, set.local());
         return new Parsed(whole, List.of(), token);
       }
-    } catch (SqlException _) {
+    } catch (SqlException error) {
       // The text as written has the last word, and its error quotes what the client sent.
+      if (error.is(SqlState.OVERLOADED)) {
+        throw error;
+      }
     }
     return new Parsed(parse(scanner.source()), List.of(), token);
   }

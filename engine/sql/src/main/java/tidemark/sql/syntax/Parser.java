@@ -1,11 +1,14 @@
 package tidemark.sql.syntax;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.BailErrorStrategy;
@@ -18,6 +21,8 @@ import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.Names;
@@ -41,6 +46,13 @@ public final class Parser {
   /** The grammar's tree takes some 500 bytes a token, so a process holds one long one at most. */
   private static final Lock LONG_PARSE = new ReentrantLock(/* fair= */ true);
 
+  /** For a long text's turn to be parsed. */
+  public static final long MAX_WAIT_SECONDS = 2;
+
+  /** The planner asks for it next, and the cache may have found it too heavy to keep. */
+  private static volatile WeakReference<Map.Entry<Shape, Syntax>> lastLong =
+      new WeakReference<>(null);
+
   /** A statement, with its tree if it is one that is planned. */
   public record Syntax(Statement statement, @Nullable Command command, Spelling spelling) {}
 
@@ -53,15 +65,33 @@ public final class Parser {
     // The cache would keep other shapes waiting while it loads this one.
     Syntax syntax = CACHE.getIfPresent(shape);
     if (syntax == null) {
-      LONG_PARSE.lock();
-      try {
-        syntax = parseAfresh(shape);
-      } finally {
-        LONG_PARSE.unlock();
-      }
+      Map.Entry<Shape, Syntax> last = lastLong.get();
+      syntax = last != null && last.getKey().equals(shape) ? last.getValue() : parseAlone(shape);
       CACHE.put(shape, syntax);
     }
     return syntax;
+  }
+
+  private static Syntax parseAlone(Shape shape) {
+    try {
+      if (!LONG_PARSE.tryLock(MAX_WAIT_SECONDS, TimeUnit.SECONDS)) {
+        throw tooManyLong();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw SqlException.cancelled();
+    }
+    try {
+      Syntax syntax = parseAfresh(shape);
+      lastLong = new WeakReference<>(Map.entry(shape, syntax));
+      return syntax;
+    } finally {
+      LONG_PARSE.unlock();
+    }
+  }
+
+  public static SqlException tooManyLong() {
+    return new SqlException(SqlState.OVERLOADED, "too many long statements wait to be parsed");
   }
 
   /**
@@ -110,6 +140,7 @@ public final class Parser {
     List<Token> tokens = Tokens.of(sql);
     SqlGrammar grammar = new DepthLimitedGrammar(tokens);
     grammar.removeErrorListeners();
+    grammar.setTrimParseTree(sql.length() > Shape.LONG_WEIGHT);
     grammar.setErrorHandler(new BailErrorStrategy());
     grammar.getInterpreter().setPredictionMode(PredictionMode.SLL);
     try {

@@ -2,6 +2,7 @@ package tidemark.store.commit;
 
 import java.util.concurrent.Executor;
 import tidemark.core.Reply;
+import tidemark.origin.Write;
 import tidemark.store.rows.StoreErrors;
 
 /** Bounds the requests of one kind that are under way. It belongs to the scheduler's thread. */
@@ -20,7 +21,8 @@ final class Admission {
 
   /** Counts a request in, or fails it with 53000. */
   boolean admit(long size, Reply<?> reply) {
-    if (count >= maxCount || bytes + size > maxBytes) {
+    long roomBytes = size > Write.SMALL_BYTES ? maxBytes * 3 / 4 : maxBytes;
+    if (count >= maxCount || bytes + size > roomBytes) {
       reply.fail(StoreErrors.overloaded(what));
       return false;
     }

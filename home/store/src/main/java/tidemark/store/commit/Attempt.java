@@ -1,6 +1,7 @@
 package tidemark.store.commit;
 
 import java.util.List;
+import tidemark.origin.Write;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.View;
 import tidemark.store.state.Sequences;
@@ -13,12 +14,10 @@ import tidemark.store.txn.Request;
  * @param isComplete false if it proved too large, and needs a worker
  */
 record Attempt(Request request, SmallTransaction small, Execution execution, boolean isComplete) {
-  private static final int MAX_REQUEST_BYTES = 64 << 10;
-
   static Attempt run(
       Request request, SmallTransaction small, View view, List<Layer> layers, Sequences sequences) {
     Execution execution = new Execution(request, small.transaction, view, layers, sequences, small);
-    boolean isComplete = Request.bytes(request.write) <= MAX_REQUEST_BYTES && execution.run();
+    boolean isComplete = request.write.bytes() <= Write.SMALL_BYTES && execution.run();
     return new Attempt(request, small, execution, isComplete);
   }
 }

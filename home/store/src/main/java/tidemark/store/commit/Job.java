@@ -190,6 +190,10 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       }
       return () -> ledger.refuse(part, StoreErrors.unavailable("the statement was interrupted"));
     }
+    if (execution.error() == null && part.write.ending() == Write.Ending.STAY_OPEN) {
+      // Many parts, each too small to reach a checkpoint, may add up.
+      onCheckpoint();
+    }
     results = execution.results();
     boolean commits =
         execution.error() == null
@@ -421,7 +425,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (bytes > limit) {
       throw StoreErrors.tooLarge("the memory that the transaction needs", limit);
     }
-    if (charge(bytes) > limit + limit / 2) {
+    if (charge(bytes) > limit + limit / 4) {
       throw StoreErrors.overloaded("rows in uncommitted transactions");
     }
   }

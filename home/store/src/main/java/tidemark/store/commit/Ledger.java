@@ -21,11 +21,15 @@ import tidemark.store.txn.Transaction;
  * here, in {@link Stage#DECIDED} or {@link Stage#SHED}, whichever path it took.
  */
 final class Ledger {
+  private static final long MAX_SMALL_BYTES = 64 << 20;
+  private static final long ALWAYS_KEPT_BYTES = 4 << 10;
+
   private final Pipeline pipeline;
   private final LongSupplier nanos;
   private final LargeResults largeResults;
   private final Map<Request.Id, Request> running = new LinkedHashMap<>();
   private final Map<UUID, OpenTransaction> open = new LinkedHashMap<>();
+  private long smallBytes;
 
   Ledger(Pipeline pipeline, LongSupplier nanos) {
     this.pipeline = pipeline;
@@ -50,7 +54,13 @@ final class Ledger {
   }
 
   void keepOpen(UUID id, OpenTransaction transaction) {
-    open.put(id, transaction);
+    OpenTransaction before = open.put(id, transaction);
+    smallBytes += transaction.unchargedBytes() - (before == null ? 0 : before.unchargedBytes());
+  }
+
+  /** Whether it may stay open as it is. If not it has to be a job, whose memory is charged. */
+  boolean hasRoomFor(SmallTransaction small) {
+    return smallBytes < MAX_SMALL_BYTES || small.unchargedBytes() < ALWAYS_KEPT_BYTES;
   }
 
   @Nullable OpenTransaction transaction(UUID id) {
@@ -99,7 +109,7 @@ final class Ledger {
       transaction.nextPart = write.part() + 1;
       transaction.lastUsedNanos = nanos.getAsLong();
       transaction.isBusy = false;
-      open.put(write.transaction(), transaction);
+      keepOpen(write.transaction(), transaction);
     } else {
       forget(write.transaction());
     }
@@ -136,6 +146,7 @@ final class Ledger {
   void forget(UUID transaction) {
     OpenTransaction known = open.remove(transaction);
     if (known != null) {
+      smallBytes -= known.unchargedBytes();
       known.end();
     }
   }

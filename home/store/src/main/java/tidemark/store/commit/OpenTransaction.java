@@ -8,6 +8,11 @@ abstract sealed class OpenTransaction permits SmallTransaction, Job {
   long lastUsedNanos;
   boolean isBusy;
 
+  /** The memory that it holds and that no job is charged for. It is fixed while it is kept. */
+  long unchargedBytes() {
+    return 0;
+  }
+
   /** Another transaction is about to commit this schema. */
   void onSchemaChange(Plans plans) {}
 

@@ -42,7 +42,6 @@ import tidemark.store.state.Outcomes;
 import tidemark.store.state.PastViews;
 import tidemark.store.state.Queries;
 import tidemark.store.state.ReplicatedLog;
-import tidemark.store.txn.Request;
 
 /**
  * One replica of the database, over any storage and any replicated log.
@@ -284,7 +283,7 @@ public final class Replica implements Database {
 
   @Override
   public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
-    long bytes = Request.bytes(write);
+    long bytes = write.bytes();
     if (writeQueue.admit(bytes, reply)) {
       Reply<WriteOutcome> back = writeQueue.leaving(bytes, fromSequencer, reply);
       toSequencer.execute(() -> sequencer.write(write, issuedTs, back));

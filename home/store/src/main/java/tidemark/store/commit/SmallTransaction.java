@@ -13,6 +13,8 @@ import tidemark.store.txn.Transaction;
 /** A transaction whose parts have all run in the sequencer. */
 final class SmallTransaction extends OpenTransaction implements Execution.Observer {
   private static final int MAX_WRITTEN_BYTES = 128 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final int BYTES_PER_RANGE = 200;
 
   /** How long it may keep the sequencer, once it has done enough work to be timed at all. */
   private static final long MAX_NANOS = 2 * Scheduler.MILLIS;
@@ -25,6 +27,7 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
 
   boolean isDoomed;
   private int rowsLeft;
+  private long readBytes;
   private final LongSupplier nanos;
   private long deadlineNanos;
 
@@ -42,7 +45,14 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
   SmallTransaction copy() {
     SmallTransaction copy = new SmallTransaction(transaction.copy(), rowsLeft, nanos);
     copy.readings.addAll(readings);
+    copy.readBytes = readBytes;
     return copy;
+  }
+
+  /** It keeps the rows that it replaces as well as the new ones. */
+  @Override
+  long unchargedBytes() {
+    return 2 * transaction.changes().memoryBytes() + readBytes;
   }
 
   /** Whether all that it has read is still so. */
@@ -61,7 +71,9 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
 
   @Override
   public void onRow() {
-    if (--rowsLeft < 0 || transaction.changes().rows().bytes() > MAX_WRITTEN_BYTES) {
+    if (--rowsLeft < 0
+        || transaction.changes().rows().bytes() > MAX_WRITTEN_BYTES
+        || readBytes > MAX_READ_BYTES) {
       throw new Execution.Interrupted();
     }
   }
@@ -93,6 +105,7 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
 
   @Override
   public void onRead(Reading reading) {
+    readBytes += reading.keptBytes() + (long) BYTES_PER_RANGE * reading.scanned().size();
     onRow();
     readings.add(reading);
   }

@@ -180,7 +180,8 @@ final class Tenure implements Leadership, Speculator.Decider {
     SmallTransaction small = attempt.small();
     Transaction transaction = small.transaction;
     Execution execution = attempt.execution();
-    if (!attempt.isComplete()) {
+    if (!attempt.isComplete()
+        || (request.write.ending() == Write.Ending.STAY_OPEN && !ledger.hasRoomFor(small))) {
       startJob(request, before);
       return;
     }

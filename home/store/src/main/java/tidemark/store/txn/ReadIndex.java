@@ -29,6 +29,9 @@ public final class ReadIndex {
   private static final int MAX_RANGES = 50_000;
   private static final int MAX_RANGES_PER_PREFIX = 128;
 
+  /** A range's filter keeps its statement's arguments, which may be as large as the rows. */
+  private static final long MAX_FILTER_BYTES = 32 << 20;
+
   private record Range(Scanned scanned, ScanFilters filters) {}
 
   /** The stored keys between which all the ranges of an index lie. */
@@ -40,6 +43,7 @@ public final class ReadIndex {
   private final Map<Integer, Hull> hulls = new TreeMap<>();
   private final Map<Long, List<Range>> ranges = new HashMap<>();
   private int rangeCount;
+  private long filterBytes;
 
   /** An open-addressed set, in which 0 is an empty slot. */
   private long[] prefixes = new long[16];
@@ -47,7 +51,8 @@ public final class ReadIndex {
   private int prefixCount;
 
   public void add(Reading reading) {
-
+    boolean mayFile = reading.isFiltered() && filterBytes + reading.keptBytes() <= MAX_FILTER_BYTES;
+    int rangesBefore = rangeCount;
     for (Scanned scanned : reading.scanned()) {
       KeyRange range = scanned.range();
       Hull hull = hulls.computeIfAbsent(range.indexId(), _ -> new Hull());
@@ -58,14 +63,15 @@ public final class ReadIndex {
         hull.high = range.high();
       }
       long hash = hash(range.indexId(), range.low(), sharedColumnsLength(range));
-      if (!reading.isFiltered() || !file(hash, new Range(scanned, reading))) {
+      if (!mayFile || !file(hash, new Range(scanned, reading))) {
         addPrefix(hash);
       }
     }
+    filterBytes += rangeCount > rangesBefore ? reading.keptBytes() : 0;
   }
 
   public long memoryBytes() {
-    return (long) Long.BYTES * prefixes.length + 200L * rangeCount;
+    return (long) Long.BYTES * prefixes.length + 200L * rangeCount + filterBytes;
   }
 
   /** Whether a commit changed a row that was read. Schema changes are the caller's business. */

@@ -13,6 +13,8 @@ import tidemark.sql.plan.Query;
 
 /** The ranges that one statement read, and which changes in them matter to it. */
 public final class Reading implements ScanFilters {
+  private static final int PLAN_BYTES_PER_WEIGHT = 16;
+
   private final @Nullable Plan plan;
   private final Call call;
   private final List<Scanned> scanned;
@@ -33,6 +35,12 @@ public final class Reading implements ScanFilters {
 
   public Shape shape() {
     return call.shape();
+  }
+
+  /** The memory that it keeps alive, beyond its ranges. Plans of short shapes are shared. */
+  public long keptBytes() {
+    return call.arguments().length
+        + (shape().isLong() ? (long) PLAN_BYTES_PER_WEIGHT * shape().weight() : 0);
   }
 
   boolean isFiltered() {

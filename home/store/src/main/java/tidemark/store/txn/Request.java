@@ -10,7 +10,6 @@ import java.util.function.LongSupplier;
 import tidemark.core.Reply;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
-import tidemark.sql.Call;
 import tidemark.store.state.LogEntry.SequenceMark;
 
 /** One part of a transaction, from its arrival until its outcome is durable. */
@@ -94,24 +93,5 @@ public final class Request {
       sequence.values[sequence.size++] = fresh.getAsLong();
     }
     return sequence.values[sequence.used++];
-  }
-
-  /** About what a write takes in memory. */
-  public static long bytes(Write write) {
-    long bytes = 256;
-    for (Write.EarlierRead read : write.earlierReads()) {
-      bytes += bytes(read.call());
-    }
-    for (Write.Step step : write.steps()) {
-      bytes += bytes(step.call());
-      for (byte[] arguments : step.moreArguments()) {
-        bytes += arguments.length + 24;
-      }
-    }
-    return bytes;
-  }
-
-  private static long bytes(Call call) {
-    return call.shape().sql().length() + call.arguments().length + 64L;
   }
 }

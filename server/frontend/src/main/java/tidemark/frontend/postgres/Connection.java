@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,6 +7,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -192,7 +192,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   private void converse() {
     cancelIfAsked();
-    for (int steps = 1; channel.isWritable() && longTexts.areBack() && conversation.step(); steps++) {
+    for (int steps = 1;
+        channel.isWritable() && longTexts.areBack() && conversation.step();
+        steps++) {
       if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
         flush();
         yieldTurn();

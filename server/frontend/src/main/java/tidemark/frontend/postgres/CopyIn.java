@@ -278,6 +278,6 @@ final class CopyIn implements Transfer {
   @Override
   public long heldBytes() {
     long building = rowBytes + (long) ROW_OVERHEAD_BYTES * (rows.size() + linesInFlight.size());
-    return building + keptBytes + (inFlight == null ? 0 : 2L * PART_BYTES) + lines.heldBytes();
+    return building + keptBytes + lines.heldBytes();
   }
 }

@@ -5,8 +5,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.Session;
+import tidemark.sql.syntax.Parser;
 
 /**
  * Lends a connection's long messages to the {@link Parsers}, one at a time. The conversation takes
@@ -61,16 +63,21 @@ final class LongTexts {
   private void lend(Message.Text text) {
     Groundwork groundwork = new Groundwork(session.scope());
     lent.set(text);
-    parsers.execute(text.heldBytes(), () -> work(groundwork));
+    long untilNanos = session.nowNanos() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
+    parsers.execute(text.heldBytes(), () -> work(groundwork, untilNanos));
   }
 
-  private void work(Groundwork groundwork) {
+  private void work(Groundwork groundwork, long untilNanos) {
     Message.Text text = lent.getAndSet(null);
     if (text == null) {
       return;
     }
     try {
-      text.prepareAhead(groundwork);
+      if (session.nowNanos() - untilNanos > 0) {
+        text.refuse(Parser.tooManyLong());
+      } else {
+        text.prepareAhead(groundwork);
+      }
       loop.execute(this::takeBack);
     } catch (RuntimeException | StackOverflowError bug) {
       loop.execute(() -> onDone.accept(bug));

@@ -1,7 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.sql.plan.Statements;
-import tidemark.frontend.session.Groundwork;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -11,12 +9,14 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Values;
 import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
+import tidemark.sql.plan.Statements;
 
 /**
  * A message from a client that has logged in. One that creates something remembers it, so that what
@@ -69,8 +69,11 @@ abstract sealed class Message {
     /** For the tree, the plan and the lifted values together. */
     private static final int BYTES_PER_TOKEN = 64;
 
+    /** Its literals become strings, then arguments, and then part of a request. */
+    private static final int COPIES = 3;
+
     private @Nullable Groundwork groundwork;
-    private @Nullable SqlException malformed;
+    private @Nullable SqlException refusal;
     private long preparedBytes;
 
     Text(int bodyBytes) {
@@ -88,15 +91,22 @@ abstract sealed class Message {
         String sql = sql();
         parse(sql).forEach(work::plan);
         groundwork = work;
-        preparedBytes = (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql);
+        preparedBytes =
+            (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql)
+                + (long) COPIES * heldBytes();
       } catch (SqlException error) {
-        malformed = error;
+        refuse(error);
       }
     }
 
+    /** Has it fail in its turn. */
+    final void refuse(SqlException error) {
+      refusal = error;
+    }
+
     final void requireParsed(boolean isParsed) {
-      if (malformed != null) {
-        throw malformed;
+      if (refusal != null) {
+        throw refusal;
       }
       if (!isParsed) {
         parse(sql());

@@ -1,7 +1,7 @@
 package tidemark.frontend.postgres;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;

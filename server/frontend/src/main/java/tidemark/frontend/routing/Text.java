@@ -1,6 +1,5 @@
 package tidemark.frontend.routing;
 
-import tidemark.sql.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import tidemark.core.TextFormat;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.Message;
+import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
 import tidemark.sql.syntax.Redaction;

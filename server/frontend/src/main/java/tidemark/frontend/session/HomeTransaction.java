@@ -54,6 +54,7 @@ final class HomeTransaction {
     batch = next;
     inFlight = new Pending<>();
     write = new Write(id, nextPart++, next.token, earlierReads, steps, next.ending);
+    heldBytes = 2 * write.bytes();
     backend.write(write, waitedNanos, inFlight);
   }
 
@@ -72,6 +73,7 @@ final class HomeTransaction {
     inFlight = null;
     batch = null;
     write = null;
+    heldBytes = 0;
     WriteOutcome outcome;
     try {
       outcome = sent.get();
@@ -89,7 +91,6 @@ final class HomeTransaction {
           SqlState.OVERLOADED, "the transaction was rolled back: home did not answer in time");
     }
     label = outcome.label();
-    heldBytes = 0;
     for (WriteOutcome.StepResult result : outcome.results()) {
       heldBytes += result.rows().bytes().length;
     }
@@ -115,7 +116,10 @@ final class HomeTransaction {
     return mustStartAgain;
   }
 
-  /** The size of the last outcome, whose rows wait for their statements' turns. */
+  /**
+   * The part in flight with the message made of it, or else the last outcome, whose rows wait for
+   * their statements' turns.
+   */
   long heldBytes() {
     return heldBytes;
   }

@@ -1,11 +1,11 @@
 package tidemark.frontend.session;
 
-import tidemark.core.SqlException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;

@@ -46,6 +46,14 @@ class LongTextsTest extends WireTest {
   }
 
   @Test
+  void aTextThatHasWaitedTooLongIsRefused() {
+    Wire wire = connect(1 << 30);
+    wire.query(COUNT).query("SELECT 2").send();
+    nowNanos += 2_000_000_001L;
+    assertEquals("E(53000) Z(I) T(?column?) D(2) C(SELECT 1) Z(I)", parseNext(wire));
+  }
+
+  @Test
   void aTableThatIsMadeMeanwhileIsFound() {
     Wire wire = connect(1 << 30);
     wire.query("CREATE TABLE later (id int PRIMARY KEY)");

@@ -2,6 +2,7 @@ package tidemark.cache.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -38,6 +39,10 @@ final class LocalRuns {
 
   /** Below this, a patch costs about as much as a whole run. */
   private static final int PATCHED_COST = COSTLY_ROWS + 150;
+
+  /** However many threads there are, large runs get an eighth of the heap. Others go home. */
+  private static final Semaphore LARGE_RUNS =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / HeldSnapshot.MAX_BYTES) + 1);
 
   private final Scheduler scheduler;
   private final Activity activity;
@@ -91,12 +96,21 @@ final class LocalRuns {
       StoredRows stored) {
     Frontier frontier = lookup.frontier();
     long ts = demand.pinnedTs != 0 ? demand.pinnedTs : frontier.ts();
-    long catalogVersion = frontier.catalog().version();
-    if (ts < catalogVersion) {
+    if (ts < frontier.catalog().version()) {
       return new Attempt.Lacking(List.of());
     }
     HeldSnapshot snapshot =
         lookup.held().rows.snapshot(frontier.point(), ts, wantsGaps, patience).backedBy(stored);
+    snapshot.growOnlyIn(LARGE_RUNS);
+    try {
+      return run(lookup, demand, snapshot, ts);
+    } finally {
+      snapshot.leavePlace();
+    }
+  }
+
+  private Attempt run(Lookup lookup, Demand demand, HeldSnapshot snapshot, long ts) {
+    long catalogVersion = lookup.frontier().catalog().version();
     Query query = lookup.query();
     ProvenResult kept = lookup.kept();
     List<Scanned> scanned = new ArrayList<>();
