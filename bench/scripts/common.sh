@@ -41,11 +41,14 @@ start_standard_cluster() {
   fi
   start_cluster --sites "${SITES:-eu=80,ap=250}" --nodes "${NODES:-3}" --loss 1 \
     --memory "${MEMORY:-2g}" --db-memory "${DB_MEMORY:-4g}" "${dev_flags[@]}"
-  if [[ -n ${POSTGRES:-} ]]; then
-    until "$servers" status --dir "$cluster" | grep 'following. Tables: [1-9].* 0 being copied'; do
-      sleep 1
-    done
-  fi
+  [[ -z ${POSTGRES:-} ]] || await_copies
+}
+
+await_copies() {
+  until "$servers" status --dir "$cluster" | grep 'following. Tables: [1-9].* 0 being copied'; do
+    kill -0 "$dev_pid"
+    sleep 1
+  done
 }
 
 run_standard_bench() {

@@ -36,7 +36,7 @@ import tidemark.postgres.stream.StreamLimits;
 public final class MirrorBenchmark {
   private static final String SUMMARY = "SELECT count(*), sum(rooms), sum(price) FROM nights";
   private static final long PROBE_NANOS = Scheduler.SECONDS / 60;
-  private static final int SECONDS = 15;
+  private static final int SECONDS = Integer.getInteger("seconds", 15);
 
   private final String address;
   private final PostgresUrl url;
@@ -134,8 +134,11 @@ public final class MirrorBenchmark {
   private void large(int[] sizes) throws Exception {
     load(4_000_000, 1);
     start();
+    Process second = Boolean.getBoolean("secondSlot") ? readSecondSlot() : null;
     for (int rows : sizes) {
       long startNanos = System.nanoTime();
+      long oursBefore = cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'"));
+      long secondBefore = cpuNanos(processes("WHERE application_name = 'pg_recvlogical'"));
       CompletableFuture<Void> update =
           MirrorTest.inBackground(
               () -> {
@@ -164,9 +167,25 @@ public final class MirrorBenchmark {
       }
       update.join();
       System.out.printf(
-          "oldest proof %.2f s, none fresh for %d ms%n", oldestNanos / 1e9, unprovedMillis);
+          "oldest proof %.2f s, none fresh for %d ms; sender %.1f CPU s, second %.1f%n", oldestNanos / 1e9, unprovedMillis,
+          (cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'")) - oursBefore) / 1e9,
+          (cpuNanos(processes("WHERE application_name = 'pg_recvlogical'")) - secondBefore) / 1e9);
+    }
+    if (second != null) {
+      CompletableFuture<Double> load = pgbench(20_000);
+      System.out.printf("second slot at 20,000 commits/s: %.0f%% of a core%n", 100 * serverCores("WHERE application_name = 'pg_recvlogical'", load::join));
+      second.destroy();
     }
     checkAndStop();
+  }
+
+  /** What a slot for the other tables alone would cost: it must still decode every change. */
+  private Process readSecondSlot() throws Exception {
+    link.execute("CREATE PUBLICATION others FOR TABLE small1");
+    link.executePatiently("SELECT pg_create_logical_replication_slot('others', 'pgoutput')");
+    Process reader = new ProcessBuilder("pg_recvlogical", "-d", address, "-S", "others", "--start", "-f", "/dev/null", "-F", "0", "-o", "proto_version=2", "-o", "publication_names=others", "-o", "streaming=true").start();
+    Thread.sleep(1000);
+    return reader;
   }
 
   private void load(int rows, int smallTables) throws Exception {
@@ -267,18 +286,22 @@ public final class MirrorBenchmark {
   }
 
   private double serverCores(String which, AutoCloseable during) throws Exception {
-    List<ProcessHandle> processes =
-        link.list("SELECT pid FROM pg_stat_activity " + which, row -> row.getLong(1)).stream()
-            .flatMap(pid -> ProcessHandle.of(pid).stream())
-            .toList();
-    LongSupplier cpuNanos =
-        () ->
-            processes.stream()
-                .mapToLong(each -> each.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
-                .sum();
+    List<ProcessHandle> processes = processes(which);
     long startNanos = System.nanoTime();
-    long before = cpuNanos.getAsLong();
+    long before = cpuNanos(processes);
     during.close();
-    return (cpuNanos.getAsLong() - before) / (double) (System.nanoTime() - startNanos);
+    return (cpuNanos(processes) - before) / (double) (System.nanoTime() - startNanos);
+  }
+
+  private List<ProcessHandle> processes(String which) throws SQLException {
+    return link.list("SELECT pid FROM pg_stat_activity " + which, row -> row.getLong(1)).stream()
+        .flatMap(pid -> ProcessHandle.of(pid).stream())
+        .toList();
+  }
+
+  private static long cpuNanos(List<ProcessHandle> processes) {
+    return processes.stream()
+        .mapToLong(each -> each.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
+        .sum();
   }
 }
