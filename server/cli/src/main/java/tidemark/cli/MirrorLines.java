@@ -15,6 +15,12 @@ final class MirrorLines {
         mirror.count(State.SERVED),
         mirror.count(State.COPYING),
         mirror.count(State.PASSED_THROUGH));
+    System.out.printf(
+        "The mirror is %d ms and %d kB behind. Its slot keeps %d MB of WAL, of the %d MB allowed.%n",
+        mirror.lagMillis(),
+        mirror.slot().lagBytes() >> 10,
+        mirror.slot().retainedBytes() >> 20,
+        mirror.slot().limitBytes() >> 20);
     for (MirrorStatus.TableStatus table : mirror.tables()) {
       if (table.state() != State.SERVED) {
         String state = table.state() == State.COPYING ? "being copied" : "passed through";

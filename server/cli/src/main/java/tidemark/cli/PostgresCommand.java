@@ -53,7 +53,7 @@ public final class PostgresCommand {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = Requirements.all(link, url);
       if (Requirements.isSupportedVersion(link)) {
-        Verdict.on(CatalogReader.read(link, tables.filter())).stream()
+        Verdict.afterSetUp(CatalogReader.read(link, tables.filter())).stream()
             .map(PostgresCommand::describe)
             .sorted()
             .forEach(System.out::println);
@@ -112,7 +112,8 @@ public final class PostgresCommand {
           case Verdict.PassedThrough passed -> ": passed through, as " + passed.reason();
           case Followable table
               when table.leaves().stream().anyMatch(leaf -> leaf.wantedIdentity() != null) ->
-              ": served in the sites, once `setup` has made its unique index its replica identity";
+              ": served in the sites, once `setup` has made %s its replica identity"
+                  .formatted(table.isKeyless() ? "the whole row" : "its unique index");
           case Followable _ -> ": served in the sites";
         };
   }

@@ -6,7 +6,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import tidemark.postgres.admin.Publisher.Step;
 import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.Verdict;
 import tidemark.postgres.connect.Link;
 
 /** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
@@ -22,7 +24,8 @@ public final class Installation {
    */
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
-    for (Step step : Publisher.steps(link, CatalogReader.read(link, filter), Set.of())) {
+    ServerCatalog server = CatalogReader.read(link, filter);
+    for (Step step : Publisher.steps(link, server, Verdict.afterSetUp(server), Set.of())) {
       try {
         link.transact(step.sql());
         report.accept("done: " + step.purpose());

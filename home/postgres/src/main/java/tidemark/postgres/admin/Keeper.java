@@ -15,6 +15,7 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.Verdict;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -36,6 +37,7 @@ public final class Keeper implements AutoCloseable {
   private final Set<Step> failed = new LinkedHashSet<>();
 
   private volatile Set<Long> resting = Set.of();
+  private volatile Slot.Usage usage = Slot.Usage.NONE;
 
   public Keeper(PostgresUrl url, TableFilter filter) {
     this.url = url;
@@ -44,6 +46,11 @@ public final class Keeper implements AutoCloseable {
 
   public void start() {
     thread.start();
+  }
+
+  /** As it was when PostgreSQL last answered, which is about once a second. */
+  public Slot.Usage usage() {
+    return usage;
   }
 
   /** The catalog has changed. */
@@ -74,10 +81,12 @@ public final class Keeper implements AutoCloseable {
   }
 
   private void keep(Link link) throws SQLException, InterruptedException {
+    Slot slot = Slot.of(link);
     while (true) {
+      usage = slot.usage();
       nudges.drainPermits();
       ServerCatalog server = CatalogReader.read(link, filter);
-      List<Step> steps = Publisher.steps(link, server, resting);
+      List<Step> steps = Publisher.steps(link, server, Verdict.on(server), resting);
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();
       }
@@ -87,7 +96,7 @@ public final class Keeper implements AutoCloseable {
           && steps.isEmpty()
           && server.publication() != null
           && known.look(link).hash().equals(known.hash())) {
-        // Nothing has changed.
+        usage = slot.usage();
       }
     }
   }

@@ -2,18 +2,16 @@ package tidemark.postgres.admin;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.ServerCatalog;
-import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
@@ -28,9 +26,6 @@ import tidemark.postgres.connect.Link;
 public final class Publisher {
   private static final String PUBLICATION = ServerCatalog.PUBLICATION;
 
-  /** Sends nothing. It lists the tables whose replica identity is ours to put back. */
-  private static final String IDENTITIES = PUBLICATION + "_identities";
-
   private static final String OPTIONS =
       "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
 
@@ -44,17 +39,26 @@ public final class Publisher {
    *
    * @param resting tables to leave out for now
    */
-  public static List<Step> steps(Link link, ServerCatalog server, Set<Long> resting)
+  public static List<Step> steps(
+      Link link, ServerCatalog server, List<Verdict> verdicts, Set<Long> resting)
       throws SQLException {
     Map<Long, Leaf> wanted = new TreeMap<>();
-    for (Verdict verdict : Verdict.on(server)) {
+    Map<Long, Followable> roots = new HashMap<>();
+    for (Verdict verdict : verdicts) {
       if (verdict instanceof Followable followable) {
+        followable.leaves().forEach(leaf -> roots.put(leaf.table().oid(), followable));
         followable.leaves().forEach(leaf -> wanted.put(leaf.table().oid(), leaf));
       }
     }
-    Set<Long> outworn = marked(link);
-    outworn.removeIf(oid -> needsOurIdentity(wanted.get(oid)));
-    wanted.keySet().removeAll(outworn);
+    Map<Long, Identity> outworn = new TreeMap<>();
+    for (Identity identity : Identity.values()) {
+      for (long oid : identity.tables(link)) {
+        if (!identity.isNeededBy(roots.get(oid), wanted.get(oid))) {
+          outworn.put(oid, identity);
+        }
+      }
+    }
+    wanted.keySet().removeAll(outworn.keySet());
     wanted.keySet().removeAll(resting);
     List<Step> steps = new ArrayList<>();
     Set<Long> listed = new HashSet<>();
@@ -79,11 +83,12 @@ public final class Publisher {
               "reset the publication's options",
               "ALTER PUBLICATION %s SET %s".formatted(PUBLICATION, OPTIONS)));
     }
-    for (long oid : outworn) {
+    for (Map.Entry<Long, Identity> entry : outworn.entrySet()) {
+      long oid = entry.getKey();
       Relation table = server.tables().get(oid);
       // Without its identity, a table that is still listed would refuse updates.
       if (table != null && server.published(oid) == null) {
-        steps.add(restoreIdentity(table));
+        steps.add(restoreIdentity(table, entry.getValue()));
       }
     }
     for (Leaf leaf : wanted.values()) {
@@ -93,7 +98,11 @@ public final class Publisher {
         steps.add(
             new Step(
                 "make %s the replica identity of %s, and publish it"
-                    .formatted(leaf.wantedIdentity(), table.name()),
+                    .formatted(
+                        leaf.wantedIdentity().equals(Followable.NO_INDEX)
+                            ? "the whole row"
+                            : leaf.wantedIdentity(),
+                        table.name()),
                 setIdentity(table, leaf.wantedIdentity()) + publish));
       } else if (leaf.wantedIdentity() == null && !listed.contains(table.oid())) {
         steps.add(new Step("publish " + table.name(), publish));
@@ -108,45 +117,42 @@ public final class Publisher {
     if (server.publication() != null) {
       steps.add(new Step("drop the publication " + PUBLICATION, "DROP PUBLICATION " + PUBLICATION));
     }
-    for (long oid : marked(link)) {
-      steps.add(restoreIdentity(Objects.requireNonNull(server.tables().get(oid))));
-    }
-    if (!link.list("SELECT FROM pg_publication WHERE pubname = ?", _ -> true, IDENTITIES)
-        .isEmpty()) {
-      steps.add(new Step("drop the publication " + IDENTITIES, "DROP PUBLICATION " + IDENTITIES));
+    for (Identity identity : Identity.values()) {
+      for (long oid : identity.tables(link)) {
+        steps.add(restoreIdentity(Objects.requireNonNull(server.tables().get(oid)), identity));
+      }
+      String name = identity.publication;
+      if (!link.list("SELECT FROM pg_publication WHERE pubname = ?", _ -> true, name).isEmpty()) {
+        steps.add(new Step("drop the publication " + name, "DROP PUBLICATION " + name));
+      }
     }
     return steps;
   }
 
-  private static boolean needsOurIdentity(@Nullable Leaf leaf) {
-    return leaf != null
-        && leaf.table().indexes().stream().anyMatch(Btree::isIdentity)
-        && leaf.table().indexes().stream().noneMatch(Btree::isPrimary);
-  }
-
-  private static Step restoreIdentity(Relation table) {
+  private static Step restoreIdentity(Relation table, Identity ours) {
     String restore =
-        table.identity() == 'i'
+        table.identity() == ours.code
             ? lock(table)
                 + "ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT;".formatted(table.name().quoted())
             : "";
     return new Step(
         "give %s its default replica identity".formatted(table.name()),
-        restore + alter(IDENTITIES, "DROP", table));
+        restore + alter(ours.publication, "DROP", table));
   }
 
   private static String setIdentity(Relation table, String index) {
+    Identity identity = index.equals(Followable.NO_INDEX) ? Identity.WHOLE_ROW : Identity.INDEX;
     return """
     DO $$BEGIN IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '%1$s') THEN
       CREATE PUBLICATION %1$s WITH (publish = ''); END IF; END$$;
-    %2$s ALTER TABLE ONLY %3$s REPLICA IDENTITY USING INDEX %4$s; %5$s
+    %2$s ALTER TABLE ONLY %3$s REPLICA IDENTITY %4$s; %5$s
     """
         .formatted(
-            IDENTITIES,
+            identity.publication,
             lock(table),
             table.name().quoted(),
-            Link.quote(index),
-            alter(IDENTITIES, "ADD", table));
+            identity == Identity.WHOLE_ROW ? "FULL" : "USING INDEX " + Link.quote(index),
+            alter(identity.publication, "ADD", table));
   }
 
   /** Were it to wait for this lock, every read and write would queue behind it. */
@@ -158,14 +164,5 @@ public final class Publisher {
   private static String alter(String publication, String verb, Relation table) {
     return "ALTER PUBLICATION %s %s TABLE ONLY %s;"
         .formatted(publication, verb, table.name().quoted());
-  }
-
-  private static Set<Long> marked(Link link) throws SQLException {
-    return new TreeSet<>(
-        link.list(
-            "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
-                + " WHERE pubname = ?",
-            row -> row.getLong(1),
-            IDENTITIES));
   }
 }

@@ -19,6 +19,17 @@ public final class Slot {
    */
   public record State(boolean isUsable, long confirmedPosition, int holder, String holderName) {}
 
+  /**
+   * What it costs the server, in bytes of WAL.
+   *
+   * @param lagBytes written since the last position that home has confirmed
+   * @param retainedBytes kept on the disk for its sake
+   * @param limitBytes beyond this the server gives up the slot
+   */
+  public record Usage(long lagBytes, long retainedBytes, long limitBytes) {
+    public static final Usage NONE = new Usage(0, 0, 0);
+  }
+
   private final Link link;
   private final String name;
 
@@ -52,6 +63,18 @@ public final class Slot {
             row -> new State(row.getBoolean(1), row.getLong(2), row.getInt(3), row.getString(4)),
             name);
     return found.isEmpty() ? null : found.getFirst();
+  }
+
+  Usage usage() throws SQLException {
+    return link.one(
+        """
+        SELECT (pg_current_wal_insert_lsn() - min(confirmed_flush_lsn))::int8,
+          (pg_current_wal_insert_lsn() - min(restart_lsn))::int8,
+          pg_size_bytes(current_setting('max_slot_wal_keep_size'))
+        FROM pg_replication_slots WHERE slot_name = ?
+        """,
+        row -> new Usage(row.getLong(1), row.getLong(2), row.getLong(3)),
+        name);
   }
 
   /**

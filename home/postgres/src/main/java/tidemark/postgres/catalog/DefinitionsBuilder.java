@@ -72,7 +72,11 @@ final class DefinitionsBuilder {
       policies.add(new Definitions.Policy(policy.roles(), policy.isPermissive(), condition));
     }
     Set<Long> exempt = table.forcesRowSecurity() ? Set.of() : Set.of(table.owner());
-    List<Integer> numbers = key.stream().map(at -> table.columns().get(at).number()).toList();
+    List<Integer> numbers =
+        key.stream()
+            .filter(at -> at < table.columns().size())
+            .map(at -> table.columns().get(at).number())
+            .toList();
     return new Definitions.Mirrored(
         Translation.name(table.name()),
         table.readers(),

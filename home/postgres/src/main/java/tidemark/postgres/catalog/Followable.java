@@ -24,6 +24,9 @@ public record Followable(
   /** Columns, by their positions. */
   public record IndexKey(String name, List<Integer> columns) {}
 
+  /** In the place of an index's name: the whole row. */
+  public static final String NO_INDEX = "";
+
   /**
    * A table that holds rows.
    *
@@ -35,6 +38,11 @@ public record Followable(
 
   public Followable withKeys(List<IndexKey> others) {
     return new Followable(table, columns, others, leaves, shape);
+  }
+
+  /** Its key is then a column that the mirror adds after the others. */
+  public boolean isKeyless() {
+    return keys.getFirst().name.equals(NO_INDEX);
   }
 
   public List<Integer> keyColumns() {

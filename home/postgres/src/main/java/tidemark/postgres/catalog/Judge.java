@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -31,8 +32,12 @@ final class Judge {
   private static final char FULL_IDENTITY = 'f';
   private static final char INDEX_IDENTITY = 'i';
 
+  private static final String NO_KEY =
+      "has no primary key or unique index that is over NOT NULL columns and is not deferrable";
+
   private final ServerCatalog server;
   private final Rights own;
+  private final boolean isSetUp;
 
   private static final class Objection extends Exception {
     private static final long serialVersionUID = 1;
@@ -42,7 +47,8 @@ final class Judge {
     }
   }
 
-  Judge(ServerCatalog server) {
+  Judge(ServerCatalog server, boolean isSetUp) {
+    this.isSetUp = isSetUp;
     this.server = server;
     own = server.rights(server.database().self());
   }
@@ -55,7 +61,7 @@ final class Judge {
 
       List<Carried> columns = columns(table);
       IndexKey key = key(table);
-      for (int position : key.columns()) {
+      for (int position : isWholeRow(key) ? List.<Integer>of() : key.columns()) {
         Carried column = columns.get(position);
         require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
       }
@@ -85,15 +91,23 @@ final class Judge {
 
   /** The replica identity's index, else the primary key, else a unique index without nulls. */
   private static IndexKey key(Relation table) throws Objection {
+    if (candidateKeys(table).findAny().isEmpty()) {
+      require(!table.isPartitioned(), "it is partitioned, and " + NO_KEY);
+      require(
+          !table.isLarge(),
+          String.format(
+              Locale.ROOT, "it has over %,d rows, and %s", ServerCatalog.LARGE_ROWS, NO_KEY));
+      return new IndexKey(Followable.NO_INDEX, List.of(table.columns().size()));
+    }
     Btree index =
         candidateKeys(table)
             .min(Comparator.comparingInt(key -> key.isIdentity() ? 0 : key.isPrimary() ? 1 : 2))
-            .orElseThrow(
-                () ->
-                    new Objection(
-                        "it has no primary key or unique index that is over NOT NULL columns and"
-                            + " is not deferrable"));
+            .orElseThrow();
     return new IndexKey(index.name(), positions(table, index.columns()));
+  }
+
+  private static boolean isWholeRow(IndexKey key) {
+    return key.name().equals(Followable.NO_INDEX);
   }
 
   private static Stream<Btree> candidateKeys(Relation table) {
@@ -170,6 +184,14 @@ final class Judge {
     List<String> rootNames = root.columns().stream().map(Attribute::name).toList();
     List<Integer> inRoot =
         table.columns().stream().map(column -> rootNames.indexOf(column.name())).toList();
+    if (isWholeRow(key)) {
+      boolean isWhole = table.identity() == FULL_IDENTITY;
+      require(
+          isWhole || table.identity() == DEFAULT_IDENTITY,
+          "it has a REPLICA IDENTITY that does not give its rows");
+      require(isWhole || isSetUp, "it " + NO_KEY + ", and `postgres setup` has not been run since");
+      return new Leaf(table, inRoot, isWhole ? null : Followable.NO_INDEX);
+    }
     List<Btree> matching =
         candidateKeys(table)
             .filter(

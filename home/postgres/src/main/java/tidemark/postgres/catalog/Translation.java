@@ -2,9 +2,12 @@ package tidemark.postgres.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import tidemark.core.SqlType;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
@@ -46,10 +49,13 @@ public final class Translation {
               stored.indexIds.get(indexes.size()), key.name(), key.columns(), isFirst, isFirst));
     }
 
+    List<Column> columns = new ArrayList<>(source.columns().stream().map(Carried::column).toList());
+    if (source.isKeyless()) {
+      columns.add(
+          new Column(
+              "", DeclaredType.of(SqlType.UUID), true, null, Column.Generation.NONE, 0, null));
+    }
     return new Table(
-        name(source.table().name()),
-        source.columns().stream().map(Carried::column).toList(),
-        List.copyOf(indexes),
-        List.of());
+        name(source.table().name()), List.copyOf(columns), List.copyOf(indexes), List.of());
   }
 }

@@ -12,7 +12,18 @@ public sealed interface Verdict permits Followable, Verdict.PassedThrough {
 
   /** One for each table that is not a partition. */
   static List<Verdict> on(ServerCatalog server) {
-    Judge judge = new Judge(server);
+    return of(server, new Judge(server, /* isSetUp= */ false));
+  }
+
+  /**
+   * Likewise, but counting on whole rows as the identity of keyless tables. That makes their
+   * updates write more WAL, so it is left to a person who runs {@code setup}.
+   */
+  static List<Verdict> afterSetUp(ServerCatalog server) {
+    return of(server, new Judge(server, /* isSetUp= */ true));
+  }
+
+  private static List<Verdict> of(ServerCatalog server, Judge judge) {
     return server.tables().values().stream()
         .filter(table -> table.parent() == 0)
         .map(judge::judge)

@@ -26,6 +26,7 @@ final class Demands {
   private long lastNumber;
   private boolean isHurried;
   private long sealedNanos = System.nanoTime();
+  private long provedNanos = System.nanoTime();
   private @Nullable SqlException ending;
 
   /** One that is not urgent waits for the next seal that comes anyway. */
@@ -69,6 +70,15 @@ final class Demands {
   void answer(long taken, long closedTs) {
     restartClock();
     remove(demand -> demand.number <= taken).forEach(reply -> reply.succeed(closedTs));
+  }
+
+  /** The store has all that PostgreSQL had confirmed by then. */
+  synchronized void onProved(long sentNanos) {
+    provedNanos = sentNanos;
+  }
+
+  synchronized long lagNanos() {
+    return System.nanoTime() - provedNanos;
   }
 
   synchronized void restartClock() {

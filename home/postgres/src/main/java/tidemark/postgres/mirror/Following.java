@@ -110,7 +110,13 @@ final class Following implements Upstream.Follower {
   @Nullable MirrorStatus status() {
     Tables current = tables;
     String why = trouble == null && demands.isStalled() ? "the stream is behind" : trouble;
-    return isStopped ? null : new MirrorStatus(why, current == null ? List.of() : current.status());
+    return isStopped
+        ? null
+        : new MirrorStatus(
+            why,
+            demands.lagNanos() / Scheduler.MILLIS,
+            keeper.usage(),
+            current == null ? List.of() : current.status());
   }
 
   private void run() {

@@ -2,6 +2,8 @@ package tidemark.postgres.mirror;
 
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.store.intake.Intake;
@@ -31,13 +33,33 @@ public final class Mirror implements Upstream {
       metrics.gauge(
           "tidemark_postgres_tables",
           "PostgreSQL's tables, at the leader.",
-          () -> {
-            MirrorStatus status = status();
-            return status == null ? 0 : status.count(state);
-          },
+          atLeader(status -> status.count(state)),
           "state",
           state.name().toLowerCase(Locale.ROOT));
     }
+    metrics.gauge(
+        "tidemark_postgres_lag_seconds",
+        "The age of the newest heartbeat that has been sealed, at the leader.",
+        atLeader(status -> status.lagMillis() / 1e3));
+    metrics.gauge(
+        "tidemark_postgres_slot_lag_bytes",
+        "WAL written since the slot's confirmed position, at the leader.",
+        atLeader(status -> status.slot().lagBytes()));
+    metrics.gauge(
+        "tidemark_postgres_slot_retained_bytes",
+        "WAL that PostgreSQL keeps for the slot, at the leader.",
+        atLeader(status -> status.slot().retainedBytes()));
+    metrics.gauge(
+        "tidemark_postgres_slot_limit_bytes",
+        "The retained WAL at which PostgreSQL gives up the slot, at the leader.",
+        atLeader(status -> status.slot().limitBytes()));
+  }
+
+  private DoubleSupplier atLeader(ToDoubleFunction<MirrorStatus> figure) {
+    return () -> {
+      MirrorStatus status = status();
+      return status == null ? 0 : figure.applyAsDouble(status);
+    };
   }
 
   @Override

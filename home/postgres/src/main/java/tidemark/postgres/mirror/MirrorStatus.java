@@ -5,13 +5,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.postgres.admin.Slot;
 
 /**
  * How the mirror stands, for people.
  *
  * @param trouble why nothing is being sealed, or null
+ * @param lagMillis the age of the newest heartbeat that has been sealed
  */
-public record MirrorStatus(@Nullable String trouble, List<TableStatus> tables) {
+public record MirrorStatus(
+    @Nullable String trouble, long lagMillis, Slot.Usage slot, List<TableStatus> tables) {
   public enum State {
     SERVED,
     COPYING,
@@ -22,7 +25,8 @@ public record MirrorStatus(@Nullable String trouble, List<TableStatus> tables) {
   public record TableStatus(String name, State state, String detail) {}
 
   public void writeTo(ByteWriter out) {
-    out.string(Objects.requireNonNullElse(trouble, ""));
+    out.string(Objects.requireNonNullElse(trouble, "")).varLong(lagMillis);
+    out.int64(slot.lagBytes()).int64(slot.retainedBytes()).int64(slot.limitBytes());
     out.list(
         tables,
         (table, to) -> to.string(table.name).string(table.state.name()).string(table.detail));
@@ -32,6 +36,8 @@ public record MirrorStatus(@Nullable String trouble, List<TableStatus> tables) {
     String trouble = in.string();
     return new MirrorStatus(
         trouble.isEmpty() ? null : trouble,
+        in.varLong(),
+        new Slot.Usage(in.int64(), in.int64(), in.int64()),
         in.list(
             from -> new TableStatus(from.string(), State.valueOf(from.string()), from.string())));
   }

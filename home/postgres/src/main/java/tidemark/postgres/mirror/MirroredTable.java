@@ -45,6 +45,9 @@ final class MirroredTable {
   /** Null once it is served. */
   private volatile @Nullable Merge merge;
 
+  /** Null unless it is keyless, and not yet served. */
+  private volatile @Nullable Postponed postponed;
+
   private volatile String progress = "about to start";
 
   private MirroredTable(Intake intake, Stored stored) {
@@ -64,6 +67,7 @@ final class MirroredTable {
     List<Integer> ids = source.keys().stream().map(_ -> intake.newIndexId()).toList();
     MirroredTable table = new MirroredTable(intake, new Stored(source, ids));
     table.merge = new Merge(intake, maxBytes);
+    table.postponed = source.isKeyless() ? new Postponed(maxBytes / 4) : null;
     return table;
   }
 
@@ -79,11 +83,22 @@ final class MirroredTable {
   }
 
   /** Gives the memory that this adds. Throws {@code SqlException} if it cannot be followed. */
-  long apply(Change change) {
+  long apply(int xid, Change change) {
+    Postponed later = postponed;
+    if (later != null) {
+      later.add(xid, change);
+      return 0;
+    }
+    return apply(change);
+  }
+
+  private long apply(Change change) {
     long bytesBefore = delta.bytes();
     Change.Images images = change.decode(positions(change.layout()), decoders);
     Merge copying = merge;
-    if (copying == null) {
+    if (isKeyless()) {
+      applyToBag(images.before(), images.after());
+    } else if (copying == null) {
       apply(images, null);
     } else {
       synchronized (copying) {
@@ -124,12 +139,39 @@ final class MirroredTable {
     }
   }
 
+  private void applyToBag(
+      @Nullable Object @Nullable [] before, @Nullable Object @Nullable [] after) {
+    if (before != null) {
+      int count = countOf(before);
+      if (count == 0) {
+        throw new SqlException(
+            SqlState.INTERNAL_ERROR, "a row that was changed is not in the mirror");
+      }
+      delta.put(key(Bag.keyed(before, count - 1)), null);
+    }
+    if (after != null) {
+      if (before != null) {
+        fill(after, before, false);
+      }
+      @Nullable Object[] row = Bag.keyed(after, countOf(after));
+      delta.put(key(row), encode(row));
+    }
+  }
+
+  private int countOf(@Nullable Object[] values) {
+    return Bag.count(number -> row(key(Bag.keyed(values, number))) != null);
+  }
+
+  private byte @Nullable [] row(RowKey key) {
+    return delta.covers(key) ? delta.row(key) : intake.row(table, key);
+  }
+
   private @Nullable Object @Nullable [] knownValues(RowKey key, @Nullable Merge copying) {
     @Nullable Object[] partial = copying == null ? null : copying.partial(key);
     if (partial != null) {
       return partial;
     }
-    byte[] row = delta.covers(key) ? delta.row(key) : intake.row(table, key);
+    byte[] row = row(key);
     return row == null ? null : Rows.decode(row);
   }
 
@@ -204,8 +246,23 @@ final class MirroredTable {
     }
   }
 
+  /** Throws {@code SqlException} if it cannot be followed. */
   void serve() {
+    Postponed later = postponed;
+    if (later != null) {
+      later.notCopied().forEach(this::apply);
+    }
+    postponed = null;
     merge = null;
+  }
+
+  boolean isKeyless() {
+    return stored.source().isKeyless();
+  }
+
+  /** Only until it is served, and if it is keyless. */
+  Postponed postponed() {
+    return Objects.requireNonNull(postponed);
   }
 
   void abandon() {

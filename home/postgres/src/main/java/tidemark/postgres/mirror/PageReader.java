@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -13,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.Link;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
+import tidemark.store.intake.RowKey;
 
 /** Reads some rows of a table in one snapshot, and merges them into the store. */
 final class PageReader {
@@ -49,6 +53,10 @@ final class PageReader {
     Leaf leaf = table.stored().source().leaves().get(leafNumber);
     try (Merge.Window window = merge.open()) {
       lock(link, leaf);
+      if (table.isKeyless()) {
+        table.postponed().onRead(Snapshot.read(link));
+      }
+      Map<RowKey, Integer> equalRows = new HashMap<>();
       CopyOut copy = link.copying().copyOut(statement(leaf, condition));
       List<Delta> pieces = new ArrayList<>(List.of(new Delta(table.table())));
       long rows = 0;
@@ -57,11 +65,19 @@ final class PageReader {
       for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
         @Nullable Object[] values = decode(message, start);
         if (values != null) {
+          if (table.isKeyless()) {
+            values =
+                Bag.keyed(
+                    values, equalRows.merge(table.key(Bag.keyed(values, 0)), 1, Integer::sum) - 1);
+          }
           pieces.getLast().put(table.key(values), MirroredTable.encode(values));
           rows++;
         }
         if (pieces.getLast().bytes() > PIECE_BYTES) {
           if (pieces.stream().mapToLong(Delta::bytes).sum() > MAX_HELD_PIECES * PIECE_BYTES) {
+            if (table.isKeyless()) {
+              throw new SQLException("it has no key, and is too large to be read at once");
+            }
             store(merge, window, pieces, /* isLocked= */ true);
           }
           pieces.add(new Delta(table.table()));
@@ -77,7 +93,10 @@ final class PageReader {
   /** The name may have passed to another table, if only for a moment. */
   private static void lock(Link link, Leaf leaf) throws SQLException {
     String name = leaf.table().name().quoted();
-    link.execute("BEGIN READ ONLY; LOCK TABLE ONLY " + name + " IN ACCESS SHARE MODE NOWAIT");
+    link.execute(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ONLY "
+            + name
+            + " IN ACCESS SHARE MODE NOWAIT");
     if (link.one("SELECT ?::regclass::oid", row -> row.getLong(1), name) != leaf.table().oid()) {
       throw new SQLException("it was renamed while it was being copied");
     }

@@ -45,7 +45,7 @@ final class Sealer {
   private static final long LEAP = 1L << 32;
 
   /** A heartbeat, and the demands that were made before it. */
-  private record Sent(Source.Heartbeat heartbeat, long taken) {}
+  private record Sent(Source.Heartbeat heartbeat, long taken, long nanos) {}
 
   private final Source source;
   private final Intake intake;
@@ -117,17 +117,18 @@ final class Sealer {
         }
         tables.dropChangedSince(before);
       }
-      close(last, oldest.taken);
+      close(last, oldest);
       return;
     }
   }
 
   private void beat() throws SQLException {
     long taken = demands.take();
+    long startNanos = System.nanoTime();
     Source.Heartbeat heartbeat = source.beat();
     beatNanos = System.nanoTime();
     if (heartbeat != null) {
-      sent.add(new Sent(heartbeat, taken));
+      sent.add(new Sent(heartbeat, taken, startNanos));
     }
   }
 
@@ -188,7 +189,7 @@ final class Sealer {
     return look();
   }
 
-  private void close(Commit heartbeat, long taken) throws InterruptedException {
+  private void close(Commit heartbeat, Sent sending) throws InterruptedException {
     if (heartbeat.endPosition() + walOffset <= intake.closedTs()) {
       walOffset = intake.closedTs() + LEAP - heartbeat.endPosition();
     }
@@ -204,7 +205,8 @@ final class Sealer {
             new Place(walOffset, anchor).encode()),
         closedTs -> {
           source.confirm(anchor);
-          demands.answer(taken, closedTs);
+          demands.onProved(sending.nanos);
+          demands.answer(sending.taken, closedTs);
         });
     tables.onSealed();
     commits = 0;

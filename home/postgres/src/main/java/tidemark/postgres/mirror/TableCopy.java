@@ -85,11 +85,15 @@ final class TableCopy {
     }
     awaited = writers;
     if (writers.isEmpty()) {
-      copier.schedule(merge, 0, this::divide);
+      copier.schedule(merge, 0, table.isKeyless() ? this::readAtOnce : this::divide);
     } else {
       table.setProgress("waiting for transactions that were already writing it");
       copier.schedule(merge, POLL_NANOS, this::awaitWriters);
     }
+  }
+
+  private void readAtOnce(Link link) throws SQLException, InterruptedException {
+    onRead(0, reader.read(link, merge, 0, _ -> "true"));
   }
 
   /** Rows on pages that are added later come by the stream. */

@@ -124,7 +124,7 @@ final class Tables {
       for (MirroredTable table : holdersOf(change.layout().table())) {
         try {
           changed.add(table);
-          bytes += table.apply(change);
+          bytes += table.apply(commit.xid(), change);
         } catch (SqlException e) {
           setBack(table, e);
         }
@@ -167,14 +167,23 @@ final class Tables {
       if (failure != null) {
         setBack(table, failure);
       } else if (mayJoin && !table.isServed() && table.isWhole()) {
-        all.stream()
-            .filter(other -> other.isServed() && other.shape().equals(table.shape()))
-            .forEach(other -> drop(other, "a copy with its new indexes is ready"));
-        table.serve();
-        LOG.info("Serving {}: {}", table.name(), table.progress());
+        serve(table);
         joinedNanos = nowNanos;
-        isRearranged = true;
       }
+    }
+  }
+
+  private void serve(MirroredTable table) {
+    all.stream()
+        .filter(other -> other.isServed() && other.shape().equals(table.shape()))
+        .forEach(other -> drop(other, "a copy with its new indexes is ready"));
+    try {
+      table.serve();
+      changed.add(table);
+      isRearranged = true;
+      LOG.info("Serving {}: {}", table.name(), table.progress());
+    } catch (SqlException e) {
+      setBack(table, e);
     }
   }
 

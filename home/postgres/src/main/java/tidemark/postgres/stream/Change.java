@@ -45,7 +45,7 @@ public final class Change {
     return number;
   }
 
-  long bytes() {
+  public long bytes() {
     return (long) message.length + OVERHEAD_BYTES;
   }
 

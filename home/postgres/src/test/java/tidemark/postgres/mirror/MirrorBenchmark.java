@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.Scheduler;
@@ -167,13 +166,17 @@ public final class MirrorBenchmark {
       }
       update.join();
       System.out.printf(
-          "oldest proof %.2f s, none fresh for %d ms; sender %.1f CPU s, second %.1f%n", oldestNanos / 1e9, unprovedMillis,
+          "oldest proof %.2f s, none fresh for %d ms; sender %.1f CPU s, second %.1f%n",
+          oldestNanos / 1e9,
+          unprovedMillis,
           (cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'")) - oursBefore) / 1e9,
           (cpuNanos(processes("WHERE application_name = 'pg_recvlogical'")) - secondBefore) / 1e9);
     }
     if (second != null) {
       CompletableFuture<Double> load = pgbench(20_000);
-      System.out.printf("second slot at 20,000 commits/s: %.0f%% of a core%n", 100 * serverCores("WHERE application_name = 'pg_recvlogical'", load::join));
+      System.out.printf(
+          "second slot at 20,000 commits/s: %.0f%% of a core%n",
+          100 * serverCores("WHERE application_name = 'pg_recvlogical'", load::join));
       second.destroy();
     }
     checkAndStop();
@@ -183,7 +186,25 @@ public final class MirrorBenchmark {
   private Process readSecondSlot() throws Exception {
     link.execute("CREATE PUBLICATION others FOR TABLE small1");
     link.executePatiently("SELECT pg_create_logical_replication_slot('others', 'pgoutput')");
-    Process reader = new ProcessBuilder("pg_recvlogical", "-d", address, "-S", "others", "--start", "-f", "/dev/null", "-F", "0", "-o", "proto_version=2", "-o", "publication_names=others", "-o", "streaming=true").start();
+    Process reader =
+        new ProcessBuilder(
+                "pg_recvlogical",
+                "-d",
+                address,
+                "-S",
+                "others",
+                "--start",
+                "-f",
+                "/dev/null",
+                "-F",
+                "0",
+                "-o",
+                "proto_version=2",
+                "-o",
+                "publication_names=others",
+                "-o",
+                "streaming=true")
+            .start();
     Thread.sleep(1000);
     return reader;
   }

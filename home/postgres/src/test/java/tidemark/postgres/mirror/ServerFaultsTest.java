@@ -145,6 +145,17 @@ class ServerFaultsTest extends MirrorTest {
   }
 
   @Test
+  void statusShowsTheWalThatAnOpenWriteMakesTheSlotKeep() throws Exception {
+    serveSmallTable();
+    connect("app").run("BEGIN", "UPDATE t SET n = 0");
+    app.run("SELECT pg_logical_emit_message(false, 'filler', repeat('x', 3000000))");
+    Wait.until(
+        "the WAL to be read but kept",
+        () -> home.status().slot().retainedBytes() - home.status().slot().lagBytes() > 3_000_000);
+    assertEquals(4L << 30, home.status().slot().limitBytes());
+  }
+
+  @Test
   void aFailoverToALaggingStandbyShowsOnlyWhatThatHas() throws Exception {
     discardServerAfterwards();
     makeSmallTable();

@@ -1,0 +1,112 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import tidemark.postgres.admin.Installation;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+
+/** Tables whose rows are told apart only by their values, or not at all. */
+class KeylessTest extends MirrorTest {
+  private static final String COUNTS = "SELECT a, b, count(*) FROM t GROUP BY a, b ORDER BY a, b";
+
+  @Test
+  void equalRowsAreCountedThroughEveryKindOfChange() throws Exception {
+    app.run(
+        "CREATE TABLE t (a int, b numeric, body text)",
+        "CREATE INDEX ON t (a)",
+        "INSERT INTO t SELECT g % 3, NULL, NULL FROM generate_series(1, 100) g",
+        "INSERT INTO t SELECT 7, 1.0, " + RowsTest.LARGE + " FROM generate_series(1, 3)",
+        "INSERT INTO t VALUES (8, 1.0), (8, 1.00)");
+    setUp();
+    startHome();
+    assertMirrored(COUNTS.replace("GROUP", "WHERE a < 8 GROUP"));
+    int index = indexOf("t");
+    for (String change :
+        new String[] {
+          "DELETE FROM t WHERE b::text = '1.0' AND a = 8",
+          "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t WHERE a = 1 LIMIT 5)",
+          "UPDATE t SET a = 2 WHERE ctid IN (SELECT ctid FROM t WHERE a = 0 LIMIT 9)",
+          "UPDATE t SET a = a",
+          "UPDATE t SET b = NULL WHERE a = 7",
+          "INSERT INTO t SELECT * FROM t",
+          "DELETE FROM t WHERE a = 2"
+        }) {
+      app.run(change);
+      assertStillMirrored(index, COUNTS);
+      assertStillMirrored(index, "SELECT * FROM t WHERE a = 7");
+    }
+    home.stop("db-1");
+    app.run("UPDATE t SET a = 1");
+    home.start("db-1");
+    assertStillMirrored(index, COUNTS);
+  }
+
+  @Test
+  void aCopyUnderWritesCountsEachChangeOnce() throws Exception {
+    app.run(
+        "CREATE TABLE t (a int, b int)",
+        "INSERT INTO t SELECT g % 5, 0 FROM generate_series(1, 5000) g");
+    setUp();
+    startHome();
+    Client writer = connect("app");
+    AtomicBoolean isOver = new AtomicBoolean();
+    CompletableFuture<Void> moves =
+        inBackground(
+            () -> {
+              while (!isOver.get()) {
+                writer.run(
+                    "UPDATE t SET b = b + 1 WHERE ctid = (SELECT ctid FROM t LIMIT 1)",
+                    "INSERT INTO t VALUES (0, 0)");
+              }
+              return null;
+            });
+    for (int copy = 0; copy < 3; copy++) {
+      home.awaitServed(COUNTS);
+      app.run("VACUUM FULL t");
+    }
+    home.awaitServed(COUNTS);
+    int index = indexOf("t");
+    isOver.set(true);
+    moves.join();
+    assertStillMirrored(index, COUNTS);
+  }
+
+  @Test
+  void onlySetupWidensAnIdentityAndItIsPutBackOnceItIsNotNeeded() throws Exception {
+    app.run(
+        "CREATE TABLE t (a int, b int)",
+        "CREATE TABLE later (a int)",
+        "CREATE TABLE own (a int); ALTER TABLE own REPLICA IDENTITY FULL",
+        "CREATE TABLE vast AS SELECT generate_series(1, 60000) a; ANALYZE vast");
+    String identities =
+        "SELECT string_agg(relreplident::text, '' ORDER BY relname) FROM pg_class WHERE relname IN ('later', 'own', 't', 'vast')";
+    startHome();
+    assertMirrored("SELECT * FROM own");
+    awaitPassedThrough("t", "postgres setup");
+    assertEquals("dfdd", app.select(identities));
+
+    setUp();
+    assertMirrored("SELECT * FROM t, later");
+    awaitPassedThrough("vast", "50,000 rows");
+    assertEquals("fffd", app.select(identities));
+
+    app.run("INSERT INTO later VALUES (1)", "ALTER TABLE later ADD PRIMARY KEY (a)");
+    Wait.until("the identity to be put back", () -> app.select(identities).equals("dffd"));
+    app.run("UPDATE later SET a = 2");
+    assertMirrored("SELECT * FROM later");
+
+    home.close();
+    Installation.remove(closing(Link.open(url())), _ -> {});
+    assertEquals("dfdd", app.select(identities));
+    assertEquals("", app.select("SELECT pubname FROM pg_publication"));
+  }
+
+  private void setUp() throws SQLException {
+    Installation.setUp(closing(Link.open(url())), TableFilter.ALL, _ -> {});
+  }
+}
