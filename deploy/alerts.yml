@@ -29,6 +29,16 @@ groups:
           summary: All of the log is over 1 s behind at {{ $labels.site }}.
           description: Bulk writes are outrunning the site's link or its nodes, or the site is cut off.
 
+      - alert: TidemarkLinkTooSmall
+        # Home tries whole rows again now and then, so the gauge has brief gaps.
+        expr: max by (site) (max_over_time(tidemark_log_summarized_tables[1m])) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The link to {{ $labels.site }} cannot carry the log.
+          description: Reads of the most written tables go home. The leader's log names those tables.
+
       - alert: TidemarkReadsGoingHome
         expr: |
           sum by (site) (rate(tidemark_reads_total{source="home"}[1m]))
@@ -51,6 +61,23 @@ groups:
         annotations:
           summary: Home is turning away reads from {{ $labels.site }}.
           description: The site wants more reads than home can take or --site-reads allows, as a storm of refills would.
+
+      - alert: TidemarkQueriesShed
+        expr: rate(tidemark_db_reads_shed_total[1m]) > 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has too few cores for its queries."
+          description: It refuses the costliest ones, which would have waited too long.
+
+      - alert: TidemarkClientsEvicted
+        expr: increase(tidemark_client_evictions_total[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is closing connections that hold too much memory."
+          description: Its log names each of them. They send or leave unread more than its memory allows.
 
       - alert: TidemarkReadsRefused
         expr: sum by (site) (rate(tidemark_reads_refused_total[1m])) > 1

@@ -34,6 +34,31 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkLogBacklog", site="ap"}', value: 1 }
 
+  - name: a table outruns a link, and home tries its rows again
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_log_summarized_tables{site="ap"}', values: 1+0x20 0 1+0x20 }
+      - { series: 'tidemark_log_summarized_tables{site="eu"}', values: 0+0x20 1 0+0x20 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidemarkLinkTooSmall", site="ap"}', value: 1 }
+
+  - name: nodes run short of cores and of memory for clients
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_db_reads_shed_total{instance="db-1"}', values: 0+500x18 }
+      - { series: 'tidemark_db_reads_shed_total{instance="db-2"}', values: 9+0x18 }
+      - { series: 'tidemark_client_evictions_total{instance="ap-1"}', values: 0+0x9 3+0x8 }
+      - { series: 'tidemark_client_evictions_total{instance="eu-1"}', values: 3+0x18 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TidemarkQueriesShed", instance="db-1"}', value: 1 }
+          - { labels: '{alertname="TidemarkClientsEvicted", instance="ap-1"}', value: 1 }
+
   - name: refills flood home
     interval: 10s
     input_series:

@@ -6,8 +6,8 @@ package tidemark.store.rows;
  * @param inlineRows how many rows a part may touch in the sequencer before it moves to a worker
  * @param bulkRows how many changed rows of one table a commit lists in the log
  * @param chunkBytes the size of the pieces in which a large commit's rows are replicated
- * @param transactionBytes the memory that one transaction may hold; all together get half as much
- *     again
+ * @param transactionBytes the memory that one transaction may hold; all together get a quarter as
+ *     much again
  * @param keptLogMicros how long frames are kept
  * @param keptLogBytes how many bytes of frames are kept
  */
