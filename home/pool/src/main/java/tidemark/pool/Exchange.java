@@ -282,6 +282,7 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   private void replay(Note.Replay replay) {
+    noteRun();
     errands++;
     connection.query(
         replay.sql(),

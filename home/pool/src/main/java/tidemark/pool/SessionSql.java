@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.Profile;
 
 /**
  * The SQL with which the pool reads and restores a session's state. Text crosses as hexadecimal
@@ -77,6 +78,13 @@ final class SessionSql {
               "statement_timeout",
               "(SELECT reset_val FROM pg_catalog.pg_settings"
                   + " WHERE name = 'statement_timeout')")
+          + named(
+              Profile.TAKEN_PREFIXES,
+              """
+              (SELECT pg_catalog.string_agg(prefix, ' ' ORDER BY prefix) FROM (
+                SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension
+                UNION SELECT pg_catalog.split_part(name, '.', 1) FROM pg_catalog.pg_settings
+                WHERE name LIKE '%.%' UNION SELECT 'tidemark') AS taken (prefix))""")
           + named("role", "pg_catalog.current_setting('role')")
           + named("session_authorization", "SESSION_USER::pg_catalog.text");
 

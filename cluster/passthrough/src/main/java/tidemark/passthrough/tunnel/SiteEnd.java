@@ -18,7 +18,7 @@ public final class SiteEnd implements Network.Receiver {
   public static final long GIVE_UP_NANOS = 4 * Scheduler.SECONDS;
 
   /** One that is silent for this long is given no new ones. */
-  private static final long DOUBT_NANOS = 1_200 * Scheduler.MILLIS;
+  public static final long DOUBT_NANOS = 1_200 * Scheduler.MILLIS;
 
   private static final long PING_NANOS = 400 * Scheduler.MILLIS;
 
@@ -120,7 +120,12 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     boolean isSound() {
-      return !isSuspect && scheduler.nowNanos() - heardNanos < DOUBT_NANOS;
+      return !isSuspect && !isSilent();
+    }
+
+    @Override
+    public boolean isSilent() {
+      return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
     }
 
     void ping() {

@@ -44,6 +44,10 @@ public final class Stream {
     void send(Frame frame, Lane lane);
 
     void onClose(Stream stream);
+
+    default boolean isSilent() {
+      return false;
+    }
   }
 
   private record Sent(long number, byte[] bytes) {}
@@ -103,6 +107,14 @@ public final class Stream {
     if (!over) {
       over = true;
       carrier.onClose(this);
+    }
+  }
+
+  /** Ends it early if it has had no answer, and its replica answers no ping either. */
+  public void endIfSilent() {
+    if (!over && lastReceived == 0 && carrier.isSilent()) {
+      carrier.onClose(this);
+      end();
     }
   }
 

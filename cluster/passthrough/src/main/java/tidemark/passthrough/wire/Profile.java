@@ -14,6 +14,9 @@ import tidemark.core.ByteWriter;
  */
 public record Profile(
     boolean isMirrored, Map<String, String> reported, Map<String, String> settings) {
+  /** Among the settings: the words, with blanks between, that extensions' settings start with. */
+  public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
+
   void writeTo(ByteWriter out) {
     Note.writeMap(reported, out.bool(isMirrored));
     Note.writeMap(settings, out);

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
 
 /** A {@link Stream} for a session on another thread. */
@@ -23,6 +25,9 @@ public final class Pipe {
      */
     void onEnd(boolean wasOpen);
   }
+
+  /** For how long after its deadline a pipe that opened late waits for a silent replica. */
+  private static final long GRACE_NANOS = 500 * Scheduler.MILLIS;
 
   private final Gateway gateway;
   private final Executor loop;
@@ -107,6 +112,10 @@ public final class Pipe {
       stream = opened;
       early.forEach(opened::write);
       early.clear();
+      long leftNanos = deadlineNanos + GRACE_NANOS - gateway.scheduler.nowNanos();
+      if (leftNanos < SiteEnd.GIVE_UP_NANOS) {
+        gateway.scheduler.schedule(Math.max(leftNanos, SiteEnd.DOUBT_NANOS), opened::endIfSilent);
+      }
     } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
       giveUp();
     }

@@ -221,7 +221,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   /** Decides what the connection waits for next. */
   private void settle() {
-    if (inbox.peek(0) instanceof Message.Last last && !conversation.isBusy()) {
+    if (conversation.lastWord() != null) {
+      leave(conversation.lastWord());
+    } else if (inbox.peek(0) instanceof Message.Last last && !conversation.isBusy()) {
       leave(last.error);
     } else if (account.isDraining() && conversation.isIdle() && longTexts.areBack()) {
       leave(Clients.shuttingDown());

@@ -5,6 +5,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
+import tidemark.frontend.session.Schemas;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
@@ -55,6 +56,7 @@ final class Conversation implements Script {
   private boolean describeIsDue;
 
   private boolean skipsToSync;
+  private @Nullable SqlException lastWord;
   private boolean ready = true;
 
   /** Whether the output has something that the client may be waiting for. */
@@ -75,8 +77,16 @@ final class Conversation implements Script {
     return new LookAhead(inbox, namespace, query);
   }
 
+  /** The error with which the connection has to close, if any. */
+  @Nullable SqlException lastWord() {
+    return lastWord;
+  }
+
   /** Takes one step, unless it has to wait for the client or the backend. */
   boolean step() {
+    if (lastWord != null) {
+      return false;
+    }
     try {
       if (query != null) {
         return continueQuery(query);
@@ -162,6 +172,10 @@ final class Conversation implements Script {
 
   /** Fails the statement in progress, or the message at the front. */
   void fail(SqlException error) {
+    if (error.is(Schemas.WRONG_MODE)) {
+      lastWord = error;
+      return;
+    }
     SqlException reported = session.abort(error);
     status.reportChanges(out);
     out.error(reported);

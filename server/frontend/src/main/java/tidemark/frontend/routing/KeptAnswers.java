@@ -29,6 +29,8 @@ public final class KeptAnswers {
     QUERY,
     PARSE,
     STATEMENT_DESCRIPTION,
+    /** Of any query or write, for {@link Descriptions}. */
+    PARSE_AND_DESCRIPTION,
     PORTAL_DESCRIPTION,
     EXECUTE;
 
@@ -130,6 +132,10 @@ public final class KeptAnswers {
       return null;
     }
     return answer;
+  }
+
+  void remove(Question question) {
+    answers.invalidate(question);
   }
 
   /** One that still holds stays, since the log has further to go before a newer one can be used. */

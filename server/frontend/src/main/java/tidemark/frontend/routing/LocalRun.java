@@ -45,9 +45,17 @@ final class LocalRun {
   /**
    * A statement that the site can answer.
    *
-   * @param verdict null unless it is a query
+   * @param verdict null unless it is a query, or declares a cursor for one
    */
-  private record Planned(Parsed parsed, @Nullable Verdict verdict, List<ResultColumn> columns) {}
+  private record Planned(
+      Parsed parsed,
+      @Nullable Verdict verdict,
+      List<ResultColumn> columns,
+      @Nullable Phrase phrase) {
+    Planned(Parsed parsed, @Nullable Verdict verdict, List<ResultColumn> columns) {
+      this(parsed, verdict, columns, null);
+    }
+  }
 
   private record Portal(
       ClientStatement statement,
@@ -72,7 +80,10 @@ final class LocalRun {
   private final Reporter reporter;
   private final Admission admission;
   private final SessionStatements session;
-  private final Settings settingsAtStart;
+  private final Map<String, Cursor> cursorsAtStart;
+
+  /** As they were when the group began, or its last transaction ended. */
+  private Settings settingsAtStart;
 
   /** The statements that the group makes, and as null those that it closes. */
   private final Map<String, @Nullable ClientStatement> changed = new HashMap<>();
@@ -94,6 +105,7 @@ final class LocalRun {
     admission = router.admission;
     state = before.copy();
     settingsAtStart = before.settings;
+    cursorsAtStart = before.cursors;
     session = new SessionStatements(routing, state, router.initial, passage);
     reads = new LocalReads(routing, state, router.wake, impatience);
   }
@@ -150,8 +162,13 @@ final class LocalRun {
   private void fail(SqlException error, Request request) {
     steps.add(Step.of(out -> out.error(error)));
     unexecuted.clear();
-    state.settings = settingsAtStart;
     if (state.status == 'I') {
+      state.settings = settingsAtStart;
+      for (String name : state.cursors.keySet()) {
+        if (!cursorsAtStart.containsKey(name)) {
+          LocalCursors.put(name, null, state);
+        }
+      }
       state.endTransaction(false);
     } else {
       state.fail(passage.isInTransaction());
@@ -203,7 +220,7 @@ final class LocalRun {
     closeUnnamed();
     List<Parsed> statements = statementsOf(request.text());
     for (int i = 0; i < statements.size() && !reads.isSaturated(); i++) {
-      Planned planned = plan(statements.get(i), request.text(), null);
+      Planned planned = plan(request.text(), i, null);
       Verdict verdict = planned.verdict;
       if (verdict != null && verdict.parameterOids.size() > planned.parsed.literals().size()) {
         throw because("it has a parameter without a value");
@@ -256,16 +273,39 @@ final class LocalRun {
 
   private Planned plan(ClientStatement statement) {
     current = statement.text;
-    Planned planned = plan(statementsOf(statement.text).getFirst(), statement.text, statement);
+    Planned planned = plan(statement.text, 0, statement);
     Verdict verdict = planned.verdict;
     if (verdict != null && !verdict.equals(statement.verdict)) {
-      if ((statement.resultType != 0 && statement.resultType != verdict.resultType)
+      if ((statement.resultType != 0
+              && statement.resultType != verdict.resultType
+              && planned.phrase == null)
           || (statement.toldTypes != null && !statement.toldTypes.equals(verdict.parameterOids))) {
         throw because("its types have changed since it was prepared");
       }
       statement.verdict = verdict;
     }
     return planned;
+  }
+
+  private Planned plan(Text text, int index, @Nullable ClientStatement prepared) {
+    Planned planned = plan(statementsOf(text).get(index), text, prepared);
+    Phrase phrase = text.phrase(index);
+    if (phrase == null) {
+      return planned;
+    }
+    if ((phrase instanceof Phrase.Declare) != (planned.verdict != null)
+        || (planned.verdict == null
+            && text.declaredTypes != null
+            && !text.declaredTypes.isEmpty())) {
+      throw because("only PostgreSQL runs it");
+    }
+    List<ResultColumn> columns =
+        phrase instanceof Phrase.FetchRows fetch ? cursor(fetch.cursor()).columns() : List.of();
+    return new Planned(planned.parsed, planned.verdict, columns, phrase);
+  }
+
+  private Cursor cursor(String name) {
+    return LocalCursors.require(name, state, state.settings.view(routing.verdicts));
   }
 
   private Planned plan(Parsed parsed, Text text, @Nullable ClientStatement prepared) {
@@ -322,6 +362,11 @@ final class LocalRun {
       throw because(FAILED);
     }
     session.requireNoTransactionAtHome();
+    state.hasQueried = true;
+    if (passage.owesToken()) {
+      throw because(
+          "its session has lost a connection to PostgreSQL, and the token of what it saw");
+    }
     if (passage.hasTemporaries()) {
       throw because("its session has temporary tables");
     }
@@ -331,7 +376,7 @@ final class LocalRun {
     if (!name.isEmpty() && passage.isOpen()) {
       throw because("PostgreSQL may have a portal of that name");
     }
-    if (unexecuted.containsKey(name)) {
+    if (unexecuted.containsKey(name) || state.cursors.containsKey(name)) {
       throw because("a portal is bound and not run");
     }
   }
@@ -385,6 +430,11 @@ final class LocalRun {
   }
 
   private void describe(Request request) {
+    if (request.isOfPortal && state.cursors.containsKey(request.portal) && state.status != 'E') {
+      List<ResultColumn> columns = cursor(request.portal).columns();
+      steps.add(Step.of(routing.formats.of(columns, Formats.TEXT, zone())::describe));
+      return;
+    }
     Portal portal = request.isOfPortal ? portal(request.portal) : null;
     ClientStatement statement =
         portal != null ? portal.statement : requireStatement(request.statement);
@@ -401,7 +451,7 @@ final class LocalRun {
                 out.end();
               }));
     }
-    if (verdict != null && statement.resultType == 0) {
+    if (verdict != null && statement.resultType == 0 && planned.phrase == null) {
       onCommit.add(() -> statement.resultType = verdict.resultType);
     }
     steps.add(Step.of(format(planned, portal != null ? portal.formats : Formats.TEXT)::describe));
@@ -457,7 +507,8 @@ final class LocalRun {
   private void close(Request request) {
     if (!request.isOfPortal) {
       changed.put(request.statement, null);
-    } else if (unexecuted.remove(request.portal) == null && passage.isOpen()) {
+    } else if (unexecuted.remove(request.portal) == null
+        && (passage.isOpen() || state.cursors.containsKey(request.portal))) {
       throw because("PostgreSQL may have the portal");
     }
     steps.add(SIGNALS.get(2));
@@ -469,7 +520,10 @@ final class LocalRun {
     state.raiseToken(routing.resolve(planned.parsed.token()));
     statementsRun++;
     Statement statement = planned.parsed.statement();
-    if (planned.verdict != null) {
+    if (planned.phrase != null) {
+      follow(planned, arguments, formats, request, index);
+    } else if (planned.verdict != null) {
+      session.maySetConfig = current != null && current.traits().isPlainSetConfig;
       ResultRows rows = select(planned.verdict, arguments, request, index);
       if (rows != null) {
         answer(rows, format(planned, formats), request, "SELECT", rows.count());
@@ -487,6 +541,59 @@ final class LocalRun {
       steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
     }
     return null;
+  }
+
+  private void follow(
+      Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+    String tag =
+        switch (Objects.requireNonNull(planned.phrase)) {
+          case Phrase.Declare(String name, String _) -> {
+            Verdict verdict = Objects.requireNonNull(planned.verdict);
+            LocalCursors.requireRoom(name, verdict, state, passage);
+            admitPortal(name);
+            ResultRows rows = select(verdict, arguments, request, index);
+            if (rows != null) {
+              LocalCursors.open(name, verdict, rows, state);
+              count(verdict);
+              reportLabels();
+            }
+            yield "DECLARE CURSOR";
+          }
+          case Phrase.FetchRows(String name, long count) -> {
+            Cursor cursor = cursor(name);
+            if (!cursor.columns().equals(planned.columns)) {
+              throw because("its cursor has been declared again");
+            }
+            ResultRows rows = cursor.next(count);
+            answer(rows, format(planned, formats), request, "FETCH", rows.count());
+            LocalCursors.put(name, cursor.after(count), state);
+            yield null;
+          }
+          case Phrase.Close(String name) -> {
+            cursor(name);
+            LocalCursors.put(name, null, state);
+            yield "CLOSE CURSOR";
+          }
+          case Phrase.Savepoint(String name) -> {
+            session.transaction.save(name);
+            yield "SAVEPOINT";
+          }
+          case Phrase.Release(String name) -> {
+            session.transaction.release(name);
+            yield "RELEASE";
+          }
+          case Phrase.RollBackTo(String name) -> {
+            session.transaction.rollBackTo(name);
+            yield "ROLLBACK";
+          }
+          case Phrase.Assign assign -> {
+            session.assign(assign);
+            yield "SET";
+          }
+        };
+    if (tag != null) {
+      steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
+    }
   }
 
   private void count(Verdict verdict) {
@@ -557,7 +664,7 @@ final class LocalRun {
         if (hasMetQuery || !state.settings.equals(settingsAtStart)) {
           throw because("its transaction began before its BEGIN");
         }
-        session.begin(begin.modes());
+        session.transaction.begin(begin.modes());
         return begin.tag();
       }
       case Statement.Commit _, Statement.Rollback _ -> {
@@ -565,6 +672,7 @@ final class LocalRun {
       }
       case Statement.SetParameter set -> session.set(set.name(), set.value(), set.local());
       case Statement.SetTransaction set when set.forSession() -> session.setDefaults(set.modes());
+      case Statement.SetTransaction set -> session.transaction.setModes(set.modes());
       case Statement.Reset(String name) -> {
         if (name == null) {
           session.resetAll();
@@ -576,6 +684,7 @@ final class LocalRun {
       case Statement.Discard(String what) when what.equals("ALL") && statementsRun == 1 -> {
         session.resetAll();
         deallocateAll();
+        state.cursors = Map.of();
         onCommit.add(passage::forgetConnection);
         return "DISCARD ALL";
       }
@@ -595,7 +704,7 @@ final class LocalRun {
   private String end(boolean commits) {
     session.requireNoTransactionAtHome();
     if (state.status == 'I') {
-      if (!state.settings.equals(settingsAtStart)) {
+      if (!state.settings.equals(settingsAtStart) || !state.cursors.equals(cursorsAtStart)) {
         throw because("it ends a transaction that has changed a setting");
       }
       if (!"error".equals(state.settings.get("client_min_messages"))) {
@@ -605,6 +714,7 @@ final class LocalRun {
     }
     boolean committed = commits && state.status != 'E';
     state.endTransaction(committed);
+    settingsAtStart = state.settings;
     return committed ? "COMMIT" : "ROLLBACK";
   }
 

@@ -76,11 +76,30 @@ final class Outbound {
       note(new Note.Replay(ownSettings(state), Note.Replay.ANY));
     }
     if (!state.deferred.isEmpty()) {
-      note(new Note.Replay(state.deferred, state.status));
-      state.deferred = "";
+      State.Outcomes outcomes = state.outcomes;
+      if (outcomes != null && !outcomes.committed().equals(outcomes.rolledBack())) {
+        foreseeChange(
+            outcomes.committed().changed.keySet().stream()
+                .filter(name -> name.contains("."))
+                .toList());
+      }
+      note(new Note.Replay(Message.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
+  }
+
+  /** Gives a connection that the session has just taken the cursors that the site holds. */
+  void handOver(Map<String, Cursor> cursors) {
+    cursors.forEach(
+        (name, cursor) -> {
+          foreseeChange(List.of());
+          note(new Note.Replay(Message.fromText(cursor.declaration(name, routing.formats)), 'I'));
+        });
+  }
+
+  private void foreseeChange(List<String> customSettings) {
+    note(new Note.Foresee(false, true, List.of(), customSettings, false));
   }
 
   /** PostgreSQL takes any name with a dot, and so can answer for them in the midst of other SQL. */

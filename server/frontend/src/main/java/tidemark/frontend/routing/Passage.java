@@ -31,6 +31,7 @@ final class Passage implements Pipe.Listener {
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
+  final Descriptions descriptions;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
 
@@ -46,6 +47,7 @@ final class Passage implements Pipe.Listener {
   private boolean isInTransaction;
   private boolean isPinned;
   private boolean hasTemporaries;
+  private boolean owesToken;
   private boolean isInMessage;
   private boolean wasCancelled;
 
@@ -60,6 +62,7 @@ final class Passage implements Pipe.Listener {
     this.router = router;
     outbound = new Outbound(router.routing, router.namespace, awaited);
     recorder = new Recorder(router.routing, router.namespace);
+    descriptions = new Descriptions(router.routing);
     session = router.routing.random.nextLong();
   }
 
@@ -94,6 +97,11 @@ final class Passage implements Pipe.Listener {
 
   boolean hasTemporaries() {
     return hasTemporaries;
+  }
+
+  /** Whether the client may have seen or done something that its token does not cover. */
+  boolean owesToken() {
+    return owesToken;
   }
 
   boolean isInMessage() {
@@ -131,19 +139,29 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     if (!isBusy() && !isInTransaction) {
       recorder.begin(state, !isFallback && !hasTemporaries);
+      descriptions.begin(state, hasTemporaries);
     }
+    descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
       pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
       Note.Need need =
           !onlyReads(requests) ? Note.Need.WRITE : isFallback ? Note.Need.FALLBACK : Note.Need.READ;
       outbound.note(
           new Note.Open(
-              router.admission.login(), session, state.settings.changed, need, state.token));
+              router.admission.login(),
+              session,
+              state.settingsOutside().changed,
+              need,
+              state.token));
+      outbound.handOver(state.cursors);
     }
     for (Request request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
         outbound.beginGroup(requests, state);
         isInGroup = true;
+      }
+      if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
+        descriptions.onRun(outbound.textOf(request));
       }
       recorder.send(request, () -> outbound.send(request, why));
       if (Awaited.endsGroup(request.type)) {
@@ -252,6 +270,7 @@ final class Passage implements Pipe.Listener {
       }
     }
     recorder.onReply(reply);
+    descriptions.onReply(reply);
     switch (reply.type()) {
       case 'Z' -> {
         onReady(reply.status(), out);
@@ -326,6 +345,7 @@ final class Passage implements Pipe.Listener {
     isPinned = settled.isPinned() || !state.settings.profile.isMirrored();
     hasTemporaries = settled.hasTemporaries();
     state.raiseToken(settled.token());
+    owesToken &= settled.token() == 0;
     recorder.onSettled(settled.token());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
@@ -364,6 +384,7 @@ final class Passage implements Pipe.Listener {
   private void onReady(char status, Output out) {
     State state = router.state;
     state.status = status;
+    state.cursors = Map.of();
     isInTransaction = status != 'I';
     groupHasFailed = false;
     wasCancelled = false;
@@ -386,7 +407,7 @@ final class Passage implements Pipe.Listener {
   private void onFatal(Message error, Awaited.@Nullable Request<Outbound.Sent> request) {
     boolean mayHaveCommitted =
         request != null
-            && !request.remark().leavesOpen()
+            && mayCommit(request)
             && (hasChanged || writes(request) || request.type() == 'S');
     router.end(mayHaveCommitted ? Message.error("FATAL", unknown(error.field('M'))) : error);
   }
@@ -403,10 +424,14 @@ final class Passage implements Pipe.Listener {
       return;
     }
     String cause = "the connection to PostgreSQL was lost";
+    owesToken = true;
     if (isInMessage) {
       router.end(null);
     } else if (isInTransaction || isPinned) {
-      SqlException error = isBusy() ? unknown(cause) : new SqlException("08006", cause);
+      SqlException error =
+          isInGroup || awaited.anyMatch(Passage::mayCommit)
+              ? unknown(cause)
+              : new SqlException("08006", cause);
       router.end(Message.error("FATAL", error));
     } else {
       failUnanswered(
@@ -417,6 +442,11 @@ final class Passage implements Pipe.Listener {
   private static boolean writes(Awaited.Request<Outbound.Sent> request) {
     Traits traits = request.remark().traits();
     return traits != null && traits.writes;
+  }
+
+  private static boolean mayCommit(Awaited.Request<Outbound.Sent> request) {
+    Traits traits = request.remark().traits();
+    return !request.remark().leavesOpen() || (traits != null && traits.commits);
   }
 
   private static boolean mayDoHarm(Awaited.Request<Outbound.Sent> request) {
@@ -434,6 +464,7 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     close();
     forgetConnection();
+    router.onGivingUp();
     recorder.drop();
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
       if (!groupHasFailed) {

@@ -14,6 +14,9 @@ final class Reasons {
 
   static final String WRITES = "it writes or takes locks, which only PostgreSQL can do";
 
+  static final String GONE =
+      "its transaction has gone to PostgreSQL, with an earlier statement that was passed through";
+
   private static final int MAX_CHARS = 400;
   private static final Pattern QUOTED = Pattern.compile("\"(.*)\"", Pattern.DOTALL);
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\w$]+");

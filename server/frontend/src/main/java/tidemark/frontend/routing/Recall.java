@@ -132,7 +132,7 @@ final class Recall {
     return sight;
   }
 
-  private void describe(Answer answer, ClientStatement statement) {
+  void describe(Answer answer, ClientStatement statement) {
     send(answer);
     run.onCommit.add(
         () -> {

@@ -63,7 +63,8 @@ final class Reporter {
   /** Inside a transaction, PostgreSQL may have told the client of changes that the site lacks. */
   void ready(State state, Output out) {
     reportLabels(state, out);
-    if (state.status == 'I' && !state.settings.equals(settings)) {
+    boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
+    if (isTheSites && !state.settings.equals(settings)) {
       settings = state.settings;
       state
           .settings

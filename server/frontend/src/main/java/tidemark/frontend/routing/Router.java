@@ -49,6 +49,9 @@ public final class Router {
   /** When the group at the front began to wait for the site; 0 if it has not. */
   private long waitingSinceNanos;
 
+  /** How many requests were queued when an earlier one failed for want of home. */
+  private int overdue;
+
   private boolean willLook;
   private boolean isCancelled;
   private boolean isOver;
@@ -115,7 +118,10 @@ public final class Router {
   }
 
   public long heldBytes() {
-    return inbox.heldBytes() + namespace.heldBytes() + passage.heldBytes();
+    return inbox.heldBytes()
+        + namespace.heldBytes()
+        + passage.heldBytes()
+        + (long) state.cursors.size() * Cursor.MAX_BYTES;
   }
 
   public void cancel() {
@@ -275,16 +281,22 @@ public final class Router {
 
   /** A second try at a group whose query the site cannot run. Null if that fails too. */
   private @Nullable LocalRun recall(LocalRun failed, List<Request> group) {
+    boolean wantsDescription = Descriptions.isAskedBy(group) && !state.skipsToSync;
     if (failed.reads.hasFallenBack
         || failed.current == null
-        || failed.current.kind() != Kind.READ) {
+        || (failed.current.kind() != Kind.READ && !wantsDescription)) {
       return null;
     }
-    LocalRun run = new LocalRun(this, state, impatience()).recalling();
+    LocalRun run = new LocalRun(this, state, impatience());
     try {
-      run.run(group);
+      if (wantsDescription) {
+        passage.descriptions.answer(group.getFirst(), run, passage);
+        run.run(group.subList(2, 3));
+      } else {
+        run.recalling().run(group);
+      }
       return run;
-    } catch (SqlException _) {
+    } catch (SqlException | SessionStatements.Refusal _) {
       return null;
     }
   }
@@ -357,11 +369,17 @@ public final class Router {
       @Nullable Text culprit,
       boolean isFallback) {
     Departure why = new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos());
-    passage.send(group, why, isFallback, PATIENCE_NANOS - waitedNanos());
+    passage.send(group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - waitedNanos());
     finish(group);
   }
 
+  /** A pipeline shares one allowance of time. */
+  void onGivingUp() {
+    overdue = inbox.requests().size();
+  }
+
   private void finish(List<Request> group) {
+    overdue = Math.max(0, overdue - group.size());
     inbox.remove(group.size());
     waitingSinceNanos = 0;
     isCancelled = false;

@@ -75,7 +75,7 @@ public final class Routing {
     return origin == null ? null : origin.database();
   }
 
-  private @Nullable Origin origin() {
+  @Nullable Origin origin() {
     Catalog catalog = backend.catalogAt(0);
     return catalog == null ? null : catalog.origin();
   }

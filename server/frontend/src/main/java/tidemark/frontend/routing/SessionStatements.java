@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Admission;
@@ -39,12 +40,17 @@ final class SessionStatements implements SessionFunctions {
   private final State initial;
 
   private final Passage passage;
+  final LocalTransaction transaction;
+
+  /** Whether the query that is running may change PostgreSQL's settings. */
+  boolean maySetConfig;
 
   SessionStatements(Routing routing, State state, State initial, Passage passage) {
     this.routing = routing;
     this.state = state;
     this.initial = initial;
     this.passage = passage;
+    transaction = new LocalTransaction(state, passage);
   }
 
   /** A session's first state, from those start-up parameters that are not in its login. */
@@ -121,12 +127,53 @@ final class SessionStatements implements SessionFunctions {
       }
       return;
     }
-    requireNothingAtHome();
-    Settings changed = value == null || isLocal ? null : state.settings.with(name, value);
-    if (changed == null) {
+    // Those forms of these that the site takes come as phrases.
+    if (value == null || name.contains(".") || name.equals("search_path")) {
       throw LocalRun.because("only PostgreSQL can check the setting");
     }
-    state.settings = changed;
+    change(name, value, isLocal, setting(name, isLocal) + Sql.string(value));
+  }
+
+  void assign(Phrase.Assign phrase) {
+    String name = phrase.name();
+    List<String> values = phrase.values();
+    String value = name.contains(".") ? values.getFirst() : pathOf(values);
+    String written = name.contains(".") ? Sql.string(value) : value;
+    change(name, value, phrase.isLocal(), setting(name, phrase.isLocal()) + written);
+  }
+
+  /** As PostgreSQL spells it. */
+  private static String pathOf(List<String> schemas) {
+    StringJoiner path = new StringJoiner(", ");
+    for (String schema : schemas) {
+      if (Keywords.contains(schema) || schema.matches("[\\d.]*|.{63,}")) {
+        throw LocalRun.because("only PostgreSQL can spell the search path");
+      }
+      path.add(schema.matches("[a-z_][a-z\\d_]*") ? schema : Sql.name(schema));
+    }
+    return path.toString();
+  }
+
+  private static String setting(String name, boolean isLocal) {
+    return (isLocal ? "SET LOCAL " : "SET ") + Sql.name(name) + " = ";
+  }
+
+  /**
+   * @param sql does the same in PostgreSQL
+   */
+  private void change(String name, String value, boolean isLocal, String sql) {
+    requireNoTransactionAtHome();
+    if (passage.isOpen()) {
+      throw LocalRun.because(
+          "its session is pinned to a connection, as by LISTEN or a temporary table");
+    }
+    if (state.status != 'I') {
+      transaction.set(name, value, isLocal, sql);
+    } else if (isLocal) {
+      throw LocalRun.because("no transaction is open");
+    } else {
+      state.settings = LocalTransaction.with(state.settings, name, value);
+    }
   }
 
   private void setOwn(String name, @Nullable String value, boolean isLocal) {
@@ -143,7 +190,7 @@ final class SessionStatements implements SessionFunctions {
 
   void setDefaults(Statement.Modes modes) {
     if (modes.isolation() != null) {
-      set("default_transaction_isolation", nameOf(modes.isolation()), false);
+      set("default_transaction_isolation", LocalTransaction.nameOf(modes.isolation()), false);
     }
     if (modes.readOnly() != null) {
       set("default_transaction_read_only", modes.readOnly() ? "on" : "off", false);
@@ -160,24 +207,9 @@ final class SessionStatements implements SessionFunctions {
     state.setStaleness(initial.staleness, false);
   }
 
-  /** PostgreSQL is told only if a statement of the transaction is passed through. */
-  void begin(Statement.Modes modes) {
-    if (state.status != 'I') {
-      throw LocalRun.because("a transaction is open already");
-    }
-    Statement.Isolation level = modes.isolation();
-    Boolean readOnly = modes.readOnly();
-    state.status = 'T';
-    state.isolation = level == null ? state.settings.isolation : nameOf(level);
-    state.deferred =
-        "BEGIN"
-            + (level == null ? "" : " ISOLATION LEVEL " + nameOf(level))
-            + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
-  }
-
   void requireNoTransactionAtHome() {
     if (passage.isInTransaction()) {
-      throw LocalRun.because("its transaction has gone to PostgreSQL");
+      throw LocalRun.because(Reasons.GONE);
     }
   }
 
@@ -205,15 +237,23 @@ final class SessionStatements implements SessionFunctions {
       }
       return show(name);
     }
+    if (function == Name.SET_CONFIG
+        && maySetConfig
+        && name != null
+        && arguments.get(1) instanceof String value
+        && arguments.get(2) instanceof Boolean isLocal) {
+      String call =
+          "SELECT pg_catalog.set_config(%s, %s, %s)"
+              .formatted(Sql.string(name), Sql.string(value), isLocal);
+      change(name, value, isLocal, call);
+      state.hasQueried = true;
+      return state.settings.show(name);
+    }
     if (function == Name.CURRENT_SETTING && isOwn(name)) {
       boolean mayBeMissing = arguments.size() > 1 && Boolean.TRUE.equals(arguments.get(1));
       return mayBeMissing ? state.own(Objects.requireNonNull(name)) : show(name);
     }
     throw LocalRun.because("it calls a function of PostgreSQL's session");
-  }
-
-  private static String nameOf(Statement.Isolation level) {
-    return level.name().replace('_', ' ').toLowerCase(Locale.ROOT);
   }
 
   private static SqlException unrecognized(String name) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +21,12 @@ import tidemark.passthrough.wire.Profile;
 final class Settings {
   private static final Pattern REGION =
       Pattern.compile("UTC|(Africa|America|Asia|Atlantic|Australia|Europe|Pacific)/[\\w/-]+");
+  private static final int MAX_CHANGED = 100;
+  private static final int MAX_VALUE_CHARS = 4_096;
+  private static final Pattern DOTTED =
+      Pattern.compile("([a-z_]\\w{0,30})(?:\\.[a-z_]\\w{0,30}){1,4}");
+  private static final Pattern PATH =
+      Pattern.compile("(?!,)(?:(?:^|, ?)(?:[a-z_]\\w*+|\"[ !#-~]++\")){1,16}");
   private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
   private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,8})(ms|s|min|h|)");
   private static final Set<String> TIMEOUTS =
@@ -117,6 +124,12 @@ final class Settings {
 
   private @Nullable String accept(String name, String value) {
     String lower = value.toLowerCase(Locale.ROOT);
+    if (value.length() > MAX_VALUE_CHARS || changed.size() >= MAX_CHANGED) {
+      return null;
+    }
+    if (name.contains(".")) {
+      return isPlaceholder(name) ? value : null;
+    }
     if (TIMEOUTS.contains(name)) {
       return duration(value);
     }
@@ -127,10 +140,26 @@ final class Settings {
         String current = String.valueOf(get(name));
         yield lower.equals("iso") && current.startsWith("ISO,") ? current : null;
       }
-      case "search_path" -> value.equals("public") ? value : null;
+      case "search_path" -> PATH.matcher(value).matches() ? value : null;
       case "timezone" -> REGION.matcher(value).matches() && ZONES.contains(value) ? value : null;
       default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
     };
+  }
+
+  /** Whether PostgreSQL takes any value for it, as it belongs to no extension. */
+  private boolean isPlaceholder(String name) {
+    Matcher parts = DOTTED.matcher(name);
+    String taken = profile.settings().get(Profile.TAKEN_PREFIXES);
+    return parts.matches()
+        && taken != null
+        && !(" " + taken + " ").contains(" " + parts.group(1) + " ");
+  }
+
+  /** A name with a dot stays known to its session, whatever becomes of its value. */
+  Settings knowing(String name) {
+    return name.contains(".") && get(name) == null
+        ? Objects.requireNonNullElse(with(name, ""), this)
+        : this;
   }
 
   /** In the largest unit that divides it. */

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.session.Parameters;
@@ -26,6 +27,14 @@ final class State {
     }
   }
 
+  /** What the settings become at the end of a transaction in which the site has changed some. */
+  record Outcomes(Settings committed, Settings rolledBack) {}
+
+  /**
+   * @param before the session just before it was made
+   */
+  record Savepoint(String name, State before) {}
+
   long token;
   long snapshot;
   String source = "node";
@@ -42,6 +51,14 @@ final class State {
 
   /** The isolation level of a transaction that the site has begun. */
   String isolation = "";
+
+  // Of a transaction that PostgreSQL has not been told of.
+  @Nullable Outcomes outcomes;
+  @Nullable Savepoint savepoint;
+  boolean hasQueried;
+
+  /** By name. It is replaced, never changed. */
+  Map<String, Cursor> cursors = Map.of();
 
   /** Whether the site has reported an error, and ignores messages until a Sync. */
   boolean skipsToSync;
@@ -63,6 +80,10 @@ final class State {
     copy.status = status;
     copy.deferred = deferred;
     copy.isolation = isolation;
+    copy.outcomes = outcomes;
+    copy.savepoint = savepoint;
+    copy.hasQueried = hasQueried;
+    copy.cursors = cursors;
     copy.skipsToSync = skipsToSync;
     return copy;
   }
@@ -79,12 +100,35 @@ final class State {
   /** Leaves a transaction failed, as PostgreSQL does after an error. */
   void fail(boolean isOpenAtHome) {
     status = 'E';
-    deferred = isOpenAtHome ? FAIL : "BEGIN;" + FAIL;
+    deferred = (isOpenAtHome ? "" : savepoint == null ? "BEGIN;" : deferred) + FAIL;
+  }
+
+  /** The settings with which its transaction began, if that is still the site's. */
+  Settings settingsOutside() {
+    return outcomes == null ? settings : outcomes.rolledBack;
+  }
+
+  /** Leaves the transaction to PostgreSQL, and gives what brings it about there. */
+  String handOver() {
+    // After a query, PostgreSQL refuses another isolation level.
+    String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
+    forgetTransaction(false);
+    return sql;
+  }
+
+  private void forgetTransaction(boolean committed) {
+    if (outcomes != null) {
+      settings = committed ? outcomes.committed : outcomes.rolledBack;
+    }
+    outcomes = null;
+    savepoint = null;
+    hasQueried = false;
+    deferred = "";
   }
 
   void endTransaction(boolean committed) {
     status = 'I';
-    deferred = "";
+    forgetTransaction(committed);
     staleness = committed ? stalenessAfterCommit : stalenessAfterRollback;
     stalenessAfterCommit = staleness;
     stalenessAfterRollback = staleness;

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ import tidemark.passthrough.wire.Message;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Lexer;
 import tidemark.sql.syntax.Redaction;
 
 /** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */
@@ -32,6 +34,7 @@ final class Text {
   private @Nullable Traits traits;
   private @Nullable String shown;
   private @Nullable List<Parsed> statements;
+  private List<@Nullable Phrase> phrases = List.of();
   private @Nullable SqlException failure;
 
   Text(String sql, @Nullable List<Integer> declaredTypes) {
@@ -74,6 +77,11 @@ final class Text {
     return Objects.requireNonNull(statements);
   }
 
+  /** What one of its {@link #statements} is, if that is empty or a cursor's query. */
+  @Nullable Phrase phrase(int index) {
+    return phrases.isEmpty() ? null : phrases.get(index);
+  }
+
   private List<Parsed> parse() {
     if (writes()) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, Reasons.WRITES);
@@ -83,6 +91,50 @@ final class Text {
     if (text.length() > Shape.LONG_WEIGHT) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
     }
+    if (traits().onlyReads) {
+      return parse(text);
+    }
+    List<String> parts = split(text);
+    List<@Nullable Phrase> found = new ArrayList<>();
+    parts.forEach(part -> found.add(Phrase.of(part)));
+    if (found.stream().allMatch(Objects::isNull) || (declaredTypes != null && parts.size() > 1)) {
+      return parse(text);
+    }
+    long token = Statements.tokenOf(text);
+    List<Parsed> all = new ArrayList<>();
+    for (int i = 0; i < parts.size(); i++) {
+      String part = parts.get(i);
+      Parsed parsed =
+          switch (found.get(i)) {
+            case null -> parse(part).getFirst();
+            case Phrase.Declare declare -> parse(declare.query()).getFirst();
+            default -> parse("").getFirst();
+          };
+      all.add(new Parsed(parsed.statement(), parsed.literals(), token));
+    }
+    phrases = found;
+    return all;
+  }
+
+  /** Its statements that are not empty, without their semicolons. */
+  private static List<String> split(String text) {
+    List<String> parts = new ArrayList<>(1);
+    Lexer lexer = new Lexer(text);
+    int start = -1;
+    Lexer.Kind kind;
+    do {
+      kind = lexer.next();
+      if (kind != Lexer.Kind.END && !lexer.isSymbol(';')) {
+        start = start < 0 ? lexer.start() : start;
+      } else if (start >= 0) {
+        parts.add(text.substring(start, lexer.start()));
+        start = -1;
+      }
+    } while (kind != Lexer.Kind.END);
+    return parts;
+  }
+
+  private List<Parsed> parse(String text) {
     return declaredTypes == null
         ? Statements.simple(text)
         : List.of(

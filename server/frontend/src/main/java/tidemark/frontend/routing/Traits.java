@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Message;
 import tidemark.sql.Limits;
+import tidemark.sql.plan.SteadyFunctions;
 import tidemark.sql.syntax.Lexer;
 
 /**
@@ -20,6 +21,7 @@ import tidemark.sql.syntax.Lexer;
 public final class Traits {
   private static final Set<String> QUERIES = words("select with values table (");
   private static final Set<String> MUTATIONS = words("insert update delete merge");
+  private static final Set<String> OPENINGS = words("begin start savepoint release");
   private static final Set<String> TRANSACTIONAL =
       words(
           "begin start commit end rollback abort savepoint release show copy fetch move lock notify"
@@ -37,6 +39,9 @@ public final class Traits {
               + " from group having in join lateral like limit lower max min not now nullif offset"
               + " on or over returning row select set sum then union upper using values when where");
 
+  private static final Set<String> OF_SET_CONFIG =
+      words("select pg_catalog set_config true false as text ( ) , . : ::");
+
   private static final Pattern SESSION_FUNCTIONS =
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
   private static final Pattern DOTTED_NAME = Pattern.compile("\\w{1,63}+(?:\\.\\w{1,63}+){1,3}");
@@ -51,9 +56,18 @@ public final class Traits {
   /** Whether it is a query or a mutation, whose result keeps its type. */
   boolean isData;
 
+  /** Whether it has a statement that ends a transaction for good. */
+  boolean commits;
+
+  /** Whether its statements leave names and settings as they were, unless a routine does not. */
+  boolean keepsMeanings = true;
+
   boolean changesSession;
   boolean readsSequences;
   boolean callsSetConfig;
+
+  /** Whether it has no operator, and no word but those of a plain call of {@code set_config}. */
+  boolean isPlainSetConfig = true;
 
   /** Whether it names one of Tidemark's own settings or functions. */
   boolean namesOurs;
@@ -106,7 +120,7 @@ public final class Traits {
 
   /** Whether running it twice, or not at all, would leave the database the same. */
   boolean isHarmless() {
-    return onlyReads && routines.isEmpty();
+    return onlyReads && SteadyFunctions.NAMES.containsAll(routines);
   }
 
   static void findDottedNames(CharSequence text, Set<String> names) {
@@ -140,6 +154,7 @@ public final class Traits {
     private boolean isInRoutine;
 
     private boolean mutates;
+    private boolean makesTable;
     private boolean setsConfig;
 
     Scan(Traits traits, String sql) {
@@ -178,10 +193,14 @@ public final class Traits {
       if (leading.size() < LEADING_WORDS) {
         leading.add(token);
       }
+      traits.isPlainSetConfig =
+          traits.isPlainSetConfig
+              && (token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as"));
       if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
         traits.namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
       } else if (kind == Lexer.Kind.WORD) {
         // SELECT INTO makes a table, which may be temporary.
+        makesTable |= token.equals("into") && !MUTATIONS.contains(last);
         mutates |= MUTATIONS.contains(token) || token.equals("into");
         traits.changesSession |=
             last.equals("into") && token.matches("temp|temporary|local|pg_temp");
@@ -229,6 +248,7 @@ public final class Traits {
       if (isInRoutine) {
         isInRoutine = !word(0).equals("end");
         traits.onlyReads = false;
+        traits.keepsMeanings = false;
         traits.writes = true;
         traits.changesSession = true;
       } else if (!leading.isEmpty()) {
@@ -252,6 +272,9 @@ public final class Traits {
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;
+      traits.keepsMeanings &=
+          !traits.changesSession && (traits.isData || OPENINGS.contains(verb)) && !makesTable;
+      traits.commits |= verb.equals("commit") || verb.equals("end") || verb.equals("prepare");
       switch (verb) {
         case "begin", "start" -> traits.opensTransaction = true;
         case "commit", "end", "rollback", "abort" ->

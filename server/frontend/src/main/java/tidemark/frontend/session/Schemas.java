@@ -12,6 +12,9 @@ import tidemark.sql.catalog.Catalog;
  * every event loop.
  */
 public final class Schemas {
+  /** The SQLSTATE that ends a session which cannot go on. */
+  public static final String WRONG_MODE = "08006";
+
   private static final int KEPT = 8;
 
   /** For statements that name no table. */
@@ -23,7 +26,7 @@ public final class Schemas {
   Schema of(Catalog catalog) {
     if (catalog.origin() != null) {
       // The session began before the node knew, so PostgreSQL has not checked its login.
-      throw new SqlException("08006", "this node is in front of PostgreSQL: connect again");
+      throw new SqlException(WRONG_MODE, "this node is in front of PostgreSQL: connect again");
     }
     Schema usual = last;
     return usual.catalog().version() == catalog.version() ? usual : other(catalog);

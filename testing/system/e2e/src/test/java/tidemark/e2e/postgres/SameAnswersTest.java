@@ -1,5 +1,6 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 import static tidemark.e2e.postgres.RawClient.bind;
@@ -94,6 +95,14 @@ class SameAnswersTest {
           "SHOW statement_timeout",
           "SHOW transaction_isolation",
           "SELECT enter('acme')",
+          "RELEASE s",
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+          "SET LOCAL app.tenant = 'it''s'",
+          "SET app.tenant TO Other",
+          "SELECT set_config('app.tenant', 'local', true)",
+          "SELECT set_config('app.tenant', 'for good', false)",
+          "SET LOCAL search_path = 'No where', public",
+          "SHOW search_path",
           "SELECT coalesce(current_setting('app.tenant', true), '')",
           "DEALLOCATE a",
           "DEALLOCATE ALL",
@@ -340,6 +349,179 @@ class SameAnswersTest {
           talk.say(parse("", "SELECT $1 || md5($1)"), bind("", "", value), execute("", 0), SYNC);
           talk.run("SELECT md5('" + value + "')");
         });
+  }
+
+  /** The same, and that PostgreSQL hears nothing of it the second time. */
+  private static void sameInTheSite(Conversation conversation) throws Exception {
+    same(conversation);
+    fronted.awaitLocal("SELECT count(*) FROM item");
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      double before = loans();
+      conversation.have(new Talk(client, new ArrayList<>(), false));
+      assertEquals(before, loans());
+    }
+  }
+
+  private static double loans() throws Exception {
+    return fronted.cluster().metric("db-1", "tidemark_pool_loans_total");
+  }
+
+  private static String declare(String name, String query) {
+    return "DECLARE " + name + " NO SCROLL CURSOR WITH HOLD FOR " + query;
+  }
+
+  @Test
+  void aHeldCursorStaysInTheSite() throws Exception {
+    sameInTheSite(
+        talk -> {
+          talk.run(
+              declare("\"_c 1\"", "SELECT * FROM item WHERE id > 0 ORDER BY id"),
+              "FETCH FORWARD 2 FROM \"_c 1\"",
+              "BEGIN; FETCH 2 IN \"_c 1\"; ROLLBACK",
+              "FETCH FORWARD ALL FROM \"_c 1\"",
+              "CLOSE \"_c 1\";");
+          talk.say(
+              parse("", declare("c", "SELECT name FROM item WHERE id = $1")),
+              bind("", "", "2"),
+              about('D', 'P', ""),
+              execute("", 0),
+              SYNC);
+          talk.say(about('D', 'P', "c"), SYNC);
+          talk.say(
+              parse("", "FETCH FORWARD 100 FROM c"),
+              bind("", ""),
+              about('D', 'P', ""),
+              execute("", 0),
+              SYNC);
+          talk.run("CLOSE c");
+        });
+  }
+
+  @Test
+  void aCursorFollowsItsSessionToPostgres() throws Exception {
+    String query =
+        "SELECT id, name || ' it''s é\\' AS \"a\"\"b\", 1.5::numeric(4, 2), NULL::varchar(9), ARRAY[id] FROM item";
+    for (String next :
+        List.of(
+            "DELETE FROM item",
+            "FETCH BACKWARD 1 FROM c",
+            "CLOSE ALL",
+            declare("c", "SELECT 1"),
+            "BEGIN; SELECT 1 / 0",
+            "SELECT name FROM pg_cursors")) {
+      for (int fetched : new int[] {1, 9}) {
+        same(
+            talk -> {
+              talk.client().makesTables = true;
+              talk.run(declare("c", query + " ORDER BY id"), "FETCH " + fetched + " FROM c");
+              talk.run(next, "ROLLBACK", "FETCH 1 FROM c", "FETCH ALL FROM c", "CLOSE c");
+            });
+      }
+    }
+    same(
+        talk -> {
+          talk.client().makesTables = true;
+          talk.run(declare("c", query + " WHERE id = 0"));
+          talk.say(parse("", "SELECT version()"), SYNC);
+          talk.say(execute("c", 0), about('C', 'P', "c"), SYNC);
+          talk.run("FETCH c");
+        });
+  }
+
+  @Test
+  void settingsAndSavepointsOfATransactionThatOnlyReadsStayInTheSite() throws Exception {
+    sameInTheSite(
+        talk -> {
+          talk.run(
+              "SET search_path TO \"$user\", 'A, b', Public",
+              "SHOW search_path",
+              "START TRANSACTION; SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+              "SET LOCAL app.tenant = 7; SET LOCAL statement_timeout = '9s'",
+              "SET TIME ZONE 'Asia/Tokyo'",
+              "SAVEPOINT a",
+              "SELECT count(*) FROM item",
+              "ROLLBACK TO SAVEPOINT a",
+              "RELEASE SAVEPOINT a");
+          talk.say(
+              parse("", "SELECT set_config('app.who', $1, TRUE)"),
+              bind("", "", "é'"),
+              execute("", 0),
+              SYNC);
+          talk.run(
+              "SHOW app.who",
+              "COMMIT",
+              "SHOW app.tenant",
+              "SHOW TimeZone",
+              "SHOW statement_timeout");
+        });
+  }
+
+  @Test
+  void whatTheSiteDidInATransactionIsThereWhenItGoesToPostgres() throws Exception {
+    String all =
+        "SELECT current_setting('app.a'), current_setting('app.b'), current_setting('search_path'), pg_sleep(0)";
+    for (String end : List.of("COMMIT", "ROLLBACK", "ROLLBACK TO a; COMMIT")) {
+      same(
+          talk ->
+              talk.run(
+                  "BEGIN",
+                  "SET LOCAL app.a = 'é\\'",
+                  "SAVEPOINT a",
+                  "SELECT set_config('app.b', 'b', false)",
+                  "SET LOCAL search_path = 'X y', public",
+                  "SELECT count(*) FROM item",
+                  all,
+                  end,
+                  all,
+                  "SHOW app.b",
+                  "BEGIN",
+                  "SELECT count(*) FROM item",
+                  "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+                  "ROLLBACK",
+                  "SET plpgsql.variable_conflict = error",
+                  "SET app.a = 1, 2",
+                  "SET app.a = 007",
+                  "SHOW app.a"));
+    }
+  }
+
+  @Test
+  void aSearchPathIsSpeltAsPostgresSpellsIt() throws Exception {
+    String words = fronted.direct("SELECT word FROM pg_get_keywords()");
+    same(
+        talk -> {
+          for (String word : (words + ";a$b;é;9;1a;a\"b;").split(";", -1)) {
+            talk.heard.addAll(
+                talk.client.run("SET search_path = '" + word + "'; SHOW search_path"));
+          }
+        });
+  }
+
+  @Test
+  void aWriteThatIsDescribedFirstCrossesOnce() throws Exception {
+    Message[] describe = {
+      parse("", "UPDATE described SET n = $1 RETURNING n"), about('D', 'S', ""), SYNC
+    };
+    fronted.direct("CREATE TABLE described (n int); ALTER TABLE described OWNER TO app");
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      for (String type : List.of("varchar", "text")) {
+        Eventually.expect(
+            "the site to describe it",
+            () -> {
+              double before = loans();
+              assertEquals(direct.exchange(describe), far.exchange(describe));
+              return loans() == before;
+            });
+        assertEquals(
+            direct.exchange(bind("", "", "5"), execute("", 0), SYNC),
+            far.exchange(bind("", "", "5"), execute("", 0), SYNC));
+        far.run("BEGIN; ALTER TABLE described ALTER n TYPE " + type);
+        List<String> inside = far.exchange(describe);
+        far.run("COMMIT");
+        assertEquals(direct.exchange(describe).subList(0, 3), inside.subList(0, 3));
+      }
+    }
   }
 
   @ParameterizedTest

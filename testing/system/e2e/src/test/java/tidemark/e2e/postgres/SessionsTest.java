@@ -309,6 +309,26 @@ class SessionsTest {
   }
 
   @Test
+  void aSessionThatLostItsConnectionReadsFromPostgresUntilItHasAToken() throws Exception {
+    String slow = "SELECT md5(name) FROM item, stall WHERE id = 1";
+    fronted.direct("CREATE TABLE stall (id int); GRANT ALL ON stall TO app");
+    try (Session session = fronted.far();
+        Session locker = fronted.admin()) {
+      locker.jdbc().createStatement().execute("BEGIN; LOCK stall");
+      Future<?> reading = threads.submit(() -> session.read(slow));
+      awaitRunning(slow);
+      fronted.cluster().fault("cut", "eu");
+      assertFails("72000", reading::get);
+      locker.jdbc().createStatement().execute("DROP TABLE stall; COMMIT");
+      awaitHealth();
+      session.read(NAME);
+      assertEquals("postgres", session.source());
+      Eventually.expect(
+          "a local read", () -> session.read(NAME) != null && !session.source().equals("postgres"));
+    }
+  }
+
+  @Test
   void idleSessionsOutliveARestartOfHomeAndOfPostgres() throws Exception {
     try (Session session = fronted.far()) {
       session.write("SET work_mem = '11MB'");

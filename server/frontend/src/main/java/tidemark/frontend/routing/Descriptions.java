@@ -1,0 +1,141 @@
+package tidemark.frontend.routing;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.Message;
+import tidemark.sql.catalog.Origin;
+
+/**
+ * Spares a session the trip in which it has a statement described before it sends the values. Many
+ * drivers make that trip for every write. PostgreSQL's description is kept among the {@link
+ * KeptAnswers}, and holds until the log tells of any change to its catalog.
+ */
+final class Descriptions {
+  private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(0);
+
+  private record Asked(KeptAnswers.Question question, LogSight sight, ByteWriter replies) {}
+
+  private final Routing routing;
+
+  /** The settings in PostgreSQL's transaction; null once it may have changed them, or a table. */
+  private @Nullable Settings settings;
+
+  private @Nullable Asked asked;
+  private KeptAnswers.@Nullable Question lastAnswered;
+
+  Descriptions(Routing routing) {
+    this.routing = routing;
+  }
+
+  /** Whether a group is a Parse of a query or a write, its Describe, and nothing else. */
+  static boolean isAskedBy(List<Request> group) {
+    if (group.size() != 3 || group.get(0).type != 'P' || group.get(1).type != 'D') {
+      return false;
+    }
+    Traits traits = group.get(0).text().traits();
+    return !group.get(1).isOfPortal
+        && group.get(1).statement.equals(group.get(0).statement)
+        && (group.get(2).type == 'S' || group.get(2).type == 'H')
+        && traits.isData
+        && !traits.namesOurs;
+  }
+
+  private static KeptAnswers.Question question(Text text, Settings settings) {
+    return new KeptAnswers.Question(
+        KeptAnswers.Part.PARSE_AND_DESCRIPTION,
+        settings.bearingOnAnswers(),
+        text.sql,
+        text.declaredTypes,
+        0,
+        NO_VALUES);
+  }
+
+  /** Before a session with no transaction in PostgreSQL sends its next group. */
+  void begin(State state, boolean hasTemporaries) {
+    settings = hasTemporaries || state.status == 'E' ? null : state.settings;
+  }
+
+  /**
+   * Notes what is about to be sent.
+   *
+   * @param isFirst whether the next replies will be to this
+   */
+  void onSend(List<Request> group, boolean isFirst) {
+    Settings known = settings;
+    if (isFirst) {
+      asked = null;
+    }
+    if (isFirst && known != null && known.readsAsWeDo && isAskedBy(group)) {
+      LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.nanos());
+      if (sight != null) {
+        asked = new Asked(question(group.getFirst().text(), known), sight, new ByteWriter());
+      }
+    }
+  }
+
+  /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
+  void onRun(@Nullable Text text) {
+    Origin origin = routing.origin();
+    if (text == null
+        || origin == null
+        || !text.traits().keepsMeanings
+        || text.traits().routines.stream().anyMatch(origin.definitions().routines()::containsKey)) {
+      settings = null;
+    }
+  }
+
+  void onReply(Message reply) {
+    if (reply.type() == 'E' && lastAnswered != null && reply.field('C').matches("0A000|42...")) {
+      // A trigger may have changed a table in a transaction that was then rolled back.
+      routing.kept.remove(lastAnswered);
+    }
+    Asked current = asked;
+    if (current == null) {
+      return;
+    }
+    asked = reply.type() == '1' || reply.type() == 't' ? current : null;
+    current.replies.raw(reply.bytes());
+    if (reply.type() == 'T' || reply.type() == 'n') {
+      LogSight sight = current.sight;
+      long sinceTs = sight.point().closedTs();
+      routing.kept.put(
+          current.question,
+          new KeptAnswers.Answer(
+              current.replies.toBytes(), 0, List.of(), sight.history(), sinceTs, sinceTs),
+          sight);
+    }
+  }
+
+  /** Answers the first two messages of a group that {@link #isAskedBy} accepts, or throws. */
+  void answer(Request parse, LocalRun run, Passage passage) {
+    State state = run.state;
+    Settings known = passage.isInTransaction() ? settings : state.settings;
+    LogSight sight = routing.backend.sight(state.token, state.staleness.nanos());
+    if (known == null
+        || sight == null
+        || !sight.isFloorProved()
+        || state.status == 'E'
+        || passage.hasTemporaries()
+        || passage.owesToken()) {
+      throw missing();
+    }
+    KeptAnswers.Question question = question(parse.text(), known);
+    KeptAnswers.Answer answer = routing.kept.get(question, sight);
+    if (answer == null) {
+      throw missing();
+    }
+    if (sight.point().closedTs() < sight.floorTs()) {
+      run.reads.awaitLog(sight.floorTs(), parse);
+    }
+    lastAnswered = question;
+    state.hasQueried = true;
+    new Recall(routing, run).describe(answer, run.prepare(parse));
+  }
+
+  private static RuntimeException missing() {
+    return LocalRun.because("no description of it is kept");
+  }
+}

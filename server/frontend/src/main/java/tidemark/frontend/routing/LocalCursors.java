@@ -1,0 +1,50 @@
+package tidemark.frontend.routing;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.ResultRows;
+
+/**
+ * Opens, moves and closes a session's {@link Cursor}s. Only a cursor that is held, and is declared
+ * outside a transaction, stays in the site: PostgreSQL too reads all of its rows at once, and no
+ * write can name its current row. Methods throw {@link LocalRun#because} if it takes PostgreSQL.
+ */
+final class LocalCursors {
+  private LocalCursors() {}
+
+  static void requireRoom(String name, Verdict verdict, State state, Passage passage) {
+    if (state.status != 'I' || passage.isOpen()) {
+      throw LocalRun.because("it declares a cursor in a transaction, or on a pinned connection");
+    }
+    if (state.cursors.containsKey(name) || state.cursors.size() == Cursor.MAX_OPEN) {
+      throw LocalRun.because("its session has many cursors, or one of that name");
+    }
+    if (verdict.isOwn() || !Cursor.canHandOver(verdict.query.columns())) {
+      throw LocalRun.because("its cursor has a column of a type of the database's own");
+    }
+  }
+
+  static void open(String name, Verdict verdict, ResultRows rows, State state) {
+    if (rows.bytes().length > Cursor.MAX_BYTES) {
+      throw LocalRun.because("its cursor has over 256 KiB of rows");
+    }
+    put(name, new Cursor(verdict, rows, 0), state);
+  }
+
+  static Cursor require(String name, State state, Verdicts.View view) {
+    Cursor cursor = state.cursors.get(name);
+    if (cursor == null || !cursor.verdict().view.equals(view)) {
+      throw LocalRun.because(
+          "its cursor is in PostgreSQL, or a setting has changed since it opened");
+    }
+    return cursor;
+  }
+
+  /** Closes it, if given null. */
+  static void put(String name, @Nullable Cursor cursor, State state) {
+    Map<String, Cursor> cursors = new HashMap<>(state.cursors);
+    cursors.compute(name, (_, _) -> cursor);
+    state.cursors = Map.copyOf(cursors);
+  }
+}

@@ -1,0 +1,146 @@
+package tidemark.frontend.routing;
+
+import java.util.Locale;
+import java.util.Objects;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * Follows a transaction that has only read. Each statement that shapes it is also written down, for
+ * PostgreSQL to run if anything in it is passed through. Methods throw {@link LocalRun#because} if
+ * it takes PostgreSQL.
+ */
+final class LocalTransaction {
+  private static final int MAX_DEFERRED_CHARS = 16 << 10;
+  private static final int MAX_SAVEPOINTS = 16;
+
+  private final State state;
+  private final Passage passage;
+
+  LocalTransaction(State state, Passage passage) {
+    this.state = state;
+    this.passage = passage;
+  }
+
+  static String nameOf(Statement.Isolation level) {
+    return level.name().replace('_', ' ').toLowerCase(Locale.ROOT);
+  }
+
+  void begin(Statement.Modes modes) {
+    if (state.status != 'I') {
+      throw LocalRun.because("a transaction is open already");
+    }
+    state.status = 'T';
+    state.isolation = state.settings.isolation;
+    state.hasQueried = false;
+    state.deferred = "BEGIN" + adopt(modes) + ";";
+  }
+
+  void setModes(Statement.Modes modes) {
+    requireOwn();
+    if (state.hasQueried || state.savepoint != null) {
+      throw LocalRun.because("it is not at the start of its transaction");
+    }
+    defer("SET TRANSACTION" + adopt(modes));
+  }
+
+  private String adopt(Statement.Modes modes) {
+    Statement.Isolation level = modes.isolation();
+    Boolean readOnly = modes.readOnly();
+    state.isolation = level == null ? state.isolation : nameOf(level);
+    return (level == null ? "" : " ISOLATION LEVEL " + nameOf(level))
+        + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
+  }
+
+  /**
+   * Changes a setting, which the site has found to take the value.
+   *
+   * @param sql does the same in PostgreSQL
+   */
+  void set(String name, String value, boolean isLocal, String sql) {
+    requireOwn();
+    State.Outcomes before =
+        Objects.requireNonNullElse(
+            state.outcomes, new State.Outcomes(state.settings, state.settings));
+    Settings rolledBack = before.rolledBack().knowing(name);
+    Settings committed =
+        before.committed().equals(before.rolledBack())
+            ? rolledBack
+            : before.committed().knowing(name);
+    state.outcomes =
+        new State.Outcomes(isLocal ? committed : with(committed, name, value), rolledBack);
+    state.settings = with(state.settings, name, value);
+    defer(sql);
+  }
+
+  static Settings with(Settings settings, String name, String value) {
+    Settings changed = settings.with(name, value);
+    if (changed == null) {
+      throw LocalRun.because("only PostgreSQL can check the setting");
+    }
+    return changed;
+  }
+
+  void save(String name) {
+    requireOwn();
+    int depth = 0;
+    for (State.Savepoint each = state.savepoint; each != null; each = each.before().savepoint) {
+      depth++;
+    }
+    if (depth == MAX_SAVEPOINTS) {
+      throw LocalRun.because("its transaction has many savepoints");
+    }
+    state.savepoint = new State.Savepoint(name, state.copy());
+    defer(making(name));
+  }
+
+  void release(String name) {
+    State before = find(name).before();
+    state.savepoint = before.savepoint;
+    if (state.deferred.equals(before.deferred + making(name) + ";")) {
+      state.deferred = before.deferred;
+    } else {
+      defer("RELEASE SAVEPOINT " + Sql.name(name));
+    }
+  }
+
+  void rollBackTo(String name) {
+    State.Savepoint found = find(name);
+    State before = found.before();
+    if (!Objects.equals(state.outcomes, before.outcomes)
+        || !state.settings.equals(before.settings)) {
+      throw LocalRun.because("it undoes a setting");
+    }
+    state.savepoint = found;
+    state.staleness = before.staleness;
+    state.stalenessAfterCommit = before.stalenessAfterCommit;
+    state.deferred = before.deferred;
+    defer(making(name));
+  }
+
+  private static String making(String savepoint) {
+    return "SAVEPOINT " + Sql.name(savepoint);
+  }
+
+  private State.Savepoint find(String name) {
+    requireOwn();
+    for (State.Savepoint each = state.savepoint; each != null; each = each.before().savepoint) {
+      if (each.name().equals(name)) {
+        return each;
+      }
+    }
+    throw LocalRun.because("the site knows no such savepoint");
+  }
+
+  private void requireOwn() {
+    if (state.status != 'T' || passage.isInTransaction()) {
+      throw LocalRun.because(state.status == 'I' ? "no transaction is open" : Reasons.GONE);
+    }
+  }
+
+  private void defer(String sql) {
+    if (state.deferred.length() + sql.length() > MAX_DEFERRED_CHARS) {
+      throw LocalRun.because("its transaction has changed too many settings");
+    }
+    state.deferred += sql + ";";
+  }
+}
