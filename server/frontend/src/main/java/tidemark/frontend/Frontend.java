@@ -1,5 +1,6 @@
 package tidemark.frontend;
 
+import tidemark.frontend.session.Parsers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -32,7 +33,6 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
-import tidemark.frontend.postgres.Parsers;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
@@ -80,6 +80,8 @@ public final class Frontend {
   private final @Nullable Security security;
   private final Sessions sessions;
   private final Clients clients;
+  private final Parsers parsers =
+      Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
 
@@ -118,7 +120,6 @@ public final class Frontend {
         sqlPorts.put(each, first.beside(counted(sessions.beside(reached), each), share));
       }
     }
-    Parsers parsers = Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
     sqlPorts.values().forEach(port -> port.parseOn(parsers));
   }
 
@@ -182,6 +183,7 @@ public final class Frontend {
   public int listenHttp(InetSocketAddress address, List<String> names, List<HttpRoute> routes)
       throws IOException {
     HttpPort port = new HttpPort(sessions, clients, security, names, backend, routes);
+    port.parseOn(parsers);
     Optional.ofNullable(routings.get(loop.next())).ifPresent(port::routeWith);
     return listen(address, loop, port, httpListeners);
   }

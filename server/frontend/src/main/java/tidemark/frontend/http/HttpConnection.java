@@ -1,5 +1,9 @@
 package tidemark.frontend.http;
 
+import tidemark.frontend.session.Session;
+import tidemark.frontend.session.Parsers;
+import tidemark.frontend.session.Groundwork;
+import java.util.concurrent.atomic.AtomicReference;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -63,6 +67,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private final Channel channel;
   private final RequestReader reader;
   private final ArrayDeque<Object> waiting = new ArrayDeque<>();
+
+  /** A long body that waits for a parser. A connection that ends takes it back, and so frees it. */
+  private final AtomicReference<byte @Nullable []> lent = new AtomicReference<>();
+
   private Clients.@Nullable Account account;
   private long waitingBytes;
   private @Nullable Received current;
@@ -130,6 +138,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
+    lent.set(null);
     if (query != null) {
       query.abandon();
       query = null;
@@ -277,7 +286,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   }
 
   private void startQuery(Identity identity, byte[] body) {
-    query = new QueryRun(port.sessions.open(identity, () -> later(this::continueQuery)), body);
+    Session session = port.sessions.open(identity, () -> later(this::continueQuery));
+    if (body.length < Parsers.LEAST_BYTES) {
+      startQuery(session, QueryRun.Asked.read(body, null));
+      return;
+    }
+    Groundwork groundwork = new Groundwork(session);
+    lent.set(body);
+    port.parsers.execute(body.length, () -> later(parseLong(session, groundwork)));
+  }
+
+  /** Runs on a parser's thread, and gives what the event loop is to do next. */
+  private Runnable parseLong(Session session, Groundwork groundwork) {
+    byte[] body = lent.getAndSet(null);
+    if (body == null) {
+      return () -> {};
+    }
+    try {
+      QueryRun.Asked asked = QueryRun.Asked.read(body, groundwork);
+      return () -> startQuery(session, asked);
+    } catch (RuntimeException error) {
+      return () -> {
+        throw error;
+      };
+    }
+  }
+
+  private void startQuery(Session session, QueryRun.Asked asked) {
+    query = new QueryRun(session, asked);
     continueQuery();
   }
 

@@ -1,5 +1,6 @@
 package tidemark.frontend.http;
 
+import tidemark.frontend.session.Parsers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -25,6 +26,7 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   final @Nullable Security security;
   final HostNames names;
   @Nullable Routing routing;
+  Parsers parsers = Parsers.INLINE;
   final List<HttpRoute> routes = new ArrayList<>();
 
   public HttpPort(
@@ -46,6 +48,11 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
   public void routeWith(Routing given) {
     routing = given;
+  }
+
+  /** Moves the parsing of long texts off its thread. Call it before the first connection. */
+  public void parseOn(Parsers given) {
+    parsers = given;
   }
 
   private static HttpRoute probe(String path, Supplier<Response> answer) {

@@ -1,5 +1,7 @@
 package tidemark.frontend.http;
 
+import tidemark.frontend.session.Groundwork;
+import java.util.function.Function;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -25,6 +27,7 @@ final class QueryRun implements Script, HttpConnection.Query {
   private final Session session;
   private final Json.QueryRequest request;
   private final List<Command> commands;
+  private final @Nullable Groundwork groundwork;
   private final @Nullable Execution[] executions;
   private int position;
   private @Nullable SqlException failure;
@@ -38,14 +41,30 @@ final class QueryRun implements Script, HttpConnection.Query {
   private int gatheredRows;
   private ZoneId zone = ZoneOffset.UTC;
 
-  QueryRun(Session session, byte[] body) {
+  /**
+   * A request with its statements. Any thread may make it.
+   *
+   * @param groundwork null unless the request is long
+   */
+  record Asked(Json.QueryRequest request, List<Command> commands, @Nullable Groundwork groundwork) {
+    static Asked read(byte[] body, @Nullable Groundwork groundwork) {
+      Json.QueryRequest request = Json.readRequest(body);
+      Function<String, List<Command>> parser =
+          request.params().isEmpty() ? Command::allOf : sql -> List.of(Command.of(sql, List.of()));
+      List<Command> commands =
+          groundwork == null
+              ? parser.apply(request.sql())
+              : groundwork.prepare(request.sql(), parser);
+      return new Asked(request, commands, groundwork);
+    }
+  }
+
+  QueryRun(Session session, Asked asked) {
     this.session = session;
-    request = Json.readRequest(body);
+    request = asked.request;
     session.parameters().startWith(request.settings());
-    commands =
-        request.params().isEmpty()
-            ? Command.allOf(request.sql())
-            : List.of(Command.of(request.sql(), List.of()));
+    commands = asked.commands;
+    groundwork = asked.groundwork;
     executions = new Execution[commands.size()];
     requireSelfContained(commands);
   }
@@ -135,7 +154,7 @@ final class QueryRun implements Script, HttpConnection.Query {
 
   @Override
   public long heldBytes() {
-    return gathered.array().length + (answer == null ? 0L : answer.rows().bytes().length);
+    return gathered.array().length + session.heldBytes() + (groundwork == null ? 0 : groundwork.bytes()) + (answer == null ? 0L : answer.rows().bytes().length);
   }
 
   /** The response shows the last statement that returns rows, or else the last that counts them. */

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.frontend.session.Parsers;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,9 +16,6 @@ import tidemark.sql.syntax.Parser;
  * no step until all are back, since a look ahead may reach any of them.
  */
 final class LongTexts {
-  /** A text of this size can take a few milliseconds to parse. */
-  static final int LEAST_BYTES = 16 << 10;
-
   private final Parsers parsers;
   private final Executor loop;
   private final Session session;
@@ -43,7 +41,7 @@ final class LongTexts {
   }
 
   void onArrival(Message message) {
-    if (message instanceof Message.Text text && text.heldBytes() >= LEAST_BYTES) {
+    if (message instanceof Message.Text text && text.heldBytes() >= Parsers.LEAST_BYTES) {
       waiting.add(text);
       if (waiting.size() == 1) {
         lend(text);
@@ -61,23 +59,18 @@ final class LongTexts {
   }
 
   private void lend(Message.Text text) {
-    Groundwork groundwork = new Groundwork(session.scope());
+    Groundwork groundwork = new Groundwork(session);
     lent.set(text);
-    long untilNanos = session.nowNanos() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
-    parsers.execute(text.heldBytes(), () -> work(groundwork, untilNanos));
+    parsers.execute(text.heldBytes(), () -> work(groundwork));
   }
 
-  private void work(Groundwork groundwork, long untilNanos) {
+  private void work(Groundwork groundwork) {
     Message.Text text = lent.getAndSet(null);
     if (text == null) {
       return;
     }
     try {
-      if (session.nowNanos() - untilNanos > 0) {
-        text.refuse(Parser.tooManyLong());
-      } else {
-        text.prepareAhead(groundwork);
-      }
+      text.prepareAhead(groundwork);
       loop.execute(this::takeBack);
     } catch (RuntimeException | StackOverflowError bug) {
       loop.execute(() -> onDone.accept(bug));

@@ -66,15 +66,8 @@ abstract sealed class Message {
 
   /** A message with SQL in it. */
   abstract static sealed class Text extends Message {
-    /** For the tree, the plan and the lifted values together. */
-    private static final int BYTES_PER_TOKEN = 64;
-
-    /** Its literals become strings, then arguments, and then part of a request. */
-    private static final int COPIES = 3;
-
     private @Nullable Groundwork groundwork;
     private @Nullable SqlException refusal;
-    private long preparedBytes;
 
     Text(int bodyBytes) {
       super(bodyBytes);
@@ -88,20 +81,11 @@ abstract sealed class Message {
     /** Does the parsing and planning that its turn would do, and keeps any error for then. */
     final void prepareAhead(Groundwork work) {
       try {
-        String sql = sql();
-        parse(sql).forEach(work::plan);
+        work.prepare(sql(), this::parse);
         groundwork = work;
-        preparedBytes =
-            (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql)
-                + (long) COPIES * heldBytes();
       } catch (SqlException error) {
-        refuse(error);
+        refusal = error;
       }
-    }
-
-    /** Has it fail in its turn. */
-    final void refuse(SqlException error) {
-      refusal = error;
     }
 
     final void requireParsed(boolean isParsed) {
@@ -115,7 +99,7 @@ abstract sealed class Message {
 
     /** The memory of what was made ahead. */
     final long preparedBytes() {
-      return groundwork == null ? 0 : preparedBytes;
+      return groundwork == null ? 0 : groundwork.bytes();
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.frontend.session.Parsers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;

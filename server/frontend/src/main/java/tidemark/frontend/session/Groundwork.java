@@ -1,5 +1,10 @@
 package tidemark.frontend.session;
 
+import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Parser;
+import tidemark.core.Scheduler;
+import java.util.function.LongSupplier;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,25 +12,53 @@ import tidemark.sql.catalog.Catalog;
 import tidemark.sql.syntax.Statement;
 
 /**
- * Plans long commands before their turn, on another thread than the session's. The plans are kept
+ * Parses and plans a long text before their turn, on another thread than the session's. The plans are kept
  * for as long as this is. It only saves time: a turn that meets another catalog plans again.
  */
 public final class Groundwork {
   /** Lighter shapes are planned in their turn, since a script may have a great many. */
   private static final int LEAST_WEIGHT = 4 << 10;
 
+  /** For the tree, the plan and the lifted values together. */
+  private static final int BYTES_PER_TOKEN = 64;
+
+  /** A text's literals become strings, then arguments, and then part of a request. */
+  private static final int COPIES = 3;
+
+  private final LongSupplier nanoTime;
+  private final long untilNanos;
   private final Schema empty;
   private final @Nullable Schema current;
   private final List<Object> outcomes = new ArrayList<>();
+  private long bytes;
 
   /** Call it on the session's thread. */
-  public Groundwork(Scope scope) {
+  public Groundwork(Session session) {
+    Scope scope = session.scope();
+    nanoTime = session::nowNanos;
+    untilNanos = session.nowNanos() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
     Catalog catalog = scope.backend.catalogAt(0);
     empty = scope.schemas.empty;
     current = catalog == null || catalog.origin() != null ? null : scope.schemas.of(catalog);
   }
 
-  public void plan(Command command) {
+  /** Parses and plans a text. Throws if it is malformed, or has waited too long for this thread. */
+  public List<Command> prepare(String sql, Function<String, List<Command>> parser) {
+    if (nanoTime.getAsLong() - untilNanos > 0) {
+      throw Parser.tooManyLong();
+    }
+    List<Command> commands = parser.apply(sql);
+    commands.forEach(this::plan);
+    bytes = (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql) + (long) COPIES * sql.length();
+    return commands;
+  }
+
+  /** The memory of what has been made of the text, and will be while it runs. */
+  public long bytes() {
+    return bytes;
+  }
+
+  private void plan(Command command) {
     Statement.Plannable statement = command.plannable();
     Schema schema = command.needsSchema() ? current : empty;
     if (statement != null

@@ -1,5 +1,6 @@
 package tidemark.frontend.http;
 
+import java.util.ArrayDeque;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -67,6 +68,18 @@ class HttpPortTest {
             """));
     assertEquals(7, backend.reads.getFirst().token());
     assertEquals(0, backend.reads.getFirst().maxStalenessNanos());
+  }
+
+  @Test
+  void aLongTextIsParsedElsewhereWhileLaterRequestsWait() {
+    ArrayDeque<Runnable> parsers = new ArrayDeque<>();
+    port.parseOn((_, work) -> parsers.add(work));
+    String count = "{\"sql\": \"SELECT count(*) FROM hotels WHERE id IN (" + "7, ".repeat(20_000);
+    assertEquals("", send(post("", count + "1)\"}") + post("", count + ")\"}")));
+    parsers.remove().run();
+    assertTrue(receive().matches("200 .*\"rows\":\\[\\[1]].*"));
+    parsers.remove().run();
+    assertTrue(receive().matches("400 .*42601.*"));
   }
 
   @Test

@@ -1,4 +1,4 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.session;
 
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Where long texts are parsed and planned, so that they hold up no event loop. */
 public interface Parsers {
+  /** A text of this size can take a few milliseconds to parse. */
+  int LEAST_BYTES = 16 << 10;
+
   /** For a port that has no other clients to hold up. */
   Parsers INLINE = (_, work) -> work.run();
 
