@@ -1,6 +1,5 @@
 package tidemark.frontend;
 
-import tidemark.frontend.session.Parsers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -40,6 +39,7 @@ import tidemark.frontend.routing.Audits;
 import tidemark.frontend.routing.KeptAnswers;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
 

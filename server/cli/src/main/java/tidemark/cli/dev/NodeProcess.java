@@ -91,6 +91,10 @@ final class NodeProcess {
         .keySet()
         .removeIf(name -> name.startsWith("TIDEMARK_") && !name.equals("TIDEMARK_LOG_LEVEL"));
     builder.environment().putAll(secrets);
+    if (place.role.equals("db")) {
+      // As the launcher does for a replica.
+      builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "8");
+    }
     try {
       Run started = new Run(STARTER.submit(builder::start).get());
       run = started;

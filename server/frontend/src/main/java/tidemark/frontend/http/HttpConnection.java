@@ -1,9 +1,5 @@
 package tidemark.frontend.http;
 
-import tidemark.frontend.session.Session;
-import tidemark.frontend.session.Parsers;
-import tidemark.frontend.session.Groundwork;
-import java.util.concurrent.atomic.AtomicReference;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +38,10 @@ import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
+import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.Identity;
+import tidemark.frontend.session.Parsers;
+import tidemark.frontend.session.Session;
 
 /** Answers one connection's requests, one at a time and in order. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {

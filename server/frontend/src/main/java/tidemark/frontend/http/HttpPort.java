@@ -1,6 +1,5 @@
 package tidemark.frontend.http;
 
-import tidemark.frontend.session.Parsers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -14,6 +13,7 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
 

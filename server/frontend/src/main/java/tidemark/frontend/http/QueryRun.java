@@ -1,11 +1,10 @@
 package tidemark.frontend.http;
 
-import tidemark.frontend.session.Groundwork;
-import java.util.function.Function;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
@@ -14,6 +13,7 @@ import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
+import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.LaterRows;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
@@ -154,7 +154,10 @@ final class QueryRun implements Script, HttpConnection.Query {
 
   @Override
   public long heldBytes() {
-    return gathered.array().length + session.heldBytes() + (groundwork == null ? 0 : groundwork.bytes()) + (answer == null ? 0L : answer.rows().bytes().length);
+    return gathered.array().length
+        + session.heldBytes()
+        + (groundwork == null ? 0 : groundwork.bytes())
+        + (answer == null ? 0L : answer.rows().bytes().length);
   }
 
   /** The response shows the last statement that returns rows, or else the last that counts them. */

@@ -1,15 +1,13 @@
 package tidemark.frontend.postgres;
 
-import tidemark.frontend.session.Parsers;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
 import tidemark.frontend.session.Groundwork;
+import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Session;
-import tidemark.sql.syntax.Parser;
 
 /**
  * Lends a connection's long messages to the {@link Parsers}, one at a time. The conversation takes

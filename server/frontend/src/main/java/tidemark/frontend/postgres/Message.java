@@ -16,7 +16,6 @@ import tidemark.frontend.session.Values;
 import tidemark.frontend.wire.Arguments;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
-import tidemark.sql.plan.Statements;
 
 /**
  * A message from a client that has logged in. One that creates something remembers it, so that what

@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.frontend.session.Parsers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -9,6 +8,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;

@@ -1,19 +1,20 @@
 package tidemark.frontend.session;
 
-import tidemark.sql.plan.Statements;
-import tidemark.sql.syntax.Parser;
-import tidemark.core.Scheduler;
-import java.util.function.LongSupplier;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.Statement;
 
 /**
- * Parses and plans a long text before their turn, on another thread than the session's. The plans are kept
- * for as long as this is. It only saves time: a turn that meets another catalog plans again.
+ * Parses and plans a long text before their turn, on another thread than the session's. The plans
+ * are kept for as long as this is. It only saves time: a turn that meets another catalog plans
+ * again.
  */
 public final class Groundwork {
   /** Lighter shapes are planned in their turn, since a script may have a great many. */
@@ -49,7 +50,8 @@ public final class Groundwork {
     }
     List<Command> commands = parser.apply(sql);
     commands.forEach(this::plan);
-    bytes = (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql) + (long) COPIES * sql.length();
+    bytes =
+        (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql) + (long) COPIES * sql.length();
     return commands;
   }
 
