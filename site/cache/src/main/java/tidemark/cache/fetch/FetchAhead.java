@@ -36,8 +36,11 @@ final class FetchAhead {
   private static final int MAX_STRIDE = 32;
   private static final int MAX_NEIGHBOUR_REQUESTS = 16;
 
-  /** Blocks asked of neighbours in one step. */
-  private static final int MAX_COPIES_PER_STEP = 6;
+  /** Blocks loaded from the disk in one step. Taking them in is about half of the step's time. */
+  private static final int MAX_COPIES_PER_STEP = 14;
+
+  /** A block from a neighbour counts as so many of those, since both nodes' threads work on it. */
+  private static final int NEIGHBOUR_COPY_COST = 2;
 
   /**
    * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
@@ -229,7 +232,7 @@ final class FetchAhead {
 
   private void askNeighbour(Peer neighbour, KeyRange gap, boolean owned, Odds odds) {
     neighbourRequests++;
-    copiesLeft--;
+    copiesLeft -= NEIGHBOUR_COPY_COST;
     fetcher.fromNeighbour(
         neighbour,
         List.of(gap),

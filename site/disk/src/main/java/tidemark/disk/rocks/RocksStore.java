@@ -41,10 +41,12 @@ public final class RocksStore implements Store {
   public RocksStore(Path folder, long memoryBytes) {
     RocksDB.loadLibrary();
     long bufferBytes = Math.clamp(memoryBytes / 4, 8 * MIB, 64 * MIB);
+    // Mostly for the files' indexes. Hot rows are in the heap, and the page cache has the rest.
+    long cacheBytes = Math.clamp(memoryBytes / 2, 8 * MIB, 256 * MIB);
     BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
             .setBlockCache(
-                own(new HyperClockCache(Math.max(8 * MIB, memoryBytes / 2), 0, -1, false)))
+                own(new HyperClockCache(cacheBytes, 0, -1, false)))
             // Neither memory nor the time to open then grows with the data.
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setCacheIndexAndFilterBlocks(true);
