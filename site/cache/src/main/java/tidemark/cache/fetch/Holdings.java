@@ -103,6 +103,11 @@ public final class Holdings {
     return warmth.defers();
   }
 
+  /** Whether it has yet to get its planned rows for the first time. */
+  public boolean isWarming() {
+    return !warmth.isWarm() && !plan.planned().isEmpty();
+  }
+
   /** The part of the planned rows that is where it belongs, in memory or on the disk. */
   public double warmth() {
     return plan.heldPart();

@@ -12,6 +12,9 @@ final class Backlog {
   /** A timer that is later than this has waited behind a queue. */
   private static final long LATE_NANOS = 10 * Scheduler.MILLIS;
 
+  /** The queue of a node that is getting its rows will soon go, so a read does well to wait. */
+  private static final long WARMING_LATE_NANOS = Scheduler.SECONDS;
+
   /** Late timers in a row, and the time that they must span, for a queue to be a standing one. */
   private static final int STANDING_PROBES = 2;
 
@@ -31,7 +34,7 @@ final class Backlog {
    * Whether work that can be refused should be. Each turn of an overloaded thread takes some on
    * before this says no, so that turns stay short and the node goes on warming.
    */
-  boolean isTooLong() {
+  boolean isTooLong(boolean isWarming) {
     long nowNanos = scheduler.nowNanos();
     if (!probing) {
       timelyNanos = nowNanos;
@@ -39,7 +42,7 @@ final class Backlog {
     }
     return lateProbes >= STANDING_PROBES
         && nowNanos - timelyNanos > STANDING_NANOS
-        && nowNanos - dueNanos > LATE_NANOS;
+        && nowNanos - dueNanos > (isWarming ? WARMING_LATE_NANOS : LATE_NANOS);
   }
 
   private void probe(long nowNanos) {

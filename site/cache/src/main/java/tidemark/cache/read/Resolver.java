@@ -105,7 +105,7 @@ public final class Resolver {
             held, lookup.query(), lookup.key(), demand.refillAfter(kept.throughTs()), gaps);
       }
       lookup.deliverKept(demand);
-    } else if (!shed(demand)) {
+    } else if (!shed(held, demand)) {
       refills.refill(held, lookup.query(), lookup.key(), demand, gaps);
     }
   }
@@ -155,9 +155,9 @@ public final class Resolver {
    * several times what an answer from here does, and one that has been elsewhere is already paid
    * for.
    */
-  private boolean shed(Demand demand) {
+  private boolean shed(Holdings held, Demand demand) {
     boolean sheds =
-        demand.source == Source.NODE && refills.waiting() >= FEW_REFILLS && backlog.isTooLong();
+        demand.source == Source.NODE && refills.waiting() >= FEW_REFILLS && backlog.isTooLong(held.isWarming());
     if (sheds) {
       demand.sink.fail(
           new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));
