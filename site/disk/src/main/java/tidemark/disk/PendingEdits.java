@@ -1,5 +1,6 @@
 package tidemark.disk;
 
+import java.util.Comparator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,8 @@ final class PendingEdits {
   }
 
   void write() {
+    // A store takes keys in order far sooner. The edits of one key keep their order.
+    edits.sort(Comparator.comparing(Edit::key, Arrays::compareUnsigned));
     store.write(edits);
     edits.clear();
     byKey.clear();
