@@ -16,6 +16,10 @@ import tidemark.log.KeyChange;
  */
 final class ChangeSampler {
   private static final int BYTES_PER_SAMPLE = 1536;
+
+  /** Updates cannot pile up beyond one for each row of a run, so they are left for longer. */
+  private static final int UPDATED_BYTES_PER_SAMPLE = 8 * BYTES_PER_SAMPLE;
+
   private static final int OVERHEAD_BYTES = 16;
 
   /** Each sample is a read of the disk, so even the widest rows do not all cause one. */
@@ -29,7 +33,9 @@ final class ChangeSampler {
   void onChange(KeyChange change, int valueBytes) {
     int rowBytes = Math.max(valueBytes, change.before().length);
     int bytes = Math.min(OVERHEAD_BYTES + change.key().length + rowBytes, MAX_COUNTED_BYTES);
-    if (Math.floorMod(Keys.mix(++draws + change.commitTs()), BYTES_PER_SAMPLE) < bytes) {
+    boolean isUpdate = !KeyChange.isAbsent(change.before()) && !KeyChange.isAbsent(change.after());
+    int bytesPerSample = isUpdate ? UPDATED_BYTES_PER_SAMPLE : BYTES_PER_SAMPLE;
+    if (Math.floorMod(Keys.mix(++draws + change.commitTs()), bytesPerSample) < bytes) {
       places.add(new Place(change.indexId(), change.key()));
     }
   }
