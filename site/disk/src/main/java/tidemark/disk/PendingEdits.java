@@ -1,9 +1,9 @@
 package tidemark.disk;
 
-import java.util.Comparator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

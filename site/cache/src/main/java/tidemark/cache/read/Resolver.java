@@ -157,7 +157,9 @@ public final class Resolver {
    */
   private boolean shed(Holdings held, Demand demand) {
     boolean sheds =
-        demand.source == Source.NODE && refills.waiting() >= FEW_REFILLS && backlog.isTooLong(held.isWarming());
+        demand.source == Source.NODE
+            && refills.waiting() >= FEW_REFILLS
+            && backlog.isTooLong(held.isWarming());
     if (sheds) {
       demand.sink.fail(
           new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));

@@ -45,8 +45,7 @@ public final class RocksStore implements Store {
     long cacheBytes = Math.clamp(memoryBytes / 2, 8 * MIB, 256 * MIB);
     BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
-            .setBlockCache(
-                own(new HyperClockCache(cacheBytes, 0, -1, false)))
+            .setBlockCache(own(new HyperClockCache(cacheBytes, 0, -1, false)))
             // Neither memory nor the time to open then grows with the data.
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setCacheIndexAndFilterBlocks(true);

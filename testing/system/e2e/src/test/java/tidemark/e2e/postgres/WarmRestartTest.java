@@ -30,7 +30,12 @@ class WarmRestartTest {
       String url = "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres";
       try (DevCluster dev =
           DevCluster.start(
-              dir, "--postgres=" + url, "--sites=eu=20", "--nodes=1", "--memory=2m", "--cache-flag=--pin=t")) {
+              dir,
+              "--postgres=" + url,
+              "--sites=eu=20",
+              "--nodes=1",
+              "--memory=2m",
+              "--cache-flag=--pin=t")) {
         cluster = dev;
         Eventually.expect("the table to be served", () -> !sourceOfFirstRow().equals("postgres"));
         Eventually.expect("the disk to fill", this::isWarm);
@@ -64,11 +69,14 @@ class WarmRestartTest {
   private void assertSameAnswersFromTheNode() throws SQLException {
     try (Session direct = connect(server.port());
         Session far = connect(cluster.node(FAR).sqlPort())) {
-      far.write("SET tidemark.token = '%s'".formatted(direct.read("SELECT pg_current_wal_insert_lsn()")));
+      far.write(
+          "SET tidemark.token = '%s'".formatted(direct.read("SELECT pg_current_wal_insert_lsn()")));
       // This waits for the token, so that the others need not.
       far.read("SELECT n FROM t WHERE id = 2");
       for (int id = 1_000; id <= 20_000; id += 1_000) {
-        String sql = "SELECT id, n, body FROM t WHERE id BETWEEN %d AND %d ORDER BY id".formatted(id - 1, id + 2);
+        String sql =
+            "SELECT id, n, body FROM t WHERE id BETWEEN %d AND %d ORDER BY id"
+                .formatted(id - 1, id + 2);
         assertEquals(direct.read(sql), far.read(sql));
         assertEquals("node", far.source());
       }
@@ -84,6 +92,7 @@ class WarmRestartTest {
 
   private static Session connect(int port) throws SQLException {
     return new Session(
-        DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tidemark"));
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=tidemark"));
   }
 }
