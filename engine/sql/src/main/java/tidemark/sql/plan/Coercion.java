@@ -68,6 +68,9 @@ public final class Coercion {
   }
 
   Expr explicit(Expr value, DeclaredType target) {
+    if (value.type() == SqlType.BPCHAR && target.type() == SqlType.BYTEA) {
+      throw Errors.unsupported("a cast of character to bytea");
+    }
     if (!Casts.isExplicit(value.type(), target.type())) {
       throw Errors.of(
           "42846", "cannot cast type %s to %s", value.type().sqlName(), target.type().sqlName());

@@ -115,6 +115,7 @@ final class FromClause {
         throw Errors.repeatedColumn(name);
       }
       List<Expr> sides = List.of(shared(joined, name), shared(added, name));
+      compilation.vetting.requireAlike(sides, joined, added);
       DeclaredType type = DeclaredType.of(Coercion.resultType(sides, "JOIN/USING"));
       equalities.add(
           compilation.vetting.vet(

@@ -44,6 +44,12 @@ final class Operators {
     if (operator.equals("||")) {
       return concatenate(left, right);
     }
+    if (operator.startsWith("?")
+        && left.type() == SqlType.UNKNOWN
+        && compilation.catalog.origin() != null) {
+      // The extension hstore has these operators too.
+      throw ambiguous(left, operator, right);
+    }
     Binary function =
         switch (operator) {
           case "+" -> Binary.ADD;
@@ -97,6 +103,10 @@ final class Operators {
   private Expr concatenate(Expr left, Expr right) {
     Set<SqlType> types = new HashSet<>(List.of(left.type(), right.type()));
     types.remove(SqlType.UNKNOWN);
+    if (left.type().isText() && right.type().isArray() && left.type() != right.type().element()) {
+      throw Errors.unsupported(
+          "operator %s || %s".formatted(left.type().sqlName(), right.type().sqlName()));
+    }
     if (left.type().isArray() || right.type().isArray() || types.equals(Set.of(SqlType.JSONB))) {
       return new LibraryCalls(compilation).call("||", left, right);
     }

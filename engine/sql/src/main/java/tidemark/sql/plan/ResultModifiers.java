@@ -8,6 +8,7 @@ import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.ServerText;
 import tidemark.sql.syntax.Node;
 
 /**
@@ -19,6 +20,7 @@ record ResultModifiers(Scope scope) {
     return switch (value) {
       case Expr.Once once -> of(once.operand());
       case Remembered remembered -> of(remembered.subquery());
+      case ServerText.Ordered _, ServerText.Uncollated _ -> of(value.operands().getFirst());
       case Expr.Slot slot -> scope.modifierOf(slot.index());
       case Applied element when element.builtin().name().equals("[]") ->
           of(element.operands().getFirst());

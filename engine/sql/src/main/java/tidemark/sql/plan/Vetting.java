@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.Errors;
@@ -23,6 +25,7 @@ import tidemark.sql.exec.Addend;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.ServerText;
 import tidemark.sql.syntax.Node;
@@ -39,6 +42,11 @@ final class Vetting {
   private final Set<SqlType> types = EnumSet.noneOf(SqlType.class);
   private final Map<Integer, ServerType> enumParameters = new HashMap<>();
   final LackingIndexes lackingIndexes = new LackingIndexes();
+  private final Set<Long> ownCollations = new HashSet<>();
+
+  /** The types under the domains that it reads, where a domain gives one a modifier. */
+  private final Set<SqlType> modifiedByDomains = EnumSet.noneOf(SqlType.class);
+
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
@@ -135,16 +143,67 @@ final class Vetting {
         return column.from(read.source());
       }
     }
+    // A call such as date(day) may be no operation at all.
+    boolean isIdle =
+        written instanceof Node.FunctionCall
+            && value instanceof Expr.Slot read
+            && scope.sourceOf(read.index()) != null;
+    if (isMirror && (isIdle || mayGainModifier(value, scope))) {
+      throw Refusal.because("sites cannot tell the type of its column " + column.name());
+    }
     return value.type() == SqlType.ENUM || value.type() == SqlType.OPAQUE
         ? column.from(ColumnSource.computed(sharedType(List.of(value), scope)))
         : column;
+  }
+
+  /** How PostgreSQL describes the one column that {@code USING} makes of two depends on both. */
+  void requireAlike(List<Expr> sides, Scope one, Scope other) {
+    if (isMirror
+        && !declaration(sides.getFirst(), one).equals(declaration(sides.getLast(), other))) {
+      throw Refusal.because("it has USING on columns of different types");
+    }
+  }
+
+  private static List<Object> declaration(Expr value, Scope scope) {
+    ColumnSource source = value instanceof Expr.Slot slot ? scope.sourceOf(slot.index()) : null;
+    return List.of(
+        value.type(), new ResultModifiers(scope).of(value), source != null && source.isDomain());
+  }
+
+  /** PostgreSQL describes a choice that is settled in advance as what has been chosen. */
+  private static boolean mayGainModifier(Expr value, Scope scope) {
+    if (value instanceof Expr.Once || value instanceof Remembered) {
+      return mayGainModifier(
+          value instanceof Remembered kept ? kept.subquery() : value.operands().getFirst(), scope);
+    }
+    List<Expr> operands = value.operands();
+    boolean mayBeSettled =
+        switch (value) {
+          case Scalar.Coalesce _ ->
+              operands.stream()
+                      .anyMatch(
+                          each -> each instanceof Expr.Constant(Object known, _) && known == null)
+                  || !operands.getFirst().depends(Expr.ON_ROW);
+          case Scalar.Case _ ->
+              IntStream.range(0, operands.size() / 2)
+                  .anyMatch(i -> !operands.get(2 * i).depends(Expr.ON_ROW));
+          default -> false;
+        };
+    return value instanceof Scalar.Subquery subquery
+        ? subquery.use() == Node.Subquery.Use.ARRAY
+            && subquery.selection().columns().getFirst().typmod() >= 0
+        : mayBeSettled
+            && operands.stream()
+                .anyMatch(each -> !new ResultModifiers(scope).of(each).equals(TypeModifier.NONE));
   }
 
   void requireDescribed(List<ResultColumn> columns) {
     for (ResultColumn column : columns) {
       // An array that is made of a domain's values has a type of its own.
       if (column.source() == null
-          && (column.type().standsForMany() || (hasDomains && column.type().isArray()))) {
+          && (column.type().standsForMany()
+              || (hasDomains && column.type().isArray())
+              || modifiedByDomains.contains(column.type()))) {
         throw Refusal.because("sites cannot tell the type of its column " + column.name());
       }
     }
@@ -204,8 +263,19 @@ final class Vetting {
       }
       types.add(source.type().printedAs());
       hasDomains |= source.isDomain();
-      hasOwnCollations |=
-          source.collation() != 0 && source.collation() != Definitions.DEFAULT_COLLATION;
+      if (source.isDomain()
+          && !scope.modifierOf(((Expr.Slot) value).index()).equals(TypeModifier.NONE)) {
+        modifiedByDomains.add(scalar);
+      }
+      if (source.collation() != 0 && source.collation() != Definitions.DEFAULT_COLLATION) {
+        hasOwnCollations = true;
+        // PostgreSQL fails wherever two of them meet, in any of many ways.
+        if (scalar != SqlType.OPAQUE
+            && ownCollations.add(source.collation())
+            && ownCollations.size() > 1) {
+          throw Refusal.because("it reads columns of two collations, besides the database's");
+        }
+      }
     }
   }
 
@@ -225,9 +295,7 @@ final class Vetting {
         sharedType(typed, scope);
       }
     }
-    if (value instanceof Condition.Compare || value instanceof Condition.Match) {
-      requireOneCollation(value.operands(), scope);
-    }
+
     if (value instanceof Condition.Quantified any && any.comparison().isOrdering()) {
       Expr operand = any.operand();
       if (!compilation.collating.ordered(operand, scope).equals(operand)
@@ -235,15 +303,6 @@ final class Vetting {
         throw Refusal.because("it compares text or an enum by order with ANY or ALL");
       }
     }
-  }
-
-  /** PostgreSQL fails if two columns disagree. Whatever is computed is left unchecked. */
-  private void requireOneCollation(List<Expr> operands, Scope scope) {
-    List<Expr> columns =
-        operands.stream()
-            .filter(each -> each instanceof Expr.Slot slot && scope.sourceOf(slot.index()) != null)
-            .toList();
-    compilation.collating.collationId(columns, scope);
   }
 
   private static boolean onlyPassesOn(Expr value) {

@@ -89,7 +89,9 @@ record WindowBinder(
             completed.addAll(defaults.subList(Math.clamp(given.size() - 1L, 0, 2), 2));
             SqlType type =
                 given.size() == 3 ? Casts.commonType(first, given.getLast().type()) : first;
-            yield type == first ? List.of(first, SqlType.INTEGER, first) : List.of();
+            yield type == first && (type != SqlType.BPCHAR || given.size() < 3)
+                ? List.of(first, SqlType.INTEGER, first)
+                : List.of();
           }
           default -> List.of();
         };

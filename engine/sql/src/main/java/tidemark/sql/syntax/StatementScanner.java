@@ -47,6 +47,7 @@ public final class StatementScanner {
   private Clause nextParenthesis = Clause.OTHER;
   private boolean afterInterval;
   private boolean afterDistinct;
+  private boolean afterString;
   private boolean beforeLabel;
   private boolean matchesExpressions;
   private boolean isData;
@@ -156,6 +157,7 @@ public final class StatementScanner {
     clause = Clause.OTHER;
     matchesExpressions = false;
     beforeLabel = false;
+    afterString = false;
     highestParameter = 0;
     isSet = lexer.isWord("set");
     isData =
@@ -191,6 +193,13 @@ public final class StatementScanner {
       }
       case QUOTED_NAME, END -> {}
     }
+    if (afterString && (lexer.isWord("between") || lexer.isWord("in"))) {
+      // It takes a type anew for each comparison, which a parameter cannot.
+      Literal last = literals.removeLast();
+      literals.add(new Literal(last.start, last.end, Clause.TYPE_MODIFIER, last.value));
+    }
+    afterString =
+        kind == Lexer.Kind.STRING || (afterString && (lexer.isSymbol(')') || lexer.isWord("not")));
     afterInterval = lexer.isWord("interval");
     afterDistinct = lexer.isWord("distinct");
     beforeLabel = lexer.isWord("as") || lexer.isSymbol('.');

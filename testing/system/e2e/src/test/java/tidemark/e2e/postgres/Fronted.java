@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -91,6 +92,13 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
       statement.execute(sql);
       return "";
     }
+  }
+
+  /** For a {@link RawClient}, which has no SCRAM. */
+  void trustEveryone() throws IOException, SQLException {
+    Files.writeString(
+        server.data().resolve("pg_hba.conf"), "host all,replication all 127.0.0.1/32 trust\n");
+    direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
   }
 
   /** Waits until the far node answers a query without PostgreSQL. */

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -39,10 +38,7 @@ class KeptAnswersTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     fronted = Fronted.start(dir, 2, 8, SCHEMA);
-    Files.writeString(
-        fronted.server().data().resolve("pg_hba.conf"),
-        "host all,replication all 127.0.0.1/32 trust\n");
-    fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+    fronted.trustEveryone();
     fronted.awaitLocal("SELECT count(*) FROM item, job, other");
   }
 

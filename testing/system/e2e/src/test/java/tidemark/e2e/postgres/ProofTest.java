@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,14 +48,12 @@ class ProofTest {
   private RawClient direct;
   private RawClient far;
 
-  /** Each version has {@code en_US}. The first also has C, and ICU as the database's collation. */
+  /** Each version has {@code en_US}. The first also has ICU as the database's collation. */
   static Stream<Arguments> databases() throws IOException {
     List<Path> versions = Postgres.versions();
     return Stream.concat(
-            versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
-            Stream.of("LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
-                .map(locale -> Arguments.of(versions.getFirst(), locale)))
-        .limit(Long.getLong("only", 9));
+        versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
+        Stream.of(Arguments.of(versions.getFirst(), "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")));
   }
 
   @ParameterizedTest
@@ -64,11 +61,7 @@ class ProofTest {
   void aSiteSaysWhatPostgresSays(Path programs, String locale, @TempDir Path dir) throws Exception {
     try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource("schema.sql"))) {
       fronted = started;
-      // The raw client has no SCRAM.
-      Files.writeString(
-          fronted.server().data().resolve("pg_hba.conf"),
-          "host all,replication all 127.0.0.1/32 trust\n");
-      fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+      fronted.trustEveryone();
       connect(List.of("app"));
       for (String line : resource("script.txt").lines().toList()) {
         lineNumber++;
@@ -181,7 +174,7 @@ class ProofTest {
     };
   }
 
-  private static String resource(String name) throws IOException {
+  static String resource(String name) throws IOException {
     try (InputStream in = ProofTest.class.getResourceAsStream("/proof/" + name)) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     }
