@@ -40,10 +40,8 @@ final class RateSearch {
 
   /** The run's last {@code seconds} are at the rate returned. Empty if no rate held. */
   Optional<Double> find(double from, int seconds) throws Exception {
-    double rate = from;
-    for (int step = 0; step < MAX_STEPS && survives(rate); step++) {
-      rate *= UP;
-    }
+    // The first climb may end on a compiler or a cache that has not met such a rate before.
+    double rate = climb(climb(from) / UP);
     for (int step = 0; step < MAX_STEPS; step++) {
       rate *= DOWN;
       if (holds(rate, seconds)) {
@@ -51,6 +49,15 @@ final class RateSearch {
       }
     }
     return Optional.empty();
+  }
+
+  /** Gives the first rate that fails. */
+  private double climb(double from) throws Exception {
+    double rate = from;
+    for (int step = 0; step < MAX_STEPS && survives(rate); step++) {
+      rate *= UP;
+    }
+    return rate;
   }
 
   /** One bad moment must not end the climb. */
