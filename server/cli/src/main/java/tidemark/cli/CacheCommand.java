@@ -14,7 +14,7 @@ import tidemark.disk.Disk;
 import tidemark.disk.rocks.RocksDisk;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
-import tidemark.transport.loop.ThreadPriorities;
+import tidemark.transport.loop.ThreadPlacement;
 
 /** Runs one cache node. */
 @Command(
@@ -102,7 +102,7 @@ final class CacheCommand extends NodeCommand {
     if (settings.replicas().stream().anyMatch(peer -> peer.name().equals(settings.self().name()))) {
       throw new UserError("--name %s is a database replica's", settings.self().name());
     }
-    ThreadPriorities.favourClients();
+    ThreadPlacement.favourClients(threads);
     return Node.cache(
         settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows), threads, disk());
   }

@@ -1,5 +1,6 @@
 package tidemark.node;
 
+import tidemark.transport.loop.ThreadPlacement;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -81,7 +82,7 @@ public final class Node {
             role.backend(),
             new Frontend.SqlLoops(
                 Lanes.over(
-                    scheduler.newLoops("sql", role.sqlLoops()),
+                    scheduler.newLoops(ThreadPlacement.CLIENT_LOOPS, role.sqlLoops()),
                     metrics.counter(
                         "tidemark_lane_moves_total",
                         "Groups of connections moved from a busy thread to an idler one")),

@@ -87,7 +87,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             work ->
                 threads.newThread(
                     () -> {
-                      ThreadPriorities.giveWay();
+                      ThreadPlacement.giveWay();
                       work.run();
                     }));
     return task -> pool.execute(() -> guarded(task));

@@ -1,0 +1,108 @@
+package tidemark.transport.loop;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Tells Linux which of this process's threads clients wait for. With a loop on every core, the
+ * collector, the compiler and the disk must share those cores. Left alone, the kernel gives each of
+ * them a core for 3 ms at a time, and often puts two loops on one core meanwhile.
+ *
+ * <p>It goes by threads' names, since the JVM and RocksDB start their own, and at any time. Nothing
+ * here needs a privilege.
+ */
+public final class ThreadPlacement {
+  /** The name of the loops that serve clients. Netty numbers them from 1. */
+  public static final String CLIENT_LOOPS = "sql";
+
+  private static final Pattern CLIENT_LOOP = Pattern.compile(CLIENT_LOOPS + "-\\d+-(\\d+)");
+  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  private static final int WORKER_NICE = 5;
+
+  /** The collector must not fall behind, or the loops would stall for want of memory. */
+  private static final Map<String, Integer> NICE_BY_PREFIX =
+      Map.of("ZWorker", 5, "C2 Compiler", 10, "rocksdb", 10, "heap-claim", 10);
+
+  private final int loops;
+
+  /** A thread bears its parent's name at first, so it is settled once seen twice under one. */
+  private record Sighting(String name, boolean isSettled) {}
+
+  private Map<String, Sighting> known = Map.of();
+
+  private ThreadPlacement(int loops) {
+    this.loops = loops;
+  }
+
+  /** From now on, for a process that has so many loops for clients. */
+  public static void favourClients(int loops) {
+    if (SystemCall.AVAILABLE) {
+      Thread.ofPlatform().name("placement").daemon().start(new ThreadPlacement(loops)::watch);
+    }
+  }
+
+  /** For the calling thread, whose work is long. */
+  static void giveWay() {
+    LinuxThread.CALLER.lowerBy(WORKER_NICE);
+  }
+
+  private void watch() {
+    while (true) {
+      Map<String, Sighting> seen = new HashMap<>();
+      File threads = THREADS.toFile();
+      for (String id : Objects.requireNonNullElse(threads.list(), new String[0])) {
+        try {
+          seen.put(id, visit(id));
+        } catch (IOException _) {
+          // It has ended.
+        }
+      }
+      known = seen;
+      LockSupport.parkNanos(PERIOD.toNanos());
+    }
+  }
+
+  private Sighting visit(String id) throws IOException {
+    Sighting last = known.get(id);
+    if (last != null && last.isSettled) {
+      return last;
+    }
+    String name = Files.readString(THREADS.resolve(id).resolve("comm")).strip();
+    LinuxThread thread = new LinuxThread(Long.parseLong(id));
+    thread.lowerBy(niceFor(name));
+    // A thread that a loop has started would otherwise keep to that loop's core.
+    thread.keepTo(coresFor(name, loops, LinuxThread.FIRST.cores()));
+    return new Sighting(name, last != null && last.name.equals(name));
+  }
+
+  static int niceFor(String name) {
+    return NICE_BY_PREFIX.entrySet().stream()
+        .filter(entry -> name.startsWith(entry.getKey()))
+        .mapToInt(Map.Entry::getValue)
+        .findAny()
+        .orElse(0);
+  }
+
+  /** With fewer loops than cores, others may be using the rest, so the kernel chooses. */
+  static BitSet coresFor(String name, int loops, BitSet allowed) {
+    Matcher loop = CLIENT_LOOP.matcher(name);
+    if (!loop.matches() || loops != allowed.cardinality()) {
+      return allowed;
+    }
+    BitSet own = new BitSet();
+    allowed.stream().skip(Integer.parseInt(loop.group(1)) - 1L).limit(1).forEach(own::set);
+    return own;
+  }
+}
