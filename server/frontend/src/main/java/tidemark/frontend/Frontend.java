@@ -1,5 +1,6 @@
 package tidemark.frontend;
 
+import tidemark.frontend.clients.ReceiveBuffers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -55,14 +56,6 @@ public final class Frontend {
 
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
-
-  /** A buffer that had shrunk to fit short requests would cut a longer one in two. */
-  private static final int MIN_READ_BYTES = 2 << 10;
-
-  private static final int MAX_READ_BYTES = 64 << 10;
-
-  /** Every other client waits while one is being read. */
-  private static final int READS_PER_TURN = 2;
 
   /** Event loops for SQL connections alone, and how sessions on each of them reach the backend. */
   public record SqlLoops(EventLoopGroup group, Function<EventLoop, Backend> backend) {}
@@ -203,8 +196,7 @@ public final class Frontend {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                    .maxMessagesPerRead(READS_PER_TURN))
+new ReceiveBuffers())
             .childHandler(port)
             .bind(address)
             .awaitUninterruptibly();

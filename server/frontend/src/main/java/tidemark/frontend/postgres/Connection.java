@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import io.netty.channel.unix.Socket;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -39,6 +40,8 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private final Consumer<Message> onMessage = this::onMessage;
   private final Turn turn;
   private final Output out;
+  private final DirectSender sender;
+  private final @Nullable Socket plainSocket;
   private final Session session;
   private final Conversation conversation;
   private final Runnable wakeUp = this::wakeUp;
@@ -59,6 +62,8 @@ final class Connection extends ByteToMessageDecoder implements Client {
     this.account = account;
     shortcut = port.shortcut;
     out = port.output;
+    sender = port.sender;
+    plainSocket = DirectSender.plainSocketOf(channel);
     session = port.sessions.open(identity, this::wake);
     inbox = new Inbox(session::nowNanos);
     longTexts = new LongTexts(port.parsers, channel.eventLoop(), session, inbox, this::onParsed);
@@ -108,7 +113,11 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private void takeShortcut(ByteBuf in) {
     try {
       shortcut.take(in, conversation, session.scope(), out, turn);
-      write();
+      if (!in.isReadable() && conversation.isAtRest()) {
+        flush();
+      } else {
+        write();
+      }
     } catch (RuntimeException bug) {
       closeAfter(bug);
     }
@@ -169,7 +178,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
     running = true;
     try {
       converse();
-      write();
+      if (conversation.canHoldOutput()) {
+        write();
+      }
       if (!conversation.canHoldOutput() || !channel.isWritable()) {
         flush();
       }
@@ -211,6 +222,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
   }
 
   private void flush() {
+    if (plainSocket != null && out.size() > 0) {
+      sender.offer(out, plainSocket, channel);
+    }
     write();
     if (flushIsDue) {
       flushIsDue = false;

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import io.netty.channel.unix.Socket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -34,6 +35,8 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
   private final Channel channel;
   private final Clients.Account account;
   private final Output out;
+  private final DirectSender sender;
+  private final @Nullable Socket plainSocket;
   private final Runnable wakeUp = this::wakeUp;
   private @Nullable Router router;
   private boolean wakeUpDue;
@@ -44,6 +47,8 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
     this.channel = channel;
     this.account = account;
     out = port.output;
+    sender = port.sender;
+    plainSocket = DirectSender.plainSocketOf(channel);
   }
 
   /** Ends the start-up. */
@@ -136,6 +141,9 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
         yieldTurn();
         break;
       }
+    }
+    if (plainSocket != null && out.size() > 0) {
+      sender.offer(out, plainSocket, channel);
     }
     if (out.size() > 0 && channel.isActive()) {
       Sockets.send(channel, out.drain(channel.alloc()));

@@ -52,8 +52,7 @@ final class StatusReporter {
   }
 
   private static void reportTimestamp(byte[] name, long ts, Output out) {
-    TextFormat.write(out.begin('S').raw(name).body(), SqlType.BIGINT, ts, ZoneOffset.UTC);
-    out.int8(0).end();
+    out.begin('S').raw(name).timestamp(ts).int8(0).end();
   }
 
   private static byte[] cString(String text) {

@@ -32,6 +32,8 @@ public final class Output {
 
   private ByteWriter out;
   private int messageStart;
+  private long lastTs;
+  private final ByteWriter lastDigits = new ByteWriter(32).int8('0');
 
   public Output() {
     this(INITIAL_BYTES);
@@ -55,6 +57,13 @@ public final class Output {
     ByteBuf bytes = allocator.ioBuffer(out.size()).writeBytes(out.array(), 0, out.size());
     clear();
     return bytes;
+  }
+
+  /** Forgets so many bytes, which have been sent. */
+  public void dropFirst(int bytes) {
+    int rest = out.size() - bytes;
+    out.clear();
+    out.raw(out.array(), bytes, rest);
   }
 
   public void clear() {
@@ -110,6 +119,17 @@ public final class Output {
 
   public Output string(String text) {
     return raw(text.getBytes(StandardCharsets.UTF_8)).int8(0);
+  }
+
+  /** In decimal. Nearly every reply has the same one as the last, so its digits are kept. */
+  public Output timestamp(long ts) {
+    if (ts != lastTs) {
+      lastTs = ts;
+      lastDigits.clear();
+      TextFormat.write(lastDigits, SqlType.BIGINT, ts, ZoneOffset.UTC);
+    }
+    out.raw(lastDigits.array(), 0, lastDigits.size());
+    return this;
   }
 
   /** A message that has no body. */
