@@ -1,5 +1,6 @@
 package tidemark.node;
 
+import java.time.Duration;
 import tidemark.transport.loop.ThreadPlacement;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -35,12 +36,17 @@ import tidemark.transport.tls.Credentials;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** Smaller caches are mostly trials, of which many start on one machine. */
+  private static final long LEAST_REHEARSING_BYTES = 1 << 30;
+
+  private static final Duration LONGEST_REHEARSAL = Duration.ofMillis(1500);
+
   private final NodeSettings settings;
   private final Wiring wiring;
   private final Role role;
   private final Frontend frontend;
   private final StatusExchange status;
-  private final CompletableFuture<Void> parserLoaded;
+  private final CompletableFuture<Void> warmedUp;
 
   /** Makes a role. Called off the scheduler thread, so that it may wait for a disk. */
   interface RoleFactory {
@@ -48,9 +54,14 @@ public final class Node {
   }
 
   Node(NodeSettings settings, RoleFactory roleFactory) throws IOException {
+    this(settings, roleFactory, Statements::warmUp);
+  }
+
+  /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
+  private Node(NodeSettings settings, RoleFactory roleFactory, Runnable warmUp) throws IOException {
     this.settings = settings;
-    parserLoaded =
-        CompletableFuture.runAsync(Statements::warmUp, task -> new Thread(task, "warm-up").start());
+    warmedUp =
+        CompletableFuture.runAsync(warmUp, task -> new Thread(task, "warm-up").start());
     PrometheusMetrics metrics = new PrometheusMetrics();
     Secrets secrets = settings.secrets();
     Credentials credentials = Credentials.insecure();
@@ -116,7 +127,13 @@ public final class Node {
       throws IOException {
     return new Node(
         settings,
-        wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads, disk)));
+        wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads, disk)),
+        () -> {
+          Statements.warmUp();
+          if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
+            Rehearsal.run(LONGEST_REHEARSAL, _ -> {});
+          }
+        });
   }
 
   /** A database replica, which does not listen yet. */
@@ -128,7 +145,7 @@ public final class Node {
   public void start() throws IOException {
     wiring.network().start(address(settings.nodePort()), role.isReplica());
     wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
-    parserLoaded.join();
+    warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));
     frontend.listenHttp(
         address(settings.httpPort()),
