@@ -124,7 +124,6 @@ public final class CacheNode implements Backend {
 
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
-    activity.onRead(read.call());
     admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply));
   }
 
@@ -270,7 +269,7 @@ public final class CacheNode implements Backend {
     }
   }
 
-  /** The busiest query shapes that entered here, busiest first. */
+  /** The query shapes whose results writes have closed most often, in that order. */
   public List<QueryActivity> activity() {
     return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log.catalog());
   }
@@ -290,11 +289,7 @@ public final class CacheNode implements Backend {
       }
       Demand demand =
           entrance.admit(held, read, scheduler.nowNanos(), 0, new LabellingSink(read, reply));
-      boolean answered = demand == null || (demand.floor.proved() && reads.answer(held, demand));
-      if (answered) {
-        activity.onRead(read.call());
-      }
-      return answered;
+      return demand == null || (demand.floor.proved() && reads.answer(held, demand));
     }
 
     @Override

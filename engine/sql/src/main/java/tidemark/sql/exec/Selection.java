@@ -1,5 +1,6 @@
 package tidemark.sql.exec;
 
+import tidemark.sql.ResultRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -134,10 +135,26 @@ public final class Selection {
 
   /** One that has a row just when this has, and computes as little as it can. */
   public Selection forExistence() {
-    boolean skipsNone = offset instanceof Expr.Constant constant && constant.value() == null;
-    return distinct && !skipsNone
+    return distinct && !isAbsent(offset)
         ? this
         : new Selection(List.of(), source, List.of(), false, List.of(), limit, offset);
+  }
+
+  /** Whether it is just one row of expressions, so that {@link #loneRow} will do. */
+  public boolean isLoneRow() {
+    return source.equals(Source.UNIT) && sortKeys.length == 0 && isAbsent(limit) && isAbsent(offset);
+  }
+
+  private static boolean isAbsent(Expr clause) {
+    return clause instanceof Expr.Constant constant && constant.value() == null;
+  }
+
+  /** Many clients hand in a token before each read, so this spares them the operators. */
+  public ResultRows loneRow(Run run) {
+    @Nullable Object[] computed = Expr.evalAll(values, run);
+    ResultWriter result = new ResultWriter(columns.size(), 32);
+    result.accept(computed);
+    return result.finish();
   }
 
   /** False if the sink stopped it. */

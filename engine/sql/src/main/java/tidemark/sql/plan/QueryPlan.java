@@ -89,7 +89,7 @@ final class QueryPlan implements Query {
   public ResultRows executeInSession(Call call, SessionFunctions session) {
     Run run = new Run(program, call);
     run.useSession(session);
-    return execute(run);
+    return selection.isLoneRow() ? selection.loneRow(run) : execute(run);
   }
 
   @Override

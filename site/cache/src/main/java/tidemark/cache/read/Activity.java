@@ -13,14 +13,13 @@ import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
-/** Counts reads and invalidations for the busiest query shapes, from any thread. */
+/** Counts invalidations for the query shapes that have most, from any thread. */
 public final class Activity {
   private static final int MAX_SHAPES = 512;
   private static final int MAX_CHARS = 4_096;
   private static final int SHOWN = 20;
 
   private static final class Tally {
-    final LongAdder reads = new LongAdder();
     final LongAdder invalidations = new LongAdder();
     LogCheck.@Nullable Match cause;
   }
@@ -31,10 +30,6 @@ public final class Activity {
   public Activity(Metrics metrics) {
     invalidations =
         metrics.counter("tidemark_invalidations_total", "Kept results found closed by a write");
-  }
-
-  public void onRead(Call call) {
-    tally(call).reads.increment();
   }
 
   /** Without a cause, the result was given up for want of proof. */
@@ -56,11 +51,10 @@ public final class Activity {
               Tally tally = entry.getValue();
               return new QueryActivity(
                   entry.getKey(),
-                  tally.reads.sum(),
                   tally.invalidations.sum(),
                   describe(tally.cause, catalog));
             })
-        .sorted(Comparator.comparingLong(QueryActivity::reads).reversed())
+        .sorted(Comparator.comparingLong(QueryActivity::invalidations).reversed())
         .limit(SHOWN)
         .toList();
   }
@@ -76,10 +70,10 @@ public final class Activity {
     if (tallies.size() >= MAX_SHAPES) {
       long median =
           tallies.values().stream()
-              .mapToLong(t -> t.reads.sum())
+              .mapToLong(t -> t.invalidations.sum())
               .sorted()
               .toArray()[MAX_SHAPES / 2];
-      tallies.values().removeIf(quiet -> quiet.reads.sum() <= median);
+      tallies.values().removeIf(quiet -> quiet.invalidations.sum() <= median);
     }
     return tallies.computeIfAbsent(sql, _ -> new Tally());
   }

@@ -5,4 +5,4 @@ package tidemark.cache.read;
  *
  * @param invalidatedBy the table and columns of the write that last closed one of its results
  */
-public record QueryActivity(String sql, long reads, long invalidations, String invalidatedBy) {}
+public record QueryActivity(String sql, long invalidations, String invalidatedBy) {}
