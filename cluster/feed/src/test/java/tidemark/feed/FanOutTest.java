@@ -10,22 +10,20 @@ import tidemark.net.Peer;
 
 class FanOutTest {
   @Test
-  void theLogReachesEveryMemberOnceAndEntersEachMachineOnce() {
+  void theLogReachesEveryMemberOnceAndNoneSendsMoreThanSixCopies() {
     List<Peer> view = new ArrayList<>();
     for (int i = 0; i < 150; i++) {
       view.add(new Peer("ap-" + i, "ap", "host" + i / 15 + ":" + (7000 + i)));
     }
     List<Peer> reached = new ArrayList<>(List.of(view.getFirst()));
-    int crossings = 0;
+    int widest = 0;
     for (int next = 0; next < reached.size(); next++) {
-      Peer parent = reached.get(next);
-      for (Peer child : FanOut.children(view, parent)) {
-        reached.add(child);
-        crossings += view.indexOf(child) / 15 == view.indexOf(parent) / 15 ? 0 : 1;
-      }
+      List<Peer> children = FanOut.children(view, reached.get(next));
+      reached.addAll(children);
+      widest = Math.max(widest, children.size());
     }
     assertEquals(150, reached.size());
     assertEquals(Set.copyOf(view), Set.copyOf(reached));
-    assertEquals(9, crossings);
+    assertEquals(6, widest);
   }
 }

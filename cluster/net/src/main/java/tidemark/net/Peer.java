@@ -10,7 +10,7 @@ import tidemark.core.ByteWriter;
  * @param address the {@code host:port} at which it takes connections from other nodes
  */
 public record Peer(String name, String site, String address) {
-  /** Nodes with the same host are taken to share a machine. */
+  /** Nodes with the same host are taken to fail together. */
   public String host() {
     int colon = address.lastIndexOf(':');
     return colon < 0 ? address : address.substring(0, colon);

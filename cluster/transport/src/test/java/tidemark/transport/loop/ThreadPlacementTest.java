@@ -1,6 +1,6 @@
 package tidemark.transport.loop;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
@@ -14,10 +14,10 @@ class ThreadPlacementTest {
 
   @Test
   void givesEachLoopOneOfTheAllowedCoresOnlyIfThereAreAsMany() {
-    assertThat(ThreadPlacement.coresFor("sql-4-1", 3, ALLOWED).stream()).containsExactly(4);
-    assertThat(ThreadPlacement.coresFor("sql-4-3", 3, ALLOWED).stream()).containsExactly(7);
-    assertThat(ThreadPlacement.coresFor("sql-4-1", 2, ALLOWED)).isEqualTo(ALLOWED);
-    assertThat(ThreadPlacement.coresFor("query-5-1", 3, ALLOWED)).isEqualTo(ALLOWED);
+    assertEquals("{4}", ThreadPlacement.coresFor("sql-4-1", 3, ALLOWED).toString());
+    assertEquals("{7}", ThreadPlacement.coresFor("sql-4-3", 3, ALLOWED).toString());
+    assertEquals(ALLOWED, ThreadPlacement.coresFor("sql-4-1", 2, ALLOWED));
+    assertEquals(ALLOWED, ThreadPlacement.coresFor("query-5-1", 3, ALLOWED));
   }
 
   @Test
@@ -32,12 +32,12 @@ class ThreadPlacementTest {
               LinuxThread.CALLER.lowerBy(3);
               LinuxThread.CALLER.lowerBy(3);
               LinuxThread.CALLER.lowerBy(0);
-              assertThat(nice()).isEqualTo(Math.min(19, before + 3));
+              assertEquals(Math.min(19, before + 3), nice());
               LinuxThread.CALLER.keepTo(one);
               return LinuxThread.CALLER.cores();
             });
     new Thread(placed, "placed").start();
-    assertThat(placed.get()).isEqualTo(one);
+    assertEquals(one, placed.get());
   }
 
   private static int nice() throws Exception {

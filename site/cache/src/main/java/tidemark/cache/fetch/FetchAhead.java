@@ -10,7 +10,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.HoldingPlan.IndexPlan;
 import tidemark.cache.placement.Blocks;
-import tidemark.cache.placement.SiteSize;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
@@ -147,10 +146,7 @@ final class FetchAhead {
 
   private void advance(long untilNanos) {
     rows.takeWork();
-    // A machine's nodes share its network, and reads queue behind whatever they have in flight.
-    SiteSize site = parts.placement().siteSize();
-    int sharers = site.machines() > 1 ? site.nodesHere() : 1;
-    int window = Math.max(1, stride * MAX_NEIGHBOUR_REQUESTS / sharers);
+    int window = stride * MAX_NEIGHBOUR_REQUESTS;
     while (!awaited.isEmpty()
         && awaited.getFirst().dueNanos <= parts.scheduler().nowNanos()
         && copiesLeft > 0

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.cache.placement.Blocks;
 import tidemark.cache.placement.Placement;
 import tidemark.cache.placement.Share;
-import tidemark.cache.placement.SiteSize;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Reply;
@@ -98,7 +97,6 @@ public final class HoldingPlan {
   private List<IndexPlan> planned = List.of();
   private long updatedNanos;
   private int version;
-  private boolean machineSuffices;
   private boolean fitsInMemory = true;
   private boolean countsOnDisk;
 
@@ -185,7 +183,7 @@ public final class HoldingPlan {
 
   /** The node that runs a query which starts from a range, or null if it is this one. */
   public @Nullable Peer runner(KeyRange first) {
-    return nearestOwner(placementHash(first));
+    return placement.owner(placementHash(first));
   }
 
   /** The neighbours that should hold a block, the one to ask first at the front. */
@@ -194,14 +192,9 @@ public final class HoldingPlan {
       return List.of();
     }
     Peer second = index.share.copies() > 1 ? placement.second(blockHash) : null;
-    return Stream.of(nearestOwner(blockHash), placement.owner(blockHash), second)
+    return Stream.of(placement.owner(blockHash), second)
         .filter(Objects::nonNull)
-        .distinct()
         .toList();
-  }
-
-  private @Nullable Peer nearestOwner(long hash) {
-    return machineSuffices ? placement.ownerOnThisMachine(hash) : placement.owner(hash);
   }
 
   void update() {
@@ -310,23 +303,18 @@ public final class HoldingPlan {
             .sorted(Comparator.comparingDouble(IndexPlan::worth).reversed())
             .toList();
     List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
-    SiteSize site = placement.siteSize();
+    int nodes = placement.size();
     boolean counted = countsOnDisk;
     countsOnDisk = disk != null && disk.isDependable();
     version += counted == countsOnDisk ? 0 : 1;
     long diskBytes = disk != null && countsOnDisk ? disk.roomBytes() : 0;
-    List<Share> shares = Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), site);
-    // Where each node holds everything a read hops only while rows are missing, and then the
-    // site's owner is the likeliest to have them.
-    machineSuffices =
-        shares.stream().allMatch(share -> share.isOnEachMachine(site))
-            && !shares.stream().allMatch(Share.ALL::equals);
+    List<Share> shares = Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), nodes);
     for (int i = 0; i < wanted.size(); i++) {
       version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
       wanted.get(i).share = shares.get(i);
     }
     planned = wanted.stream().filter(plan -> plan.share.fraction() > 0).toList();
-    divideMemory(diskBytes > settings.settledRowBytes(), site);
+    divideMemory(diskBytes > settings.settledRowBytes(), nodes);
     if (disk != null && countsOnDisk && disk.isFull()) {
       plans.values().stream()
           .filter(plan -> plan.blocks != null && plan.share.fraction() == 0)
@@ -335,15 +323,15 @@ public final class HoldingPlan {
   }
 
   /** Memory takes all the shares if it can. If not, it takes pinned and small ones. */
-  private void divideMemory(boolean sharesAreOfDisk, SiteSize site) {
+  private void divideMemory(boolean sharesAreOfDisk, int nodes) {
     double room = (double) settings.settledRowBytes();
     fitsInMemory =
         !sharesAreOfDisk
-            || planned.stream().mapToDouble(plan -> plan.share.bytesOf(plan.size(), site)).sum()
+            || planned.stream().mapToDouble(plan -> plan.share.bytesOf(plan.size(), nodes)).sum()
                 <= room;
     double small = room * SMALL_PART;
     for (IndexPlan plan : planned) {
-      double bytes = plan.share.bytesOf(plan.size(), site);
+      double bytes = plan.share.bytesOf(plan.size(), nodes);
       boolean inMemory =
           fitsInMemory || (plan.pinned && bytes <= room) || bytes <= Math.min(small, room);
       if (inMemory) {

@@ -70,13 +70,12 @@ final class RowFetcher {
    */
   void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
     boolean forRead = round == HeldRows.UNPLANNED;
-    boolean compressed = !forRead && !parts.placement().isOnThisMachine(peer);
     Reply<Fetched> reply = installing(round, done);
     Consumer<ByteWriter> request =
-        out -> out.bool(forRead).bool(compressed).list(ranges, KeyRange::writeTo);
+        out -> out.bool(forRead).list(ranges, KeyRange::writeTo);
     long timeoutNanos = forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS;
     Neighbours neighbours = parts.neighbours();
-    if (compressed) {
+    if (!forRead) {
       neighbours.ask(
           peer,
           Neighbours.Ask.ROWS,
@@ -124,7 +123,6 @@ final class RowFetcher {
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
     boolean forRead = in.bool();
-    boolean compressed = in.bool();
     List<KeyRange> ranges = in.list(KeyRange::readFrom);
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
     stock.copy(
@@ -133,7 +131,7 @@ final class RowFetcher {
         forRead,
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
-          if (compressed) {
+          if (!forRead) {
             onWorker(fetched::compress, reply.after(bytes -> reply.succeed(out -> out.raw(bytes))));
           } else {
             reply.succeed(fetched::writeTo);

@@ -55,27 +55,14 @@ public final class Placement {
     return usable.size();
   }
 
-  /** The others that seem to be alive, those on this machine first. */
+  /** The others that seem to be alive. */
   public List<Peer> neighbours() {
     return usable.subList(1, usable.size());
-  }
-
-  public SiteSize siteSize() {
-    return new SiteSize(usable.size(), machineEnds.length, machineEnds[0]);
-  }
-
-  public boolean isOnThisMachine(Peer peer) {
-    return peer.host().equals(self.host());
   }
 
   /** The node that owns a hash, or null if it is this one. */
   public @Nullable Peer owner(long hash) {
     return neighbour(best(hash, 0, size()));
-  }
-
-  /** The node of this machine that ranks highest for a hash, or null if it is this one. */
-  public @Nullable Peer ownerOnThisMachine(long hash) {
-    return neighbour(best(hash, 0, machineEnds[0]));
   }
 
   /** The node that ranks second for a hash, or null if it is this one or there is none. */

@@ -23,11 +23,11 @@ public record Share(int copies, double fraction) {
   /**
    * Divides a node's memory between indexes. If all fit whole, no read needs a second node. If not,
    * the site first gets one copy of each; then a second, so that a machine can die unnoticed; then
-   * one on each machine, so that no read crosses the network.
+   * one on each node, so that no read hops.
    *
    * @param sizes of the indexes, the one that repays a byte best first
    */
-  public static List<Share> divide(List<Long> sizes, long budgetBytes, SiteSize site) {
+  public static List<Share> divide(List<Long> sizes, long budgetBytes, int nodes) {
     if (sizes.stream().mapToLong(Long::longValue).sum() <= budgetBytes) {
       return Collections.nCopies(sizes.size(), ALL);
     }
@@ -38,16 +38,16 @@ public record Share(int copies, double fraction) {
       Share share =
           size <= Math.min(small, room)
               ? ALL
-              : new Share(1, Math.min(1, room / (size * site.partHeld(1))));
+              : new Share(1, Math.min(1, room * nodes / size));
       // Coarse steps keep the choice of blocks steady while sizes drift.
       share = new Share(share.copies, Math.floor(share.fraction * 16) / 16);
-      room = Math.max(0, room - share.bytesOf(size, site));
+      room = Math.max(0, room - share.bytesOf(size, nodes));
       shares.add(share.fraction == 0 ? NONE : share);
     }
-    for (Share larger : List.of(new Share(2, 1), onEachMachine(site), ALL)) {
+    for (Share larger : List.of(new Share(2, 1), ALL)) {
       for (int i = 0; i < sizes.size(); i++) {
         double extra =
-            larger.bytesOf(sizes.get(i), site) - shares.get(i).bytesOf(sizes.get(i), site);
+            larger.bytesOf(sizes.get(i), nodes) - shares.get(i).bytesOf(sizes.get(i), nodes);
         if (larger.copies > shares.get(i).copies && extra <= room) {
           room -= extra;
           shares.set(i, larger);
@@ -57,16 +57,8 @@ public record Share(int copies, double fraction) {
     return shares;
   }
 
-  private static Share onEachMachine(SiteSize site) {
-    return site.machines() == site.nodes() ? ALL : new Share(site.machines(), 1);
-  }
-
-  public double bytesOf(long indexBytes, SiteSize site) {
-    return indexBytes * fraction * site.partHeld(copies);
-  }
-
-  public boolean isOnEachMachine(SiteSize site) {
-    return copies >= site.machines() && fraction == 1;
+  public double bytesOf(long indexBytes, int nodes) {
+    return indexBytes * fraction * Math.min(copies, nodes) / nodes;
   }
 
   /** Whether a block is among those that fit, on whichever nodes it belongs. */
