@@ -11,8 +11,8 @@ import tidemark.net.Network;
 import tidemark.origin.Slice;
 
 /**
- * Slices, with the history that they come from. They travel compressed, unless a
- * read waits for them.
+ * Slices, with the history that they come from. They travel compressed, unless a read waits for
+ * them.
  *
  * @param isLinkFull whether the sender has lately had more for the asker's site than the link
  *     carries

@@ -1,9 +1,7 @@
 package tidemark.frontend;
 
-import tidemark.frontend.clients.ReceiveBuffers;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -29,6 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.clients.ReceiveBuffers;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpPort;
@@ -194,9 +193,7 @@ public final class Frontend {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-new ReceiveBuffers())
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers())
             .childHandler(port)
             .bind(address)
             .awaitUninterruptibly();

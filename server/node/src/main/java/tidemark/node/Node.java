@@ -1,10 +1,9 @@
 package tidemark.node;
 
-import java.time.Duration;
-import tidemark.transport.loop.ThreadPlacement;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +29,7 @@ import tidemark.sql.plan.Statements;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.Lanes;
+import tidemark.transport.loop.ThreadPlacement;
 import tidemark.transport.tls.Credentials;
 
 /** One process's parts, wired together: a {@link Role} behind the ports that every node has. */
@@ -60,8 +60,7 @@ public final class Node {
   /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
   private Node(NodeSettings settings, RoleFactory roleFactory, Runnable warmUp) throws IOException {
     this.settings = settings;
-    warmedUp =
-        CompletableFuture.runAsync(warmUp, task -> new Thread(task, "warm-up").start());
+    warmedUp = CompletableFuture.runAsync(warmUp, task -> new Thread(task, "warm-up").start());
     PrometheusMetrics metrics = new PrometheusMetrics();
     Secrets secrets = settings.secrets();
     Credentials credentials = Credentials.insecure();

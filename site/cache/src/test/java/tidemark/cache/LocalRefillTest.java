@@ -12,12 +12,10 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.cache.fetch.CacheSettings;
-import tidemark.cache.placement.Neighbours;
 import tidemark.core.Keys;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
 import tidemark.net.Network.Service;
-import tidemark.net.Peer;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
 

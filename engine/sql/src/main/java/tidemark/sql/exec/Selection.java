@@ -1,6 +1,5 @@
 package tidemark.sql.exec;
 
-import tidemark.sql.ResultRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +14,7 @@ import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
 
 /**
  * A planned {@code SELECT}: computes each row's values, then applies DISTINCT, order and limits.
@@ -142,7 +142,10 @@ public final class Selection {
 
   /** Whether it is just one row of expressions, so that {@link #loneRow} will do. */
   public boolean isLoneRow() {
-    return source.equals(Source.UNIT) && sortKeys.length == 0 && isAbsent(limit) && isAbsent(offset);
+    return source.equals(Source.UNIT)
+        && sortKeys.length == 0
+        && isAbsent(limit)
+        && isAbsent(offset);
   }
 
   private static boolean isAbsent(Expr clause) {

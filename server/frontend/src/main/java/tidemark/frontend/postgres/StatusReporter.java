@@ -1,10 +1,7 @@
 package tidemark.frontend.postgres;
 
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.SqlType;
-import tidemark.core.TextFormat;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.session.Settings;

@@ -12,8 +12,8 @@ import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 
 /**
- * Plays a client and its connection with no socket, so that the protocol's code is compiled before a
- * real one comes. A stand-in channel would do harm: the compiler remembers only the first two
+ * Plays a client and its connection with no socket, so that the protocol's code is compiled before
+ * a real one comes. A stand-in channel would do harm: the compiler remembers only the first two
  * classes that each of Netty's calls meets.
  */
 public final class Understudy {

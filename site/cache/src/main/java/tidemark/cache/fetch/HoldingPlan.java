@@ -192,9 +192,7 @@ public final class HoldingPlan {
       return List.of();
     }
     Peer second = index.share.copies() > 1 ? placement.second(blockHash) : null;
-    return Stream.of(placement.owner(blockHash), second)
-        .filter(Objects::nonNull)
-        .toList();
+    return Stream.of(placement.owner(blockHash), second).filter(Objects::nonNull).toList();
   }
 
   void update() {
@@ -308,7 +306,8 @@ public final class HoldingPlan {
     countsOnDisk = disk != null && disk.isDependable();
     version += counted == countsOnDisk ? 0 : 1;
     long diskBytes = disk != null && countsOnDisk ? disk.roomBytes() : 0;
-    List<Share> shares = Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), nodes);
+    List<Share> shares =
+        Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), nodes);
     for (int i = 0; i < wanted.size(); i++) {
       version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
       wanted.get(i).share = shares.get(i);

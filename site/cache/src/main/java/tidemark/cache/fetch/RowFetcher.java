@@ -71,8 +71,7 @@ final class RowFetcher {
   void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
     boolean forRead = round == HeldRows.UNPLANNED;
     Reply<Fetched> reply = installing(round, done);
-    Consumer<ByteWriter> request =
-        out -> out.bool(forRead).list(ranges, KeyRange::writeTo);
+    Consumer<ByteWriter> request = out -> out.bool(forRead).list(ranges, KeyRange::writeTo);
     long timeoutNanos = forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS;
     Neighbours neighbours = parts.neighbours();
     if (!forRead) {

@@ -36,9 +36,7 @@ public record Share(int copies, double fraction) {
     List<Share> shares = new ArrayList<>();
     for (long size : sizes) {
       Share share =
-          size <= Math.min(small, room)
-              ? ALL
-              : new Share(1, Math.min(1, room * nodes / size));
+          size <= Math.min(small, room) ? ALL : new Share(1, Math.min(1, room * nodes / size));
       // Coarse steps keep the choice of blocks steady while sizes drift.
       share = new Share(share.copies, Math.floor(share.fraction * 16) / 16);
       room = Math.max(0, room - share.bytesOf(size, nodes));

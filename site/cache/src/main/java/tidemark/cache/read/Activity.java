@@ -50,9 +50,7 @@ public final class Activity {
             entry -> {
               Tally tally = entry.getValue();
               return new QueryActivity(
-                  entry.getKey(),
-                  tally.invalidations.sum(),
-                  describe(tally.cause, catalog));
+                  entry.getKey(), tally.invalidations.sum(), describe(tally.cause, catalog));
             })
         .sorted(Comparator.comparingLong(QueryActivity::invalidations).reversed())
         .limit(SHOWN)

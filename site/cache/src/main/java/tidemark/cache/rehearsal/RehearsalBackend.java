@@ -28,9 +28,9 @@ import tidemark.sql.patch.Ranking;
 import tidemark.sql.plan.Query;
 
 /**
- * Answers reads of {@link MadeUpRows} while writes and bulk updates change them. The compiler leaves
- * out branches that it has never seen taken, so without this a node's first bulk update would throw
- * away the compiled code of its reads. It shares no state with the node.
+ * Answers reads of {@link MadeUpRows} while writes and bulk updates change them. The compiler
+ * leaves out branches that it has never seen taken, so without this a node's first bulk update
+ * would throw away the compiled code of its reads. It shares no state with the node.
  */
 public final class RehearsalBackend implements Backend {
   /** Each takes one number, from {@link #argumentOf}. */

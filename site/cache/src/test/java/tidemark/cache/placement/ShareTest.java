@@ -8,8 +8,7 @@ import org.junit.jupiter.api.Test;
 class ShareTest {
   @Test
   void everyNodeHoldsEverythingWhenItFits() {
-    assertEquals(
-        List.of(Share.ALL, Share.ALL), Share.divide(List.of(400L, 600L), 1_000, 10));
+    assertEquals(List.of(Share.ALL, Share.ALL), Share.divide(List.of(400L, 600L), 1_000, 10));
   }
 
   @Test
