@@ -58,7 +58,7 @@ final class MadeUpRows {
           .bytes(Keys.of(group, (long) id))
           .bytes(Rows.encode(new Object[] {group, (long) id, "parent " + id}));
       for (int n = 0; n < CHILDREN_EACH; n++) {
-        amounts[id][n] = 1000 + (id * 31 + n * 17) % 997;
+        amounts[id][n] = 1000L + (id * 31 + n * 17) % 997;
         childEntries.bytes(keyOf(id, n)).bytes(childRow(id, n));
       }
     }

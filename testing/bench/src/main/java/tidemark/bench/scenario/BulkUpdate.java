@@ -104,6 +104,10 @@ record BulkUpdate(String site, int rows, boolean updates) implements Scenario {
             "p99 of unrelated reads, ms",
             during.reads().where(series -> !series.kind().equals(AFFECTED)).millis(99),
             5),
+        new Target(
+            "slowest read in the first round, ms",
+            during.part(0, PERIOD_SECONDS).reads(site).local().millis(100),
+            20),
         Target.note("p99 of affected reads, ms", affected.millis(99)),
         Target.note("local share of affected reads, %", affected.percentLocal()),
         Target.note("p99 of reads answered in the site, ms", during.reads(site).local().millis(99)),
