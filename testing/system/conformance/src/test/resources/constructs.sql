@@ -153,3 +153,24 @@ select * from json_each_text('{"a": "x", "b": [1], "c": null}'), jsonb_object_ke
 select jsonb_array_length('{}')
 select ((select array[id, a] from u order by id limit 1))[2], interval '-2147483648 days' - interval '-2147483648 days'
 select generate_series(timestamp '2027-01-01', 'infinity', interval '1 month') limit 2
+-- Patterns
+select s ~ '^a[a-c]+$', s !~* 'b$', s operator(pg_catalog.~) '\w{2}', regexp_replace(s, 'b*', '-', 'g'), translate(s, 'ab', 'x') from t order by id
+select s like any (array['a%', null]), s ilike all (array['a%', '_B']), s not like all ('{x,B}'), s not ilike any (array[s, 'b']), s like any ('{}') from t order by id
+-- A function that gives rows, in a select list
+select id, unnest(array[a, id, 7]) from t order by id desc limit 5
+select distinct unnest(string_to_array(s, null)) as letter from t order by 1
+select upper(unnest(array[s, 'z'])) || id from t order by id
+select unnest(array[a, id]) as n, count(*), sum(id) from t group by 1 order by 1
+select s, unnest(array_agg(id order by id)), count(*) over () from t group by s order by 1, 2
+select id, jsonb_array_elements(jsonb_build_array(jsonb_build_object('k', s), a)) ->> 'k' from t order by id
+select id, x from (select id, generate_series(1, a) as x from t) g where x > 1 or id = 4 order by 1
+select count(*) from (select id, generate_series(1, a) as x from t) g
+select id from t where exists (select generate_series(1, a)) order by id
+-- As Hasura, PostgREST, Prisma and Django write
+select id from t where exists (select from u where u.id = t.id) order by id
+select coalesce(json_agg(r order by k), '[]') from (select row_to_json((select e from (select t.id, t.s as name) as e)) as r, id as k from t) x
+select null::bigint, pg_catalog.count(x), json_strip_nulls(coalesce(json_agg(x), '[]'))::character varying from (select * from t order by id) x
+select id, to_jsonb(a) > '1', to_jsonb(t) - 's', to_jsonb(t) - array['id', 'a'], jsonb_exists(to_jsonb(t), s) from t order by id
+select (array[s, 'abc'])::varchar(2)[], array[a, 1.25]::numeric(3, 1)[], '{abc}'::varchar(1)[], array[s]::varchar(9)[] @> (array['ab'])::varchar(9)[] from t order by id
+select s operator(pg_catalog.=) 'a' || 'b', a operator(pg_catalog.<) 1 + 1 is null, id operator(pg_catalog.=) any (array[1, 2]), s ~~* any (array['b']), s !~~ all (array['a%']) from t order by id
+select id, a in (id, '1.0', 2.5), a not in (0, id, null) from t order by id

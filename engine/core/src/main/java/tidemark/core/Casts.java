@@ -23,6 +23,9 @@ public final class Casts {
     if (from == SqlType.NAME) {
       return to == SqlType.NAME || to == SqlType.TEXT;
     }
+    if (from.isObjectId()) {
+      return from == to || to == SqlType.INTEGER || to == SqlType.BIGINT;
+    }
     return from == SqlType.UNKNOWN
         || (sameFamily(from, to) && (isString(to) || rank(from) <= rank(to)));
   }
@@ -35,7 +38,8 @@ public final class Casts {
     return from == SqlType.UNKNOWN
         || sameFamily(from, to)
         || isString(to)
-        || (from.isJson() && to.isJson());
+        || (from.isJson() && to.isJson())
+        || (from.isObjectId() && to.isInteger());
   }
 
   /** Whether {@code CAST} can do it. */
@@ -78,7 +82,8 @@ public final class Casts {
       return value;
     }
     if (value instanceof String text) {
-      return TextFormat.parse(to, from == SqlType.BPCHAR ? withoutPadding(text) : text, zone);
+      return TextFormat.parse(
+          to, from == SqlType.BPCHAR && isString(to) ? withoutPadding(text) : text, zone);
     }
     if (value instanceof Jsonb json) {
       return to.isNumber() || to == SqlType.BOOLEAN ? json.scalar(to) : json.text();

@@ -64,7 +64,16 @@ public enum SqlType {
   JSONB(3802, "jsonb", "jsonb", -1),
   INTERVAL_ARRAY(1187, INTERVAL),
   JSON_ARRAY(199, JSON),
-  JSONB_ARRAY(3807, JSONB);
+  JSONB_ARRAY(3807, JSONB),
+  /**
+   * An oid that is shown as its object's name. This and the rest exist only within a query of the
+   * system tables, whose client is sent their text.
+   */
+  REGCLASS(2205, "regclass", "regclass", 4),
+  REGTYPE(2206, "regtype", "regtype", 4),
+  REGNAMESPACE(4089, "regnamespace", "regnamespace", 4),
+  /** An array whose subscripts start at 0. */
+  INT2VECTOR(22, "int2vector", "int2vector", -1, SMALLINT);
 
   private static final SqlType[] ALL = values();
 
@@ -93,7 +102,7 @@ public enum SqlType {
   /** The type with PostgreSQL's number {@code oid}, or null if Tidemark has none. */
   public static @Nullable SqlType ofOid(int oid) {
     for (SqlType type : ALL) {
-      if (type.oid == oid && !type.standsForMany()) {
+      if (type.oid == oid && !type.standsForMany() && !type.isSystem()) {
         return type;
       }
     }
@@ -149,6 +158,15 @@ public enum SqlType {
     return this == ENUM || this == ENUM_ARRAY || this == OPAQUE;
   }
 
+  public boolean isObjectId() {
+    return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE;
+  }
+
+  /** Whether only queries of the system tables have it. */
+  public boolean isSystem() {
+    return isObjectId() || this == INT2VECTOR;
+  }
+
   public boolean isTemporal() {
     return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
   }
@@ -164,7 +182,7 @@ public enum SqlType {
 
   /** Whether an index can have its values as keys. */
   public boolean isIndexable() {
-    return !isArray() && !isJson() && this != INTERVAL;
+    return !isArray() && !isJson() && this != INTERVAL && !isObjectId();
   }
 
   public boolean isArray() {

@@ -46,6 +46,8 @@ public final class TextFormat {
       case INTERVAL -> IntervalText.parse(text);
       case JSON -> Json.checked(checked(text));
       case JSONB -> Jsonb.of(Json.checked(checked(text)));
+      case REGCLASS, REGTYPE, REGNAMESPACE, INT2VECTOR ->
+          throw ValueErrors.unsupported("a string as a " + type.sqlName());
       default -> ArrayText.parse(type.element(), text, zone);
     };
   }
@@ -88,6 +90,8 @@ public final class TextFormat {
       case DOUBLE -> write(out, NumberText.formatDouble((Double) value));
       case NUMERIC -> write(out, ((BigDecimal) value).toPlainString());
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeWriter.write(out, type, (Long) value, zone);
+      case REGCLASS, REGTYPE, REGNAMESPACE, INT2VECTOR ->
+          throw ValueErrors.unsupported("this use of a " + type.sqlName());
       default -> ArrayText.write(out, type.element(), (List<?>) value, zone);
     }
   }

@@ -58,6 +58,11 @@ public record TypeModifier(int precision, int scale) {
     if (precision < 0) {
       return value;
     }
+    if (value instanceof List<?> elements) {
+      return elements.stream()
+          .map(each -> each == null ? null : apply(each, type.element(), explicit))
+          .toList();
+    }
     return switch (type) {
       case VARCHAR -> fitText((String) value, explicit);
       case BPCHAR -> padded(fitText((String) value, explicit));

@@ -55,7 +55,11 @@ public final class Postgres implements AutoCloseable {
 
   /** Starts a server, or skips the calling test if PostgreSQL is not installed. */
   public static Postgres start() throws IOException {
-    return start(usualPrograms(), List.of());
+    return start(usualPrograms());
+  }
+
+  public static Postgres start(Path programs) throws IOException {
+    return start(programs, List.of());
   }
 
   /** Starts a server that Tidemark can follow. Roles other than its own need their passwords. */

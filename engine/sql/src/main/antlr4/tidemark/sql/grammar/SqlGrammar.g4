@@ -17,7 +17,7 @@ tokens {
   CROSS, DEFAULT, DEFERRABLE, DESC, DISTINCT, DO, ELSE, END, FALSE, FETCH, FOR, FROM, GROUP,
   HAVING, ILIKE, IN, INNER, INTO, IS, ISNULL, JOIN, LEFT, LIKE, LIMIT, NOT, NOTNULL, NULL,
   OFFSET, ON, ONLY, OR, ORDER, OUTER, PRIMARY, RETURNING, SELECT, SOME, TABLE, THEN, TO, TRUE,
-  UNIQUE, USING, WHEN, WHERE, WITH, BOTH, EXCEPT, INTERSECT, LATERAL, LEADING, RIGHT, TRAILING,
+  UNIQUE, USING, WHEN, WHERE, WITH, BOTH, COLLATE, EXCEPT, INTERSECT, LATERAL, LEADING, RIGHT, TRAILING,
   UNION, WINDOW,
   ABORT, ADD, ALTER, ALWAYS, BEGIN, BY, CASCADE, CHARACTER,
   CHARACTERISTICS, COMMIT, COMMITTED, CONFLICT, CONTINUE, COPY, CSV, DEALLOCATE, DELETE,
@@ -152,7 +152,7 @@ with: WITH RECURSIVE? commonTable (COMMA commonTable)*;
 commonTable: name names? AS (NOT? MATERIALIZED)? subselect;
 setOperator: (UNION | INTERSECT | EXCEPT) (ALL | DISTINCT)?;
 block
-  : SELECT (ALL | DISTINCT (ON OPEN distinctOn=expressions CLOSE)?)? selectItems
+  : SELECT (ALL | DISTINCT (ON OPEN distinctOn=expressions CLOSE)?)? selectItems?
     (FROM fromItem (COMMA fromItem)*)?
     where?
     (GROUP BY groupBy=expressions)?
@@ -177,7 +177,7 @@ join
 
 relation
   : LATERAL?
-    (qualifiedName (OPEN expressions CLOSE (WITH ORDINALITY)?)? | OPEN (select | fromItem) CLOSE)
+    (qualifiedName (OPEN expressions? CLOSE (WITH ORDINALITY)?)? | OPEN (select | fromItem) CLOSE)
     (AS? name names?)?
   ;
 
@@ -221,7 +221,7 @@ membership
     ( NOT?
       ( BETWEEN value AND value
       | IN OPEN (select | expressions) CLOSE
-      | (LIKE | ILIKE) value (ESCAPE value)?
+      | (LIKE | ILIKE) ((ANY | SOME | ALL) OPEN expression CLOSE | value (ESCAPE value)?)
       )
     )?
   ;
@@ -230,11 +230,13 @@ value
   : primary (OPEN_BRACKET expression CLOSE_BRACKET)?
   | value COLONS type
   | operator=(PLUS | MINUS) value
+  | value COLLATE qualifiedName
   | value operator=AT TIME ZONE value
   | value operator=CARET value
   | value operator=(STAR | SLASH | PERCENT) value
   | value operator=(PLUS | MINUS) value
   | value operator=OPERATOR value
+  | value operator=OPERATOR (ANY | SOME | ALL) OPEN (select | expression) CLOSE
   ;
 
 primary
@@ -261,7 +263,7 @@ primary
   | ARRAY OPEN_BRACKET expressions? CLOSE_BRACKET                             # array
   | ARRAY subselect                                                           # arraySubquery
   | OPEN select CLOSE                                                         # subquery
-  | ROW_CALL? OPEN expressions CLOSE                                          # parenthesized
+  | ROW_CALL? OPEN expressions CLOSE (DOT label)?                             # parenthesized
   ;
 
 when: WHEN expression THEN expression;
@@ -290,7 +292,7 @@ label
   | FOR | FROM | GROUP | HAVING | ILIKE | IN | INNER | INTO | IS | ISNULL | JOIN | LEFT | LIKE
   | LIMIT | NOT | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER | PRIMARY
   | RETURNING | SELECT | SOME | TABLE | THEN | TO | TRUE | UNIQUE | USING | WHEN | WHERE
-  | WITH | BOTH | EXCEPT | INTERSECT | LATERAL | LEADING | RIGHT | TRAILING | UNION | WINDOW
+  | WITH | BOTH | COLLATE | EXCEPT | INTERSECT | LATERAL | LEADING | RIGHT | TRAILING | UNION | WINDOW
   ;
 
 name

@@ -26,6 +26,6 @@ public record Applied(Builtin builtin, List<Expr> operands, List<SqlType> types)
     }
     return builtin.strict() && values.contains(null)
         ? null
-        : builtin.body().apply(new Arguments(values, types, run.zone()));
+        : builtin.body().apply(new Arguments(values, types, run.zone(), run.source));
   }
 }

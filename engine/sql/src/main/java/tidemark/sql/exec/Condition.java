@@ -129,4 +129,37 @@ public interface Condition extends Expr {
       return List.of(text, pattern);
     }
   }
+
+  /**
+   * {@code LIKE} with {@code ANY} or {@code ALL} of an array.
+   *
+   * @param slot takes each pattern in turn
+   * @param pattern makes the slot's value what the text is matched with
+   */
+  record MatchAny(Expr text, Expr patterns, boolean all, int slot, Expr pattern)
+      implements Condition {
+    @Override
+    public @Nullable Object eval(Run run) {
+      Object value = text.eval(run);
+      if (!(patterns.eval(run) instanceof List<?> elements)) {
+        return null;
+      }
+      boolean unknown = false;
+      for (Object element : elements) {
+        run.visitRow();
+        run.slots[slot] = element;
+        if (!(value instanceof String own && pattern.eval(run) instanceof String like)) {
+          unknown = true;
+        } else if (Like.compile(like, "\\").matches(own) != all) {
+          return !all;
+        }
+      }
+      return unknown ? null : all;
+    }
+
+    @Override
+    public List<Expr> operands() {
+      return List.of(text, patterns);
+    }
+  }
 }

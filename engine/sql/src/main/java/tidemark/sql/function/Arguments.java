@@ -8,26 +8,30 @@ import tidemark.core.Interval;
 import tidemark.core.Jsonb;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
+import tidemark.sql.RowSource;
 
-/** The values of one call, with their types and the session's time zone. */
-public record Arguments(List<@Nullable Object> values, List<SqlType> types, ZoneId zone) {
-  int size() {
+/**
+ * The values of one call, with their types, the session's time zone and what the statement reads.
+ */
+public record Arguments(
+    List<@Nullable Object> values, List<SqlType> types, ZoneId zone, RowSource source) {
+  public int size() {
     return values.size();
   }
 
-  @Nullable Object orNull(int position) {
+  public @Nullable Object orNull(int position) {
     return values.get(position);
   }
 
-  Object get(int position) {
+  public Object get(int position) {
     return Objects.requireNonNull(values.get(position));
   }
 
-  String text(int position) {
+  public String text(int position) {
     return (String) get(position);
   }
 
-  long integer(int position) {
+  public long integer(int position) {
     return (Long) get(position);
   }
 
@@ -39,7 +43,7 @@ public record Arguments(List<@Nullable Object> values, List<SqlType> types, Zone
     return (Interval) get(position);
   }
 
-  List<?> list(int position) {
+  public List<?> list(int position) {
     return (List<?>) get(position);
   }
 
@@ -49,7 +53,7 @@ public record Arguments(List<@Nullable Object> values, List<SqlType> types, Zone
   }
 
   /** A value as a client would be sent it. */
-  String formatted(int position) {
+  public String formatted(int position) {
     return TextFormat.format(types.get(position), get(position), zone);
   }
 }

@@ -23,7 +23,7 @@ final class ArrayFunctions {
 
   static void addTo(Library library) {
     for (SqlType array : SqlType.values()) {
-      if (array.isArray() && !array.standsForMany()) {
+      if (array.isArray() && !array.standsForMany() && !array.isSystem()) {
         addFor(array, library);
         if (array != SqlType.JSON_ARRAY) {
           addSearches(array, library);

@@ -7,10 +7,13 @@ import static tidemark.core.SqlType.JSONB;
 import static tidemark.core.SqlType.TEXT;
 import static tidemark.core.SqlType.TEXT_ARRAY;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +22,15 @@ import tidemark.core.Jsonb;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
+import tidemark.sql.Comparison;
+import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
 
 /** The functions and operators on {@code json} and {@code jsonb}. */
 final class JsonFunctions {
+  private static final List<String> KINDS_IN_ORDER =
+      List.of("null", "string", "number", "boolean", "array", "object");
+
   private JsonFunctions() {}
 
   static void addTo(Library library) {
@@ -31,6 +39,11 @@ final class JsonFunctions {
       addBuilders(type, library);
       addRows(type, library);
       String prefix = type.catalogName();
+      library.strict(
+          prefix + "_strip_nulls",
+          type,
+          List.of(type),
+          a -> JsonWriter.typed(type, withoutNulls(readable(a).strip())));
       library.strict(prefix + "_typeof", TEXT, List.of(type), a -> Json.typeOf(a.json(0)));
       library.strict(
           prefix + "_array_length",
@@ -53,6 +66,15 @@ final class JsonFunctions {
         List.of(JSONB, TEXT_ARRAY),
         a -> strings(a.list(1)).allMatch(jsonb(a, 0)::has));
     library.strict("||", JSONB, two, a -> concatenate(a.json(0), a.json(1)));
+    library.strict("jsonb_exists", BOOLEAN, List.of(JSONB, TEXT), a -> jsonb(a, 0).has(a.text(1)));
+    library.strict("-", JSONB, List.of(JSONB, TEXT), a -> without(a.json(0), List.of(a.text(1))));
+    library.strict("-", JSONB, List.of(JSONB, TEXT_ARRAY), a -> without(a.json(0), a.list(1)));
+    for (Comparison comparison : Comparison.values()) {
+      if (comparison.isOrdering()) {
+        library.strict(
+            comparison.symbol(), BOOLEAN, two, a -> comparison.holds(order(a.json(0), a.json(1))));
+      }
+    }
   }
 
   private static void addPaths(SqlType type, Library library) {
@@ -179,6 +201,9 @@ final class JsonFunctions {
 
   private static @Nullable String follow(String json, List<?> path) {
     String found = json.strip();
+    if (path.isEmpty() && found.length() < json.length()) {
+      throw Errors.unsupported("an empty path into JSON that has space around it");
+    }
     for (Object step : path) {
       if (found == null || !(step instanceof String name)) {
         return null;
@@ -203,6 +228,72 @@ final class JsonFunctions {
     List<String> elements =
         Stream.of(left, right).flatMap(each -> elementsOrSelf(each).stream()).toList();
     return new Jsonb(JsonWriter.enclosed("[", elements, ", ", "]"));
+  }
+
+  /** Without these keys of an object, or these strings of an array. */
+  private static Jsonb without(String json, List<?> unwanted) {
+    Set<String> quoted = strings(unwanted).map(Json::quote).collect(Collectors.toSet());
+    return switch (Json.typeOf(json)) {
+      case "object" ->
+          new Jsonb(
+              JsonWriter.enclosed(
+                  "{",
+                  Json.members(json).stream()
+                      .filter(each -> !quoted.contains(Json.quote(each.key())))
+                      .map(each -> Json.quote(each.key()) + ": " + each.value())
+                      .toList(),
+                  ", ",
+                  "}"));
+      case "array" ->
+          new Jsonb(
+              JsonWriter.enclosed(
+                  "[",
+                  Json.elements(json).stream().filter(each -> !quoted.contains(each)).toList(),
+                  ", ",
+                  "]"));
+      default ->
+          throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "cannot delete from scalar");
+    };
+  }
+
+  private static String withoutNulls(String json) {
+    return switch (Json.typeOf(json)) {
+      case "object" ->
+          JsonWriter.enclosed(
+              "{",
+              Json.members(json).stream()
+                  .filter(each -> !each.value().equals("null"))
+                  .map(each -> Json.quote(each.key()) + ":" + withoutNulls(each.value()))
+                  .toList(),
+              ",",
+              "}");
+      case "array" ->
+          JsonWriter.enclosed(
+              "[",
+              Json.elements(json).stream().map(JsonFunctions::withoutNulls).toList(),
+              ",",
+              "]");
+      case "string" -> Json.quote(Objects.requireNonNull(Json.asText(json)));
+      default -> json;
+    };
+  }
+
+  /** Strings would need a collation, and containers may hold strings. */
+  private static int order(String left, String right) {
+    int byKind = Integer.compare(rank(left), rank(right));
+    if (byKind != 0 || left.equals(right)) {
+      return byKind;
+    }
+    return switch (Json.typeOf(left)) {
+      case "number" -> new BigDecimal(left).compareTo(new BigDecimal(right));
+      case "boolean" -> left.compareTo(right);
+      default -> throw Errors.unsupported("ordering two strings, arrays or objects of jsonb");
+    };
+  }
+
+  /** An empty array is below all else. */
+  private static int rank(String json) {
+    return json.equals("[]") ? -1 : KINDS_IN_ORDER.indexOf(Json.typeOf(json));
   }
 
   private static List<String> elementsOrSelf(String json) {

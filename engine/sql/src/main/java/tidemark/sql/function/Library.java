@@ -1,9 +1,9 @@
 package tidemark.sql.function;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -23,14 +23,23 @@ public final class Library {
 
   private static final Library ALL = new Library();
 
-  private final Map<String, List<Builtin>> byName = new HashMap<>();
+  private final Map<String, List<Builtin>> byName = new TreeMap<>();
 
   private Library() {
     TextFunctions.addTo(this);
+    Patterns.addTo(this);
     NumberFunctions.addTo(this);
     ArrayFunctions.addTo(this);
     TimeFunctions.addTo(this);
     JsonFunctions.addTo(this);
+  }
+
+  /** Every signature that can be called. */
+  public static List<Builtin> signatures() {
+    return ALL.byName.values().stream()
+        .flatMap(List::stream)
+        .filter(each -> !each.body().equals(LACKING))
+        .toList();
   }
 
   public static boolean givesRows(String name) {
@@ -64,7 +73,12 @@ public final class Library {
             fitting,
             count,
             (each, i) -> given.get(i) == SqlType.UNKNOWN && each.parameter(i) == SqlType.TEXT);
-    if (fitting.size() != 1 || fitting.getFirst().body().equals(LACKING)) {
+    // With no type on either side, PostgreSQL's other operators of the name would fit as well.
+    boolean isInDoubt =
+        isOperator
+            && given.stream().allMatch(SqlType.UNKNOWN::equals)
+            && !Patterns.NAMES.contains(name);
+    if (isInDoubt || fitting.size() != 1 || fitting.getFirst().body().equals(LACKING)) {
       String types = given.stream().map(SqlType::sqlName).collect(Collectors.joining(", "));
       throw Errors.unsupported((isOperator ? "operator " : "function ") + name + "(" + types + ")");
     }

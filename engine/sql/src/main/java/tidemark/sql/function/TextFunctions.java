@@ -9,8 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -20,6 +24,8 @@ import tidemark.sql.Errors;
 
 /** The functions on text that no collation affects. They count in code points. */
 final class TextFunctions {
+  private static final Pattern FORMAT_PART = Pattern.compile("%.?|[^%]+");
+
   private TextFunctions() {}
 
   static void addTo(Library library) {
@@ -41,15 +47,7 @@ final class TextFunctions {
         TEXT,
         counted,
         a -> slice(a.text(0), 0, a.integer(1) + (a.integer(1) < 0 ? length(a.text(0)) : 0)));
-    library.strict(
-        "right",
-        TEXT,
-        counted,
-        a ->
-            slice(
-                a.text(0),
-                (a.integer(1) < 0 ? 0 : length(a.text(0))) - a.integer(1),
-                Integer.MAX_VALUE));
+    library.strict("right", TEXT, counted, TextFunctions::right);
     for (String name : List.of("position", "strpos")) {
       library.strict(name, INTEGER, two, a -> position(a.text(0), a.text(1)));
     }
@@ -74,6 +72,7 @@ final class TextFunctions {
         a -> (long) a.text(0).getBytes(StandardCharsets.UTF_8).length);
     library.strict(
         "ascii", INTEGER, one, a -> a.text(0).isEmpty() ? 0L : (long) a.text(0).codePointAt(0));
+    library.strict("translate", TEXT, three, TextFunctions::translate);
     library.strict("md5", TEXT, one, a -> md5(a.text(0)));
     library.variadic(
         "concat", TEXT, List.of(Library.ANY, Library.ANY), a -> join(formatted(a, 0), ""));
@@ -82,6 +81,7 @@ final class TextFunctions {
         TEXT,
         List.of(TEXT, Library.ANY, Library.ANY),
         a -> a.orNull(0) == null ? null : join(formatted(a, 1), a.text(0)));
+    library.variadic("format", TEXT, List.of(TEXT, Library.ANY), TextFunctions::format);
     library.lax("string_to_array", TEXT_ARRAY, two, TextFunctions::toArray);
   }
 
@@ -90,6 +90,15 @@ final class TextFunctions {
     Errors.checkTextLength(
         parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
     return String.join(separator, parts);
+  }
+
+  private static String right(Arguments a) {
+    if (a.integer(1) == Integer.MIN_VALUE) {
+      // PostgreSQL's own arithmetic overflows.
+      throw Errors.unsupported("right of the most negative integer");
+    }
+    return slice(
+        a.text(0), (a.integer(1) < 0 ? 0 : length(a.text(0))) - a.integer(1), Integer.MAX_VALUE);
   }
 
   private static long length(String text) {
@@ -182,6 +191,42 @@ final class TextFunctions {
         .filter(i -> a.orNull(i) != null)
         .mapToObj(a::formatted)
         .toList();
+  }
+
+  private static @Nullable String format(Arguments a) {
+    if (!(a.orNull(0) instanceof String pattern)) {
+      return null;
+    }
+    List<String> parts = new ArrayList<>();
+    int next = 1;
+    for (Matcher part = FORMAT_PART.matcher(pattern); part.find(); ) {
+      if (part.group().equals("%s") && next < a.size()) {
+        parts.add(a.orNull(next) == null ? "" : a.formatted(next));
+        next++;
+      } else if (part.group().equals("%%") || !part.group().startsWith("%")) {
+        parts.add(part.group().replace("%%", "%"));
+      } else {
+        throw Errors.unsupported("format with anything but a %s for each argument");
+      }
+      Errors.checkArrayLength(parts.size());
+    }
+    return join(parts, "");
+  }
+
+  private static String translate(Arguments a) {
+    int[] from = a.text(1).codePoints().toArray();
+    int[] to = a.text(2).codePoints().toArray();
+    Map<Integer, Integer> replacements = new HashMap<>();
+    for (int i = 0; i < from.length; i++) {
+      replacements.putIfAbsent(from[i], i < to.length ? to[i] : -1);
+    }
+    StringBuilder text = new StringBuilder();
+    a.text(0)
+        .codePoints()
+        .map(c -> replacements.getOrDefault(c, c))
+        .filter(c -> c >= 0)
+        .forEach(text::appendCodePoint);
+    return text.toString();
   }
 
   private static String md5(String text) {

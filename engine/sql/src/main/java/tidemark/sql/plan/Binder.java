@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
@@ -48,6 +49,7 @@ final class Binder {
   private final String clause;
   private final @Nullable List<Aggregate> aggregates;
   private final @Nullable Map<WindowCall, Expr.Slot> windows;
+  private @Nullable Expansion expansion;
 
   /**
    * Makes a binder.
@@ -71,6 +73,12 @@ final class Binder {
 
   Binder(Compilation compilation, Scope scope, String clause) {
     this(compilation, scope, clause, null, null);
+  }
+
+  /** Lets the clause call a function that gives rows. */
+  Binder expanding(Expansion rows) {
+    expansion = rows;
+    return this;
   }
 
   Expr bind(Node node) {
@@ -145,6 +153,10 @@ final class Binder {
   private Expr compare(Node.Compare node) {
     Expr left = bind(node.left());
     Expr right = bind(node.right());
+    if (node.comparison().isOrdering()
+        && (left.type() == SqlType.JSONB || right.type() == SqlType.JSONB)) {
+      return new LibraryCalls(compilation).call(node.comparison().symbol(), left, right);
+    }
     return compare(
         node.comparison(),
         NamedCasts.widened(left, right, coercion),
@@ -218,6 +230,13 @@ final class Binder {
       case Node.RowIn node -> rowIn(node);
       case Node.Subscript node ->
           new LibraryCalls(compilation).call("[]", bind(node.array()), bind(node.index()));
+      case Node.Field node ->
+          compilation
+              .requireSystem("a field of a composite value")
+              .field(bind(node.operand()), node.name());
+      case Node.Collate node ->
+          compilation.requireSystem("COLLATE").collated(bind(node.operand()), node.collation());
+      case Node.MatchAny node -> matchAny(node);
       case Node.Case node -> choice(node);
       case Node.ArrayOf node -> array(bindAll(node.elements()));
       case Node.Interval node -> interval(node);
@@ -264,26 +283,30 @@ final class Binder {
   private Expr inList(Node.InList node) {
     Expr operand = bind(node.operand());
     List<Expr> items = bindAll(node.items());
+    // As in PostgreSQL, several items that are the same for all rows share one type.
+    List<Expr> fixed = items.stream().filter(item -> !item.depends(Expr.ON_ROW)).toList();
     SqlType type = operand.type();
-    boolean sameForAllRows = items.size() > 1;
-    for (Expr item : items) {
+    for (Expr item : fixed) {
       type = type == null ? null : Casts.commonType(type, item.type());
-      sameForAllRows &= !item.depends(Expr.ON_ROW);
     }
     boolean isPadded =
-        type == SqlType.BPCHAR && items.stream().noneMatch(item -> item.type() == SqlType.TEXT);
-    if (type == null || type.isArray() || type == SqlType.JSON || isPadded || !sameForAllRows) {
-      List<Expr> comparisons = new ArrayList<>();
-      for (Expr item : items) {
-        comparisons.add(compare(Comparison.EQUAL, bind(node.operand()), item));
+        type == SqlType.BPCHAR && fixed.stream().noneMatch(item -> item.type() == SqlType.TEXT);
+    List<Expr> options = new ArrayList<>();
+    if (type != null && !type.isArray() && type != SqlType.JSON && !isPadded && fixed.size() > 1) {
+      SqlType common = type == SqlType.UNKNOWN ? SqlType.TEXT : type;
+      List<Expr> values = coercion.implicit(fixed, common);
+      Expr typed = coercion.implicit(operand, common);
+      if (fixed.size() == items.size()) {
+        return new Condition.In(typed, set(new Scalar.ArrayOf(common.array(), values)));
       }
-      return items.size() == 1
-          ? comparisons.getFirst()
-          : new Condition.Junction(false, comparisons);
+      // An index serves equalities that are joined by OR, but not a list among them.
+      values.forEach(value -> options.add(compare(Comparison.EQUAL, typed, value)));
+      items.removeIf(item -> !item.depends(Expr.ON_ROW));
     }
-    SqlType common = type == SqlType.UNKNOWN ? SqlType.TEXT : type;
-    Expr array = new Scalar.ArrayOf(common.array(), coercion.implicit(items, common));
-    return new Condition.In(coercion.implicit(operand, common), set(array));
+    for (Expr item : items) {
+      options.add(compare(Comparison.EQUAL, bind(node.operand()), item));
+    }
+    return options.size() == 1 ? options.getFirst() : new Condition.Junction(false, options);
   }
 
   private Expr quantified(Node.Quantified node) {
@@ -332,12 +355,32 @@ final class Binder {
     return new Condition.Match(prepare.apply(text), compilation.hoist(compiled));
   }
 
+  /** As in PostgreSQL, the patterns have the usual escape character. */
+  private Expr matchAny(Node.MatchAny node) {
+    Expr text = bind(node.text());
+    Expr patterns = bind(node.patterns());
+    if (!Casts.isImplicit(text.type(), SqlType.TEXT)
+        || !Casts.isImplicit(patterns.type(), SqlType.TEXT_ARRAY)
+        || patterns.type() == SqlType.NAME_ARRAY) {
+      throw Errors.unsupported("LIKE ANY or ALL of these types");
+    }
+    patterns = coercion.implicit(patterns, SqlType.TEXT_ARRAY);
+    Expr typed = coercion.resolved(text);
+    List<Expr> sides = List.of(typed, patterns);
+    compilation.collating.collationId(sides, scope);
+    UnaryOperator<Expr> prepare =
+        operand -> node.ignoreCase() ? compilation.collating.lower(operand, sides, scope) : operand;
+    Expr.Slot pattern = new Expr.Slot(compilation.newSlots(1), SqlType.TEXT);
+    return new Condition.MatchAny(
+        prepare.apply(typed), patterns, node.all(), pattern.index(), prepare.apply(pattern));
+  }
+
   private Expr cast(Node.Cast node) {
     SqlType type = node.type().type();
     if (!(node.operand() instanceof Node.ArrayOf(List<Node> elements)) || !type.isArray()) {
       return coercion.explicit(bind(node.operand()), node.type());
     }
-    DeclaredType element = DeclaredType.of(type.element());
+    DeclaredType element = new DeclaredType(type.element(), node.type().modifier());
     return new Scalar.ArrayOf(
         type, bindAll(elements).stream().map(each -> coercion.explicit(each, element)).toList());
   }
@@ -376,6 +419,9 @@ final class Binder {
     Expr known = compilation.lookup.sessionValue(node.name(), node.arguments());
     if (known != null) {
       return known;
+    }
+    if (expansion != null && expansion.takes(node)) {
+      return expansion.bind(node, arguments(node));
     }
     if (AggregateBinder.knows(node.name()) || WindowBinder.kindOf(node.name()) != null) {
       return aggregate(new Node.AggregateCall(node, List.of(), null, null));

@@ -16,10 +16,12 @@ import tidemark.sql.Errors;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.StoredExpression;
+import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.syntax.Node;
 import tidemark.sql.syntax.Parser;
+import tidemark.sql.system.SystemCasts;
 
 /** Gives expressions the types that their places need, by PostgreSQL's rules. */
 public final class Coercion {
@@ -181,6 +183,12 @@ public final class Coercion {
   private Expr convert(Expr value, DeclaredType target, boolean explicit) {
     SqlType type = target.type();
     Expr typed = value.type() == SqlType.UNKNOWN ? typed(value, type) : value;
+    if (typed.type().isSystem() && typed.type() != type && !type.isInteger()) {
+      if (!type.isText() && !type.isParameterText()) {
+        throw Errors.unsupported("a cast of " + typed.type().sqlName() + " to " + type.sqlName());
+      }
+      typed = new Applied(SystemCasts.TO_TEXT, List.of(typed));
+    }
     if (typed.type() == type && target.modifier().equals(TypeModifier.NONE)) {
       return typed;
     }

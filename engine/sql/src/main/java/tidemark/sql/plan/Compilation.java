@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
@@ -18,6 +19,8 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.TableScan;
+import tidemark.sql.function.Library;
+import tidemark.sql.system.SystemFunctions;
 
 /** What is gathered while one statement is planned: its parameters, slots, scans and traits. */
 public final class Compilation {
@@ -33,6 +36,10 @@ public final class Compilation {
   final Collating collating;
   final Vetting vetting;
   Latitude latitude = Latitude.NONE;
+
+  /** Null unless it is a query of the system tables. */
+  @Nullable SystemBinder system;
+
   boolean usesTimeZone;
   boolean isVolatile;
   boolean dependsOnTimeOrChance;
@@ -66,6 +73,17 @@ public final class Compilation {
     lookup = new Lookup(this, shape);
     collating = new Collating(this);
     vetting = new Vetting(this);
+  }
+
+  SystemBinder requireSystem(String construct) {
+    if (system == null) {
+      throw Errors.unsupported(construct);
+    }
+    return system;
+  }
+
+  boolean givesRows(String function) {
+    return Library.givesRows(function) || (system != null && SystemFunctions.givesRows(function));
   }
 
   Expr parameter(int index) {

@@ -13,8 +13,8 @@ import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Source;
-import tidemark.sql.function.Library;
 import tidemark.sql.syntax.Command;
+import tidemark.sql.system.SystemTables;
 
 /** Binds the relations whose rows are written out or come from a function. */
 record ComputedTables(Compilation compilation, Scope scope) {
@@ -50,8 +50,20 @@ record ComputedTables(Compilation compilation, Scope scope) {
         relation, Derivation.of(Source.concatenated(sources), rows.size()), List.of());
   }
 
+  JoinOrder.Input systemTable(Command.NamedTable table, String alias) {
+    Applied rows = new Applied(SystemTables.rowsOf(table.schema(), table.name()), List.of());
+    Relation relation = compilation.relation(rows.builtin().columns(), alias);
+    Source source = Source.elements(rows, relation.firstSlot(), relation.columns().size());
+    return new JoinOrder.Input(relation, Derivation.of(source, ROWS_OF_FUNCTION), List.of());
+  }
+
   JoinOrder.Input function(Command.TableFunction function, String alias) {
-    List<Expr> given = new Binder(compilation, scope, "FROM").bindAll(function.arguments());
+    return function(
+        function, new Binder(compilation, scope, "FROM").bindAll(function.arguments()), alias);
+  }
+
+  /** With its arguments bound already. */
+  JoinOrder.Input function(Command.TableFunction function, List<Expr> given, String alias) {
     List<ResultColumn> columns = new ArrayList<>();
     String name = alias.isEmpty() ? function.name() : alias;
     IntFunction<Source> rows;
@@ -61,7 +73,7 @@ record ComputedTables(Compilation compilation, Scope scope) {
       List<Expr> bounds = series(given);
       columns.add(new ResultColumn(name, bounds.getFirst().type()));
       rows = slot -> Source.series(bounds, slot);
-    } else if (Library.givesRows(function.name())) {
+    } else if (compilation.givesRows(function.name())) {
       Applied call = new LibraryCalls(compilation).call(function.name(), given);
       compilation.vetting.vet(call, scope);
       call.builtin()

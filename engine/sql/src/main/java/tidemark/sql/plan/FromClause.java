@@ -176,6 +176,9 @@ final class FromClause {
   }
 
   private JoinOrder.Input namedTable(Command.NamedTable named, String alias) {
+    if (compilation.system != null) {
+      return new ComputedTables(compilation, scope).systemTable(named, alias);
+    }
     List<JoinOrder.Input> query = new ArrayList<>(1);
     Relation relation =
         compilation.lookup.relation(

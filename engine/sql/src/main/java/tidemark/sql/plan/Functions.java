@@ -24,7 +24,6 @@ import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.SequenceCall;
-import tidemark.sql.function.Library;
 
 /** Resolves one call of a function, by its name and the types of its arguments. */
 final class Functions {
@@ -90,7 +89,9 @@ final class Functions {
         yield new SequenceCall.SetValue(compilation.catalog, typed.subList(0, 3));
       }
       case "pg_get_serial_sequence" ->
-          new SequenceCall.NameOf(compilation.catalog, ofSequence(TEXT, TEXT));
+          compilation.system != null
+              ? new LibraryCalls(compilation).call(name, arguments)
+              : new SequenceCall.NameOf(compilation.catalog, ofSequence(TEXT, TEXT));
       case "date" -> {
         if (arguments.size() != 1 || !firstType().isTemporal()) {
           throw Errors.unsupported("function date of these arguments");
@@ -98,8 +99,8 @@ final class Functions {
         yield coercion.explicit(arguments.getFirst(), DeclaredType.of(SqlType.DATE));
       }
       default -> {
-        if (Library.givesRows(name)) {
-          throw Errors.unsupported("function " + name + " outside FROM");
+        if (compilation.givesRows(name)) {
+          throw Errors.unsupported("function " + name + " in this place");
         }
         yield new LibraryCalls(compilation).call(name, arguments);
       }

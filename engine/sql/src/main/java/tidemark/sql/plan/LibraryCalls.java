@@ -11,6 +11,7 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.RowJson;
 import tidemark.sql.function.Builtin;
 import tidemark.sql.function.Library;
+import tidemark.sql.function.Patterns;
 
 /** Binds calls of the functions and operators of the {@link Library}. */
 record LibraryCalls(Compilation compilation) {
@@ -30,6 +31,13 @@ record LibraryCalls(Compilation compilation) {
     if (given.size() > MAX_ARGUMENTS) {
       throw Errors.of("54023", "cannot pass more than %d arguments to a function", MAX_ARGUMENTS);
     }
+    Applied ofSystem = compilation.system == null ? null : compilation.system.call(name, given);
+    if (ofSystem != null) {
+      return ofSystem;
+    }
+    if (Patterns.NAMES.contains(name) && compilation.vetting.hasOwnCollations()) {
+      throw Refusal.because("it has a regular expression beside text of its own collation");
+    }
     SqlType first = given.isEmpty() ? SqlType.TEXT : given.getFirst().type();
     boolean isAlias =
         (name.equals("array_to_json") && first.isArray())
@@ -38,8 +46,16 @@ record LibraryCalls(Compilation compilation) {
       throw new SqlException(
           "42804", "could not determine polymorphic type because input has type unknown");
     }
-    Builtin builtin =
-        Library.choose(isAlias ? "to_json" : name, given.stream().map(Expr::type).toList());
+    List<SqlType> types = new ArrayList<>(given.stream().map(Expr::type).toList());
+    if (name.matches("\\|\\||array_prepend")
+        && types.size() == 2
+        && first.isText()
+        && types.getLast().isArray()
+        && types.getLast().element().isText()) {
+      // Of text and varchar, the result has the one that comes first.
+      types.set(1, first.array());
+    }
+    Builtin builtin = Library.choose(isAlias ? "to_json" : name, types);
     List<Expr> typed = new ArrayList<>();
     for (Expr argument : given) {
       SqlType wanted = builtin.parameter(typed.size());

@@ -24,6 +24,9 @@ final class NamedCasts {
   private NamedCasts() {}
 
   static Expr bind(Node.NamedCast cast, Expr operand, Compilation compilation, Scope scope) {
+    if (compilation.system != null) {
+      return compilation.system.cast(cast, operand);
+    }
     SqlType builtIn = builtIn(cast);
     if (builtIn != null && compilation.catalog.origin() != null) {
       if (builtIn == SqlType.BPCHAR && operand.type() != SqlType.UNKNOWN) {

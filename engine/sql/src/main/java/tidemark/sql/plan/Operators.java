@@ -59,7 +59,16 @@ final class Operators {
           case "%" -> Binary.MODULO;
           default -> null;
         };
-    if (function == null || !left.type().isIndexable() || !right.type().isIndexable()) {
+    // Only jsonb can have text taken from it.
+    boolean removesKey =
+        function == Binary.SUBTRACT
+            && left.type() == SqlType.UNKNOWN
+            && right.type() != SqlType.UNKNOWN
+            && Casts.isImplicit(right.type(), SqlType.TEXT);
+    if (function == null
+        || removesKey
+        || !left.type().isIndexable()
+        || !right.type().isIndexable()) {
       return new LibraryCalls(compilation).call(operator, left, right);
     }
     if (function == Binary.ADD && right.type().isTemporal() && !left.type().isTemporal()) {

@@ -62,10 +62,14 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
 
   private static String name(Command.Item item, Expr value) {
     String name = item.alias() != null ? item.alias() : ownName(item.node(), value);
-    if (name != null) {
-      return name;
-    }
-    return switch (item.node()) {
+    return name != null ? name : weakName(item.node());
+  }
+
+  /** The name that a cast around the expression would replace. */
+  private static String weakName(Node node) {
+    return switch (node) {
+      case Node.Subscript element -> weakName(element.array());
+      case Node.Collate collate -> weakName(collate.operand());
       case Node.Cast(_, DeclaredType(SqlType type, _)) ->
           (type.isArray() ? type.element() : type).catalogName();
       case Node.NamedCast cast -> NamedCasts.columnName(cast);
@@ -84,6 +88,8 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
       case Node.NamedCast cast -> ownName(cast.operand(), whole);
       case Node.AggregateCall call -> call.call().name();
       case Node.Subscript element -> ownName(element.array(), whole);
+      case Node.Field field -> field.name();
+      case Node.Collate collate -> ownName(collate.operand(), whole);
       case Node.Case choice -> ownName(choice.otherwise(), whole);
       case Node.ArrayOf _ -> "array";
       case Node.Subquery(_, Node.Subquery.Use use) ->

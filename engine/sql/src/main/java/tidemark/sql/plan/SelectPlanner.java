@@ -50,6 +50,7 @@ final class SelectPlanner {
   private final Coercion coercion;
   private final Scope scope;
   private final Command.Select select;
+  private final Expansion expansion;
   private final List<Aggregate> aggregates = new ArrayList<>();
   private final List<Expr> groupKeys = new ArrayList<>();
   private final List<JoinOrder.Term> order = new ArrayList<>();
@@ -75,6 +76,7 @@ final class SelectPlanner {
     this.coercion = compilation.coercion;
     this.scope = scope;
     this.select = select;
+    expansion = new Expansion(compilation, scope, select);
   }
 
   Selection plan(List<SqlType> expected) {
@@ -93,7 +95,8 @@ final class SelectPlanner {
     compilation.withQueries.define(select.with(), scope);
     FromClause from = new FromClause(compilation, scope, select.from());
     inputs = from.inputs;
-    Binder windowing = new Binder(compilation, scope, "HAVING", aggregates, windows);
+    Binder windowing =
+        new Binder(compilation, scope, "HAVING", aggregates, windows).expanding(expansion);
     Outputs outputs = Outputs.bind(select.items(), windowing, scope, coercion, expected);
     columns = new ArrayList<>(outputs.columns());
     values.addAll(outputs.values());
@@ -114,6 +117,7 @@ final class SelectPlanner {
     if (select.locking() && (isGrouped() || select.distinct() || holdsRows())) {
       throw Errors.unsupported("FOR UPDATE with DISTINCT, GROUP BY, aggregates or windows");
     }
+    checkExpansion();
     if (isGrouped()) {
       results().forEach(result -> checkGrouped(result, result));
     }
@@ -151,6 +155,7 @@ final class SelectPlanner {
     boolean commutes =
         value instanceof Expr.Slot
             && !isVolatile
+            && !expansion.isUsed()
             && select.limit() == null
             && select.offset() == null
             && (!isGrouped() || groupKeys.contains(value))
@@ -195,12 +200,14 @@ final class SelectPlanner {
     List<Expr> results = results();
     JoinPlan join = inputs.isEmpty() ? null : join(joinOrder(conditions), results);
     Source rows = join == null ? Source.UNIT.filtered(where) : join.joined();
+    rows = groupsExpanded() ? expansion.appliedTo(rows) : rows;
     Source source = isGrouped() ? group(rows, join, results).filtered(having) : rows;
     boolean ordered = join != null && join.isOrdered();
     List<SortKey> sortKeys = ordered ? List.of() : order.stream().map(JoinOrder.Term::key).toList();
     if (!windows.isEmpty()) {
       source = new Windows(source, windows, SavedSlots.of(Expr.slotsOf(results)));
     }
+    source = groupsExpanded() ? source : expansion.appliedTo(source);
     if (!distinctOn.isEmpty()) {
       source =
           ordered
@@ -222,7 +229,34 @@ final class SelectPlanner {
     return selection;
   }
 
+  /** A function that gives rows comes after the grouping, unless its value is grouped by. */
+  private boolean groupsExpanded() {
+    return expansion.isUsed() && Expr.slotsOf(groupKeys).intersects(expansion.slots());
+  }
+
+  private void checkExpansion() {
+    if (!expansion.isUsed()) {
+      return;
+    }
+    BitSet summaries =
+        Expr.slotsOf(
+            Stream.<Expr>concat(
+                    aggregates.stream().map(Aggregate::result), windows.values().stream())
+                .toList());
+    boolean isPlainKey =
+        groupKeys.stream()
+            .anyMatch(key -> key instanceof Expr.Slot(int slot, _) && expansion.slots().get(slot));
+    if (!distinctOn.isEmpty()
+        || (groupsExpanded()
+            && (!isPlainKey || summaries.intersects(Expr.slotsOf(expansion.arguments()))))) {
+      throw Errors.unsupported("a function that gives rows with this GROUP BY or DISTINCT ON");
+    }
+  }
+
   private boolean hasOneOrder() {
+    if (expansion.isUsed()) {
+      return false;
+    }
     if (isGrouped() || select.distinct()) {
       return sortedValues.containsAll(
           select.distinct() ? values.subList(0, columns.size()) : groupKeys);
@@ -230,9 +264,9 @@ final class SelectPlanner {
     return Latitude.tellsRowsApart(sortedValues, scope.relations(), where);
   }
 
-  /** Whether one row's outcome depends on other rows or groups. */
+  /** Whether the result has anything but one row for each joined row or group, each on its own. */
   private boolean holdsRows() {
-    return !windows.isEmpty() || !distinctOn.isEmpty();
+    return !windows.isEmpty() || !distinctOn.isEmpty() || expansion.isUsed();
   }
 
   /** All that is computed from a joined row, or from a group. */
@@ -240,6 +274,7 @@ final class SelectPlanner {
     List<Expr> results = new ArrayList<>(values);
     results.addAll(having);
     results.addAll(distinctOn);
+    results.addAll(groupsExpanded() ? List.of() : expansion.arguments());
     windows.keySet().forEach(call -> results.addAll(call.operands()));
     return results;
   }
@@ -287,6 +322,7 @@ final class SelectPlanner {
   private JoinPlan join(JoinOrder problem, List<Expr> results) {
     BitSet read = Expr.slotsOf(results);
     read.or(Expr.slotsOf(groupKeys));
+    read.or(Expr.slotsOf(expansion.arguments()));
     BitSet summed = new BitSet();
     aggregates.forEach(each -> each.argument().addSlots(each.summedSlot() < 0 ? read : summed));
     JoinPlan join = new JoinPlan(compilation, problem, read, summed);
@@ -310,7 +346,7 @@ final class SelectPlanner {
     if (join != null && groupsByRowOf(join.driver())) {
       return perDriverRow(join.sources().getFirst(), join);
     }
-    BitSet carried = new BitSet();
+    BitSet carried = expansion.slots();
     Expr.slotsOf(results).stream()
         .filter(slot -> scope.ownerOf(slot) != null)
         .forEach(carried::set);

@@ -20,7 +20,23 @@ public sealed interface Command {
       @Nullable Node limit,
       @Nullable Node offset,
       boolean locking)
-      implements Command {}
+      implements Command {
+    Select giving(Item only) {
+      return new Select(
+          with,
+          distinct,
+          distinctOn,
+          List.of(only),
+          from,
+          where,
+          groupBy,
+          having,
+          orderBy,
+          limit,
+          offset,
+          locking);
+    }
+  }
 
   /** An entry of a select list or of {@code RETURNING}. */
   record Item(Node node, @Nullable String alias) {}

@@ -14,6 +14,13 @@ import tidemark.sql.Names;
  */
 public record Lexeme(Kind kind, String value) {
   private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.keywords());
+
+  /** These can be names, but PostgreSQL writes them in quotes. */
+  private static final Set<String> TYPE_WORDS =
+      Set.of(
+          "bigint bit boolean char character coalesce dec decimal exists extract float greatest grouping inout int integer interval least national nchar none nullif numeric out overlay position precision real row setof smallint substring time timestamp treat trim values varchar"
+              .split(" ", -1));
+
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** What a lexeme is. */
@@ -53,7 +60,9 @@ public record Lexeme(Kind kind, String value) {
 
   /** A name, in quotes if it needs them. */
   public static String written(String name) {
-    return PLAIN_NAME.matcher(name).matches() && !RESERVED_WORDS.contains(name)
+    return PLAIN_NAME.matcher(name).matches()
+            && !RESERVED_WORDS.contains(name)
+            && !TYPE_WORDS.contains(name)
         ? name
         : Names.quote(name);
   }

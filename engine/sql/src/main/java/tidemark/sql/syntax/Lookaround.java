@@ -55,6 +55,9 @@ final class Lookaround {
   private static final Set<Integer> SET_OPERATORS = Set.of(UNION, INTERSECT, EXCEPT);
   private static final Set<Integer> QUERY_ENDINGS = Set.of(ORDER, LIMIT, OFFSET, FETCH);
 
+  private static final Set<Integer> OPERATORS =
+      Set.of(SqlGrammar.OPERATOR, SqlGrammar.EQUALS, SqlGrammar.COMPARISON);
+
   private final List<CommonToken> tokens;
 
   private Lookaround(List<CommonToken> tokens) {
@@ -63,6 +66,7 @@ final class Lookaround {
 
   static void refine(List<CommonToken> tokens) {
     Lookaround text = new Lookaround(tokens);
+    text.unwrapOperators();
     Deque<Integer> open = new ArrayDeque<>();
     for (int i = 0; i < tokens.size(); i++) {
       if (text.type(i) == OPEN) {
@@ -75,6 +79,29 @@ final class Lookaround {
         }
       }
     }
+  }
+
+  /**
+   * {@code OPERATOR(pg_catalog.~)} becomes one token. Written so, even {@code =} binds as {@code ~}
+   * does.
+   */
+  private void unwrapOperators() {
+    int kept = 0;
+    for (int i = 0; i < tokens.size(); i++) {
+      boolean isWrapped =
+          type(i + 1) == OPEN
+              && type(i + 3) == DOT
+              && OPERATORS.contains(type(i + 4))
+              && type(i + 5) == CLOSE
+              && tokens.get(i).getText().equalsIgnoreCase("operator")
+              && tokens.get(i + 2).getText().equalsIgnoreCase("pg_catalog");
+      if (isWrapped) {
+        tokens.get(i + 4).setType(SqlGrammar.OPERATOR);
+      }
+      tokens.set(kept++, tokens.get(isWrapped ? i + 4 : i));
+      i += isWrapped ? 5 : 0;
+    }
+    tokens.subList(kept, tokens.size()).clear();
   }
 
   private void refineWord(int at) {

@@ -81,6 +81,14 @@ public sealed interface Node {
   /** {@code (a, b) IN (SELECT ...)}. */
   record RowIn(List<Node> fields, Command.Select select) implements Node {}
 
+  /** {@code (record).name}. */
+  record Field(Node operand, String name) implements Node {}
+
+  record Collate(Node operand, String collation) implements Node {}
+
+  /** {@code LIKE} with {@code ANY} or {@code ALL} of an array. */
+  record MatchAny(Node text, Node patterns, boolean all, boolean ignoreCase) implements Node {}
+
   record Subscript(Node array, Node index) implements Node {}
 
   record ArrayOf(List<Node> elements) implements Node {}

@@ -146,6 +146,7 @@ final class NodeBuilder {
             && tree.getChildCount() == 1
             && tree.primary() instanceof ParenthesizedContext inner
             && isRow(inner)
+            && inner.label() == null
         ? arguments(inner.expressions())
         : null;
   }
@@ -232,6 +233,13 @@ final class NodeBuilder {
                   && use == Use.SCALAR
               ? new Node.Quantified(Comparison.EQUAL, false, operand, asSet(items.getFirst()))
               : new Node.InList(operand, items);
+    } else if (tree.expression() != null) {
+      return matchAny(
+          operand,
+          tree.NOT() != null,
+          asSet(expression(tree.expression())),
+          tree.ALL() != null,
+          tree.ILIKE() != null);
     } else {
       Node escape = tree.ESCAPE() == null ? null : value(tree.value(2));
       node = new Node.Match(operand, value(tree.value(1)), escape, tree.ILIKE() != null);
@@ -243,18 +251,17 @@ final class NodeBuilder {
     if (tree.primary() != null) {
       return tree.expression() == null ? primary(tree.primary()) : subscript(tree);
     }
+    if (tree.COLLATE() != null) {
+      return new Node.Collate(value(tree.value(0)), Trees.builtInName(tree.qualifiedName()));
+    }
     if (tree.AT() != null) {
       return function("timezone", List.of(value(tree.value(1)), value(tree.value(0))));
     }
     if (tree.type() != null) {
       return Trees.cast(value(tree.value(0)), tree.type());
     }
-    if (tree.OPERATOR() != null && tree.operator.getText().contains("~~")) {
-      // PostgreSQL writes LIKE so in the definitions of views and policies.
-      String symbol = tree.operator.getText();
-      return negatedIf(
-          symbol.startsWith("!"),
-          new Node.Match(value(tree.value(0)), value(tree.value(1)), null, symbol.endsWith("*")));
+    if (tree.OPERATOR() != null) {
+      return byOperator(tree, tree.operator.getText());
     }
     if (tree.value(1) != null) {
       return new Node.Infix(tree.operator.getText(), value(tree.value(0)), value(tree.value(1)));
@@ -268,6 +275,38 @@ final class NodeBuilder {
     return new Node.Signed(negative, value(tree.value(0)));
   }
 
+  /** PostgreSQL writes {@code LIKE} as {@code ~~} in the definitions of views and policies. */
+  private Node byOperator(ValueContext tree, String symbol) {
+    Node left = value(tree.value(0));
+    boolean compares = symbol.matches("[<>!]?=|<>?|>");
+    boolean matches = symbol.contains("~~");
+    boolean negated = symbol.startsWith("!");
+    if (tree.value(1) != null) {
+      Node right = value(tree.value(1));
+      return compares
+          ? new Node.Compare(Comparison.of(symbol), left, right)
+          : matches
+              ? negatedIf(negated, new Node.Match(left, right, null, symbol.endsWith("*")))
+              : new Node.Infix(symbol, left, right);
+    }
+    Node set =
+        tree.select() != null
+            ? subquery(tree.select(), Use.ROWS)
+            : asSet(expression(tree.expression()));
+    if (!compares && !matches) {
+      throw Errors.unsupported("operator " + symbol + " with ANY or ALL");
+    }
+    return compares
+        ? new Node.Quantified(Comparison.of(symbol), tree.ALL() != null, left, set)
+        : matchAny(left, negated, set, tree.ALL() != null, symbol.endsWith("*"));
+  }
+
+  /** The negation belongs to the operator, and so turns {@code ANY} into {@code ALL}. */
+  private static Node matchAny(
+      Node text, boolean negated, Node patterns, boolean all, boolean ignoreCase) {
+    return negatedIf(negated, new Node.MatchAny(text, patterns, all != negated, ignoreCase));
+  }
+
   /** The text of a number that has only minus signs and parentheses around it, or else null. */
   private static @Nullable String signedNumber(ValueContext outermost) {
     boolean negative = false;
@@ -277,7 +316,9 @@ final class NodeBuilder {
         tree = tree.value(0);
       } else if (tree.expression() != null) {
         return null;
-      } else if (tree.primary() instanceof ParenthesizedContext inner && !isRow(inner)) {
+      } else if (tree.primary() instanceof ParenthesizedContext inner
+          && !isRow(inner)
+          && inner.label() == null) {
         tree = Trees.loneValue(inner.expressions().expression(0));
       } else {
         return tree.primary() instanceof LiteralContext literal
@@ -330,6 +371,8 @@ final class NodeBuilder {
               optional(choice.otherwise));
       case ArrayContext array -> new Node.ArrayOf(arguments(array.expressions()));
       case SubqueryContext subquery -> subquery(subquery.select(), Use.SCALAR);
+      case ParenthesizedContext inner when inner.label() != null && !isRow(inner) ->
+          new Node.Field(expression(inner.expressions().expression(0)), Trees.name(inner.label()));
       case ParenthesizedContext inner when !isRow(inner) ->
           expression(inner.expressions().expression(0));
       default -> throw Errors.unsupported("a row value outside a comparison");
@@ -341,6 +384,18 @@ final class NodeBuilder {
         call.STAR() != null ? List.of(new Node.Star(null)) : arguments(call.expressions());
     String name = Trees.builtInName(call.qualifiedName());
     selects.noteCall(name);
+    if (name.equals("row_to_json")
+        && call.getChildCount() == 4
+        && arguments.size() == 1
+        && arguments.getFirst() instanceof Node.Subquery(Command.Select select, Use use)
+        && use == Use.SCALAR
+        && SelectBuilder.onlyNamesItsRow(select)) {
+      // A row is a value only as JSON, so the call moves to where the row is.
+      return new Node.Subquery(
+          select.giving(
+              new Command.Item(function(name, List.of(select.items().getFirst().node())), null)),
+          use);
+    }
     if (name.equals("setval")
         && !arguments.isEmpty()
         && arguments.getFirst() instanceof Node.NamedCast cast

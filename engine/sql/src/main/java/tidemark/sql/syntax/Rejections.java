@@ -78,12 +78,8 @@ final class Rejections {
           Map.entry("BY ( )", "an empty grouping set"),
           Map.entry("GROUPING SETS", "GROUPING SETS"),
           Map.entry("IDENTITY (", "an identity column with options"),
-          Map.entry("ILIKE ALL", "ILIKE ALL"),
-          Map.entry("ILIKE ANY", "ILIKE ANY"),
           Map.entry("IS JSON", "IS JSON"),
           Map.entry("IS NOT JSON", "IS JSON"),
-          Map.entry("LIKE ALL", "LIKE ALL"),
-          Map.entry("LIKE ANY", "LIKE ANY"),
           Map.entry("LOCALTIMESTAMP (", "localtimestamp with a precision"),
           Map.entry("NATURAL", "NATURAL JOIN"),
           Map.entry("NOT VALID", "NOT VALID"),
@@ -109,8 +105,7 @@ final class Rejections {
           Map.entry(") .", "a field of a composite value"),
           Map.entry("( LIKE", "CREATE TABLE LIKE"),
           Map.entry("ROW WITH", "WITH TIES"),
-          Map.entry("ROWS WITH", "WITH TIES"),
-          Map.entry("SELECT FROM", "an empty select list"));
+          Map.entry("ROWS WITH", "WITH TIES"));
 
   /** By the statement's first word and the token. */
   private static final Map<String, String> WITHIN_COMMAND =

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
+import tidemark.sql.function.Library;
 import tidemark.sql.grammar.SqlGrammar.BlockContext;
 import tidemark.sql.grammar.SqlGrammar.CallContext;
+import tidemark.sql.grammar.SqlGrammar.ExistsContext;
 import tidemark.sql.grammar.SqlGrammar.FromItemContext;
 import tidemark.sql.grammar.SqlGrammar.JoinContext;
 import tidemark.sql.grammar.SqlGrammar.LimitContext;
@@ -50,9 +52,15 @@ final class SelectBuilder {
     return locks ? Statement.Kind.SELECT_FOR_UPDATE : Statement.Kind.SELECT;
   }
 
-  /** Sequences are in the catalog, and setting one is a write. */
+  /**
+   * Sequences are in the catalog, and setting one is a write. A function that gives rows may run as
+   * long as a scan.
+   */
   void noteCall(String function) {
-    hasFrom |= function.equals("setval") || function.equals("pg_get_serial_sequence");
+    hasFrom |=
+        function.equals("setval")
+            || function.equals("pg_get_serial_sequence")
+            || Library.givesRows(function);
     locks |= function.equals("setval");
   }
 
@@ -139,7 +147,7 @@ final class SelectBuilder {
             with,
             block.DISTINCT() != null && block.distinctOn == null,
             nodes.arguments(block.distinctOn),
-            items(block.selectItems()),
+            items(block, whole),
             from,
             where(block.where()),
             nodes.arguments(block.groupBy),
@@ -150,45 +158,34 @@ final class SelectBuilder {
             lockedFromOutside || !locking.isEmpty());
     Errors.checkListLength(Math.max(select.groupBy().size(), select.distinctOn().size()));
     own.requireAllUsed();
-    select = block.getChildCount() == 2 ? withFunctionInFrom(select) : select;
+
     windows = enclosing;
     return select;
   }
 
-  /** {@code SELECT unnest(a)} is {@code SELECT * FROM unnest(a)}. */
-  private Command.Select withFunctionInFrom(Command.Select select) {
-    if (select.items().size() != 1
-        || !(select.items().getFirst().node()
-            instanceof Node.FunctionCall(String name, List<Node> arguments, boolean distinct))
-        || distinct
-        || !select.orderBy().isEmpty()
-        || !name.matches("unnest|generate_series|jsonb?_(array_elements(_text)?|object_keys)")) {
-      return select;
+  /**
+   * Whether it is like {@code SELECT e FROM (...) e}, with no clause that could name its output.
+   */
+  static boolean onlyNamesItsRow(Command.Select select) {
+    return select.items().size() == 1
+        && select.items().getFirst().node() instanceof Node.ColumnName
+        && !select.distinct()
+        && select.distinctOn().isEmpty()
+        && select.groupBy().isEmpty()
+        && select.orderBy().isEmpty();
+  }
+
+  /** A result cannot be without columns here, but the query of an {@code EXISTS} has no result. */
+  private List<Item> items(BlockContext block, @Nullable SelectContext whole) {
+    if (block.selectItems() != null) {
+      return items(block.selectItems());
     }
-    hasFrom = true;
-    List<String> column =
-        List.of(Objects.requireNonNullElse(select.items().getFirst().alias(), name));
-    From from =
-        new From(
-            new Command.TableFunction(name, arguments, false),
-            "",
-            column,
-            Join.NONE,
-            null,
-            List.of());
-    return new Command.Select(
-        select.with(),
-        false,
-        List.of(),
-        List.of(new Item(new Node.Star(null), null)),
-        List.of(from),
-        null,
-        List.of(),
-        null,
-        List.of(),
-        select.limit(),
-        select.offset(),
-        select.locking());
+    if (whole == null
+        || block.DISTINCT() != null
+        || !(whole.getParent().getParent() instanceof ExistsContext)) {
+      throw Errors.unsupported("an empty select list");
+    }
+    return List.of();
   }
 
   /** {@code INTERSECT} binds more tightly than the other two. */
@@ -382,13 +379,12 @@ final class SelectBuilder {
     String alias = Trees.optionalName(written.name());
     RelationContext tree = withinParentheses(written);
     boolean lateral = written.LATERAL() != null;
-    if (lateral && tree.select() == null && tree.expressions() == null) {
+    boolean isCall = tree.qualifiedName() != null && tree.OPEN() != null;
+    if (lateral && tree.select() == null && !isCall) {
       throw Errors.syntax("LATERAL must be followed by a subquery or a function");
     }
     Command.Origin common =
-        tree.qualifiedName() != null
-                && tree.expressions() == null
-                && tree.qualifiedName().label().isEmpty()
+        tree.qualifiedName() != null && !isCall && tree.qualifiedName().label().isEmpty()
             ? commonTables.find(Trees.name(tree.qualifiedName()))
             : null;
     if (common != null) {
@@ -407,7 +403,7 @@ final class SelectBuilder {
         throw Errors.unsupported("a subquery in FROM without an alias");
       }
       origin = new Command.DerivedTable(select(tree.select(), locked.test(alias)), lateral);
-    } else if (tree.expressions() != null) {
+    } else if (isCall) {
       String function = Trees.builtInName(tree.qualifiedName());
       origin =
           new Command.TableFunction(

@@ -207,6 +207,7 @@ public final class Spelling {
     }
     return last instanceof MembershipContext test
         && test.ESCAPE() == null
+        && test.expression() == null
         && (test.LIKE() != null || test.ILIKE() != null);
   }
 

@@ -32,7 +32,7 @@ final class Tokens {
 
   /** If these could be names, an unsupported clause would be read as an alias. */
   private static final String RESERVED =
-      "analyse analyze asymmetric authorization binary collate collation concurrently foreign freeze full grant initially natural overlaps placing references similar symmetric tablesample variadic verbose";
+      "analyse analyze asymmetric authorization binary collation concurrently foreign freeze full grant initially natural overlaps placing references similar symmetric tablesample variadic verbose";
 
   private static final Map<String, Integer> WORDS = words();
 

@@ -149,9 +149,8 @@ final class Trees {
               ? Math.clamp(value, 0, Integer.MAX_VALUE)
               : Integer.MAX_VALUE);
     }
-    if (!numbers.isEmpty()
-        && (array || type == SqlType.INTERVAL || typeName(name).equals("float"))) {
-      throw Errors.unsupported("a type modifier on float, interval or an array");
+    if (!numbers.isEmpty() && (type == SqlType.INTERVAL || typeName(name).equals("float"))) {
+      throw Errors.unsupported("a type modifier on float or interval");
     }
     TypeModifier modifier = TypeModifier.of(type, numbers);
     return new DeclaredType(array ? type.array() : type, modifier);

@@ -96,7 +96,7 @@ class StatementsTest {
           """
           SELECT * FROM a FULL JOIN b ON true | FULL JOIN
           SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
-          SELECT a FROM t ORDER BY a COLLATE "C" | COLLATE
+          SELECT a FROM t TABLESAMPLE system (1) | TABLESAMPLE
           UPDATE a SET x = 1 FROM b | UPDATE with FROM
           DELETE FROM a USING b | DELETE with USING
           SAVEPOINT a | SAVEPOINT
@@ -115,8 +115,8 @@ class StatementsTest {
           SELECT 1 FROM t GROUP BY () | an empty grouping set
           SELECT make_interval(days => 1) | a named argument
           SELECT make_interval(days := 1) | a named argument
-          SELECT (t).a FROM t | a field of a composite value
-          SELECT a LIKE ANY (b) FROM t | LIKE ANY
+          SELECT (t).* FROM t | a field of a composite value
+          SELECT a && ANY (b) FROM t | operator && with ANY or ALL
           SELECT 1 OPERATOR(pg_catalog.+) 2 | OPERATOR()
           SELECT current_timestamp(3) | current_timestamp with a precision
           INSERT INTO t VALUES (1) ON CONFLICT (lower(b)) DO NOTHING | a conflict target with an expression

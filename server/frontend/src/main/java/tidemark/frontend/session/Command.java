@@ -4,11 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
-import tidemark.frontend.catalog.SystemQueries;
-import tidemark.frontend.catalog.SystemQuery;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
+import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 import tidemark.sql.syntax.Statement.Kind;
 
@@ -49,7 +48,7 @@ public record Command(
   /** Null unless it reads what the node itself knows. */
   private static @Nullable Command ofTheNode(String sql, List<SqlType> parameterTypes) {
     QueriesView view = QueriesView.recognize(sql, parameterTypes);
-    SystemQuery system = view == null ? SystemQueries.recognize(sql, parameterTypes) : null;
+    SystemQuery system = view == null ? SystemQuery.recognize(sql, parameterTypes) : null;
     return view == null && system == null
         ? null
         : new Command(

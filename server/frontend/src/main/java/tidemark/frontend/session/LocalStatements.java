@@ -8,13 +8,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
-import tidemark.frontend.catalog.SystemQuery;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Query;
+import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /** Runs the statements that touch no table and end no transaction. They change only the scope. */
@@ -46,8 +45,7 @@ final class LocalStatements {
       Catalog catalog = Objects.requireNonNull(execution.shown);
       return Answer.selected(
           prepared.columns(),
-          Answer.encode(
-              system.rows(catalog, Rows.decode(execution.arguments), parameters, SETTING_NAMES)));
+          system.execute(execution.call(scope.nowMicros()), catalog, parameters, SETTING_NAMES));
     }
     return switch (execution.statement()) {
       case Statement.Empty _ -> Answer.done("");

@@ -10,6 +10,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -89,7 +90,10 @@ public final class Prepared {
 
   /** Only a definition is left for home to plan. */
   Shape shape() {
-    return planned != null ? planned.shape : Objects.requireNonNull(command.plannable()).shape();
+    SystemQuery system = command.systemQuery();
+    return planned != null
+        ? planned.shape
+        : system != null ? system.shape() : Objects.requireNonNull(command.plannable()).shape();
   }
 
   /** Drivers know this error by its text, and prepare the statement again. */

@@ -28,10 +28,7 @@ final class RecentCommands {
       return known.command;
     }
     Command command = parse.apply(sql, parameterTypes);
-    // A system query is compiled into closures, which are not made to be shared between threads.
-    if (command.systemQuery() == null) {
-      slots[slot] = new Known(sql, List.copyOf(parameterTypes), command);
-    }
+    slots[slot] = new Known(sql, List.copyOf(parameterTypes), command);
     return command;
   }
 }

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.catalog.SystemQuery;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.origin.Backend;
 import tidemark.sql.Call;
@@ -16,6 +15,7 @@ import tidemark.sql.Errors;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Signature;
+import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**

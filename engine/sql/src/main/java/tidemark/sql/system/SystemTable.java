@@ -1,11 +1,15 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.system;
 
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.core.TextFormat;
 import tidemark.sql.ResultColumn;
 
 /**
@@ -15,6 +19,23 @@ import tidemark.sql.ResultColumn;
  * unless given, and a row gives values only for the columns that have no constant.
  */
 final class SystemTable {
+  private static final Map<String, SqlType> TYPES =
+      Map.of(
+          "int",
+          SqlType.INTEGER,
+          "int2",
+          SqlType.SMALLINT,
+          "bool",
+          SqlType.BOOLEAN,
+          "int[]",
+          SqlType.INTEGER_ARRAY,
+          "int2[]",
+          SqlType.SMALLINT_ARRAY,
+          "text[]",
+          SqlType.TEXT_ARRAY,
+          "vector",
+          SqlType.INT2VECTOR);
+
   /** Takes the rows of a table. An {@code Integer} may stand for a {@code Long}. */
   interface Sink {
     void row(@Nullable Object... values);
@@ -33,12 +54,14 @@ final class SystemTable {
       SqlType type =
           nameAndType.length == 1
               ? SqlType.TEXT
-              : Objects.requireNonNull(Functions.plainType(nameAndType[1]));
+              : Objects.requireNonNull(TYPES.get(nameAndType[1]));
       if (parts.length == 1) {
         varying.add(columns.size());
       }
       constants.add(
-          parts.length == 1 || parts[1].equals("null") ? null : Datums.as(type, parts[1]));
+          parts.length == 1 || parts[1].equals("null")
+              ? null
+              : TextFormat.parse(type, parts[1], ZoneOffset.UTC));
       columns.add(new ResultColumn(nameAndType[0], type));
     }
   }
@@ -52,8 +75,8 @@ final class SystemTable {
     return columns;
   }
 
-  List<@Nullable Object[]> rows(SystemTables tables) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
+  List<List<@Nullable Object>> rows(SystemTables tables) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
     contents.accept(
         tables,
         values -> {
@@ -62,7 +85,7 @@ final class SystemTable {
             row[varying.get(i)] =
                 values[i] instanceof Integer small ? (Object) small.longValue() : values[i];
           }
-          rows.add(row);
+          rows.add(Arrays.asList(row));
         });
     return rows;
   }

@@ -1,4 +1,4 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.system;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.SqlException;
-import tidemark.frontend.catalog.Datums.Named;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Index;
@@ -42,12 +40,12 @@ final class SchemaObjects {
   record Constraint(
       long oid, String name, String kind, Table table, @Nullable Index index, String definition) {}
 
-  private final List<Table> tables;
+  private final Catalog catalog;
   private final Map<Long, Stored> relations = new LinkedHashMap<>();
   private final Map<Long, Constraint> constraints = new LinkedHashMap<>();
 
   SchemaObjects(Catalog catalog) {
-    tables = catalog.tables();
+    this.catalog = catalog;
     // Only tables and indexes have lasting ids, so constraints are numbered downwards from the top.
     long constraintOid = Integer.MAX_VALUE;
     for (Table table : catalog.tables()) {
@@ -90,7 +88,11 @@ final class SchemaObjects {
   }
 
   List<Table> tables() {
-    return tables;
+    return catalog.tables();
+  }
+
+  Catalog catalog() {
+    return catalog;
   }
 
   Collection<Stored> relations() {
@@ -126,19 +128,6 @@ final class SchemaObjects {
     return constraint == null ? null : constraint.definition();
   }
 
-  Named regclass(Object oidOrName) {
-    if (oidOrName instanceof String name && !name.matches("\\d+")) {
-      Named found = relation(name);
-      if (found == null) {
-        throw new SqlException("42P01", "relation \"" + name + "\" does not exist");
-      }
-      return found;
-    }
-    long oid = Datums.integer(oidOrName);
-    String name = nameOf(oid);
-    return new Named(oid, name == null ? Long.toString(oid) : Lexeme.written(name));
-  }
-
   /** Null if there is no such relation. */
   @Nullable String nameOf(long oid) {
     Stored stored = relations.get(oid);
@@ -146,24 +135,19 @@ final class SchemaObjects {
     return stored != null ? stored.name() : own != null ? own.name() : null;
   }
 
-  /** The relation whose name is written so, or null. */
-  @Nullable Named relation(String written) {
-    Words words = new Words(Lexeme.of(written));
-    if (!words.take("public", ".")) {
-      words.take("pg_catalog", ".");
-    }
-    String name = words.name();
-    words.expectEnd();
+  /** That of the relation whose name is written so, or null. */
+  @Nullable Long oidOf(String written) {
+    String name = Lexeme.relationName(written);
     for (Stored stored : relations()) {
       if (stored.name().equals(name)) {
-        return new Named(stored.oid(), Lexeme.written(name));
+        return stored.oid();
       }
     }
     OwnRelations.Own own = OwnRelations.named(name);
     if (own == null && name.startsWith("pg_")) {
-      throw Datums.unsupported("the oid of " + name);
+      throw SystemTables.lacking("the oid of " + name);
     }
-    return own == null ? null : new Named(own.oid(), name);
+    return own == null ? null : (Long) own.oid();
   }
 
   private void add(Constraint constraint) {

@@ -1,13 +1,13 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.system;
 
 import java.util.List;
 import java.util.Map;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
-import tidemark.frontend.catalog.SchemaObjects.Constraint;
-import tidemark.frontend.catalog.SystemTable.Sink;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.system.SchemaObjects.Constraint;
+import tidemark.sql.system.SystemTable.Sink;
 
 /** The views of {@code information_schema}, with the columns that clients read. */
 final class InformationSchema {

@@ -1,23 +1,23 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.system;
 
 import static java.util.Map.entry;
-import static tidemark.frontend.catalog.SchemaObjects.oid;
-import static tidemark.frontend.catalog.SystemTable.empty;
+import static tidemark.sql.system.SchemaObjects.oid;
+import static tidemark.sql.system.SystemTable.empty;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import tidemark.core.SqlType;
-import tidemark.frontend.catalog.Datums.Vector;
-import tidemark.frontend.catalog.SchemaObjects.Constraint;
-import tidemark.frontend.catalog.SchemaObjects.Stored;
-import tidemark.frontend.catalog.SystemTable.Sink;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.system.SchemaObjects.Constraint;
+import tidemark.sql.system.SchemaObjects.Stored;
+import tidemark.sql.system.SystemTable.Sink;
 
 /**
  * The tables of {@code pg_catalog}, with the columns that clients read. Fixed oids are
@@ -25,6 +25,18 @@ import tidemark.sql.catalog.Table;
  */
 final class PgCatalog {
   private static final int PUBLIC = 2200;
+
+  /** By oid, in its order. */
+  static final Map<Long, String> NAMESPACES =
+      new TreeMap<>(
+          Map.of(
+              (long) OwnRelations.NAMESPACE,
+              "pg_catalog",
+              (long) PUBLIC,
+              "public",
+              13_000L,
+              "information_schema"));
+
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
@@ -84,7 +96,7 @@ final class PgCatalog {
               new SystemTable(
                   """
               indexrelid:int indrelid:int indnatts:int2 indnkeyatts:int2 indisunique:bool
-              indisprimary:bool indkey indoption indnullsnotdistinct:bool=f indisexclusion:bool=f
+              indisprimary:bool indkey:vector indoption:vector indnullsnotdistinct:bool=f indisexclusion:bool=f
               indimmediate:bool=t indisclustered:bool=f indisvalid:bool=t indisready:bool=t
               indisreplident:bool=f indexprs=null indpred=null
               """,
@@ -103,7 +115,7 @@ final class PgCatalog {
               new SystemTable(
                   "oid:int rolname",
                   (_, _) -> {
-                    throw Datums.unsupported("the table \"pg_roles\"");
+                    throw SystemTables.lacking("the table \"pg_roles\"");
                   })),
           entry("pg_settings", new SystemTable("name setting", PgCatalog::settings)),
           entry(
@@ -134,7 +146,8 @@ final class PgCatalog {
                   "polname polrelid:int polcmd polpermissive:bool polroles:int[] polqual polwithcheck")),
           entry("pg_publication", empty("oid:int pubname puballtables:bool")),
           entry("pg_publication_namespace", empty("oid:int pnpubid:int pnnspid:int")),
-          entry("pg_publication_rel", empty("oid:int prpubid:int prrelid:int prqual prattrs")),
+          entry(
+              "pg_publication_rel", empty("oid:int prpubid:int prrelid:int prqual prattrs:int2[]")),
           entry(
               "pg_statistic_ext",
               empty(
@@ -149,9 +162,7 @@ final class PgCatalog {
   }
 
   private static void namespaces(SystemTables tables, Sink out) {
-    out.row(OwnRelations.NAMESPACE, "pg_catalog");
-    out.row(PUBLIC, "public");
-    out.row(13_000, "information_schema");
+    NAMESPACES.forEach(out::row);
   }
 
   private static void classes(SystemTables tables, Sink out) {
@@ -187,7 +198,7 @@ final class PgCatalog {
   }
 
   private static List<ResultColumn> columnsOf(OwnRelations.Own own) {
-    return SystemTables.relation(null, own.name()).columns();
+    return SystemTables.rowsOf(null, own.name()).columns();
   }
 
   private static void attributes(SystemTables tables, Sink out) {
@@ -260,8 +271,8 @@ final class PgCatalog {
             width,
             index.unique(),
             index.equals(table.primaryKey()),
-            new Vector(columnNumbers(index)),
-            new Vector(Collections.nCopies(width, 0L)));
+            columnNumbers(index),
+            Collections.nCopies(width, 0L));
       }
     }
   }
@@ -283,7 +294,7 @@ final class PgCatalog {
     // pgjdbc takes the longest name's length from this type.
     out.row(NAME_TYPE, "name", 64, "S", 0, 0, "namein", 0);
     for (SqlType type : SqlType.values()) {
-      if (type.isMirrored()) {
+      if (type.isMirrored() || type.isSystem()) {
         continue;
       }
       if (type.isArray()) {

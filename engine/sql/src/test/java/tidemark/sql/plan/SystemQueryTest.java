@@ -1,4 +1,4 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.plan;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -19,10 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.core.TextFormat;
+import tidemark.sql.Call;
+import tidemark.sql.system.SystemTables;
 
 /** What real clients see is compared with PostgreSQL in the conformance module. */
-class SystemQueriesTest {
+class SystemQueryTest {
   private static final List<String> QUERIES =
       List.of(
           """
@@ -56,28 +58,30 @@ class SystemQueriesTest {
         "insert into t select 1 from pg_class"
       })
   void ordinarySqlIsLeftToTheSqlParser(String sql) {
-    assertNull(SystemQueries.recognize(sql, List.of()));
+    assertNull(SystemQuery.recognize(sql, List.of()));
   }
 
   @Test
   void joinsGroupsAndSubqueriesGiveTheCatalogsFacts() {
     assertEquals("[t_pkey, 2, null][t, 2, t]", run(QUERIES.get(0)));
-    assertEquals("[2, 1, 1][1, 1, 2][1, 2, 3]", run(QUERIES.get(1)));
+    assertEquals("[2, 1, 1][1, 1, 1][1, 2, 3]", run(QUERIES.get(1)));
     assertEquals("[a!,b!, character varying][b!,a!, character varying]", run(QUERIES.get(2)));
   }
 
   @Test
   void everyTableOfPgCatalogListsItselfAndItsColumns() {
-    PgCatalog.TABLES.forEach(
-        (name, table) ->
-            assertEquals(
-                "[%s, pg_catalog, %d]".formatted(name, table.columns().size()),
-                run(
-                    """
+    SystemTables.names()
+        .forEach(
+            name ->
+                assertEquals(
+                    "[%s, pg_catalog, %d]"
+                        .formatted(name, SystemTables.rowsOf(null, name).columns().size()),
+                    run(
+                        """
                     select c.oid::regclass::text, nspname, count(*) from pg_class c
                     join pg_namespace n on n.oid = relnamespace join pg_attribute on attrelid = c.oid
                     where c.oid = '%s'::regclass group by 1, 2"""
-                        .formatted(name))));
+                            .formatted(name))));
   }
 
   @Test
@@ -116,7 +120,7 @@ class SystemQueriesTest {
           0A000; select rolname from pg_roles
           0A000; select 1 from pg_class join t on true
           0A000; select 1 from pg_class full join pg_type on true
-          0A000; select relname from pg_class offset 1
+          0A000; select concat(oid::regclass) from pg_class
           0A000; select 1 from pg_class where relname ~ '(?i)T'
           42P01; select 1 from pg_class where oid = 'nosuch'::regclass
           42P01; select 1 from pg_description where objoid = 'nosuch'::regclass
@@ -131,7 +135,7 @@ class SystemQueriesTest {
   @ValueSource(strings = {"(", "not ", "1+", "(select ", "case "})
   void depthIsBounded(String opening) {
     String sql = "select " + opening.repeat(5000) + "1 from pg_class";
-    assertEquals("54000", assertThrows(SqlException.class, () -> run(sql)).state());
+    assertEquals("54001", assertThrows(SqlException.class, () -> run(sql)).state());
   }
 
   @Test
@@ -162,7 +166,7 @@ class SystemQueriesTest {
       }
       String sql = String.join(" ", words);
       try {
-        if (SystemQueries.recognize(sql, List.of()) != null && !run(sql).isEmpty()) {
+        if (SystemQuery.recognize(sql, List.of()) != null && !run(sql).isEmpty()) {
           answered++;
         }
       } catch (SqlException refused) {
@@ -175,10 +179,24 @@ class SystemQueriesTest {
   }
 
   private String run(String sql) {
-    SystemQuery query = SystemQueries.recognize(sql, List.of());
-    Object[] arguments = query.parameterTypes().stream().map(_ -> "%").toArray();
-    return query.rows(tables.catalog(), arguments, (_, _) -> "tidemark", List.of()).stream()
-        .map(row -> Arrays.toString(Rows.decode(Rows.encode(row))))
+    SystemQuery query = SystemQuery.recognize(sql, List.of());
+    Object[] arguments =
+        query.parameterTypes().stream()
+            .map(type -> TextFormat.parse(type, "%", ZoneOffset.UTC))
+            .toArray();
+    Call call = new Call(query.shape(), Rows.encode(arguments), "UTC", 0);
+    return query.execute(call, tables.catalog(), (_, _) -> "tidemark", List.of()).decode().stream()
+        .map(List::toString)
         .collect(Collectors.joining());
+  }
+
+  @Test
+  void anOidKeepsItsNameThroughSubqueriesAndSortsAsANumber() {
+    assertEquals(
+        "[pg_type, 2 1, 2][t, 2 1, 2]",
+        run(
+            """
+        with named as (select oid::regclass as relation from pg_class where relname in ('t', 'pg_type'))
+        select relation, indkey, indkey[0] from named, pg_index order by 1;"""));
   }
 }

@@ -1,4 +1,4 @@
-package tidemark.frontend.catalog;
+package tidemark.sql.system;
 
 import java.util.Arrays;
 import java.util.List;
