@@ -367,7 +367,6 @@ final class Binder {
     patterns = coercion.implicit(patterns, SqlType.TEXT_ARRAY);
     Expr typed = coercion.resolved(text);
     List<Expr> sides = List.of(typed, patterns);
-    compilation.collating.collationId(sides, scope);
     UnaryOperator<Expr> prepare =
         operand -> node.ignoreCase() ? compilation.collating.lower(operand, sides, scope) : operand;
     Expr.Slot pattern = new Expr.Slot(compilation.newSlots(1), SqlType.TEXT);
