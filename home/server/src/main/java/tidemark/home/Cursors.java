@@ -129,7 +129,7 @@ final class Cursors {
     }
 
     private void send(byte[] page) {
-      network.send(peer, Network.Service.HOME_REPLY, Network.Lane.BULK, page);
+      network.send(peer, Network.Service.HOME_REPLY, Network.Lane.AWAITED, page);
     }
   }
 

@@ -15,7 +15,9 @@ import tidemark.net.Network.Lane;
  *
  * <p>A busy machine at either end looks like a queue too, and sending less does not cure it. So
  * until a queue has overflowed, which proves that the link is the limit, only bulk gives way, and
- * only down to its first pace.
+ * only down to its first pace. After that, delay alone never lowers the capacity that the overflow
+ * showed, and the proof lapses unless another renews it. Otherwise each cut would measure the one
+ * before it, and sending would shrink for as long as the machine was busy.
  */
 public final class SitePath {
   private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
@@ -26,7 +28,10 @@ public final class SitePath {
   /** A queue this long is as good a proof as an overflow. */
   private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
 
-  private static final long PROOF_MEMORY_NANOS = 120 * Scheduler.SECONDS;
+  private static final long PROOF_MEMORY_NANOS = 60 * Scheduler.SECONDS;
+
+  /** Long enough for the cuts that an overflow calls for. */
+  private static final long FRESH_PROOF_NANOS = 3 * Scheduler.SECONDS;
 
   /** Longer than it takes to grow back into a queue after a cut. */
   private static final long FULL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
@@ -69,6 +74,8 @@ public final class SitePath {
   private long fullUntilNanos;
   private long lastCutNanos;
   private long provenUntilNanos;
+  private long overflowedNanos;
+  private double provenCapacity;
   private long previousQueueNanos;
 
   // What was sent in the meter's current interval.
@@ -83,6 +90,7 @@ public final class SitePath {
     fullUntilNanos = nowNanos;
     lastCutNanos = nowNanos;
     provenUntilNanos = nowNanos;
+    overflowedNanos = nowNanos - FRESH_PROOF_NANOS;
   }
 
   /** About a millisecond's worth of bulk. */
@@ -118,12 +126,15 @@ public final class SitePath {
     }
     if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
       provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
+      overflowedNanos = nowNanos;
     }
     // Until then, what is measured was sent before the last cut.
     long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
     boolean draining = interval.queueNanos() < previousQueueNanos - Scheduler.MILLIS;
     if (nowNanos - cutShowsNanos >= 0) {
-      if (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS) {
+      // Without a proof, only loss or a longer queue will show whether the old cuts are still due.
+      boolean recovers = !isProven(nowNanos) && (bulkRate < FIRST_BULK_RATE || redundancyShare < 1);
+      if (recovers || (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS)) {
         grow(nowNanos, interval);
       } else if (!draining) {
         cut(nowNanos, interval);
@@ -171,6 +182,11 @@ public final class SitePath {
     double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
     double delivered = Math.max(interval.deliveryRate(), meter.usualDeliveryRate());
     capacity = Math.max(delivered, rate * DEEPEST_CUT);
+    if (nowNanos - overflowedNanos < FRESH_PROOF_NANOS) {
+      provenCapacity = capacity;
+    } else if (proven) {
+      capacity = Math.max(capacity, provenCapacity);
+    }
     double excess = rate - capacity * USE_OF_CAPACITY;
     if (excess <= 0) {
       // The queue is the echo of one large message.
@@ -192,7 +208,6 @@ public final class SitePath {
     }
     if (proven) {
       fullUntilNanos = nowNanos + FULL_MEMORY_NANOS;
-      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
     }
     probingGrowth = MIN_GROWTH;
     lastCutNanos = nowNanos;

@@ -175,6 +175,31 @@ class SitePathTest {
   }
 
   @Test
+  void aBusyMachineDoesNotKeepALinkSmallAfterOneOverflow() {
+    connect(LinkConditions.of(250, 1).withBandwidth(48));
+    run(10, 1, true);
+    assertTrue(path.bulkBytesPerSecond() < 4e6);
+    connect(LinkConditions.of(250, 1));
+    for (int second = 0; second < 90; second++) {
+      hostDelayNanos = random.nextLong(10, 100) * Scheduler.MILLIS;
+      run(1, 1, true);
+      assertWithin(1, 300, pacedMegabytesPerSecond);
+    }
+    assertWithin(7, 300, pacedMegabytesPerSecond);
+    assertEquals(1, path.redundancyShare());
+    assertFalse(path.isFull(nowNanos));
+  }
+
+  @Test
+  void aSmallLinkStaysWellUsedForMinutes() {
+    connect(LinkConditions.of(250, 1).withBandwidth(20));
+    run(20, 0.1, true);
+    run(300, 0.1, true);
+    assertWithin(1.6, 2.5, pacedMegabytesPerSecond);
+    assertWithin(0, 10, meanQueueMillis);
+  }
+
+  @Test
   void burstsAreToldFromRandomLoss() {
     connect(LinkConditions.of(250, 1));
     run(20, 1, false);

@@ -36,6 +36,11 @@ public final class Parser {
   /** The grammar passes through up to this many rules for each level of nesting. */
   private static final int RULES_PER_LEVEL = 12;
 
+  private static final int UNCHECKED_TOKENS = 64 << 10;
+
+  /** Bytes for its part of the tree, and for the collector to work in. */
+  private static final int ROOM_PER_TOKEN = 800;
+
   private static final LoadingCache<Shape, Syntax> CACHE =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -138,6 +143,9 @@ public final class Parser {
 
   private static <T> T run(String sql, Function<SqlGrammar, T> rule) {
     List<Token> tokens = Tokens.of(sql);
+    if (tokens.size() > UNCHECKED_TOKENS) {
+      requireRoom((long) ROOM_PER_TOKEN * tokens.size());
+    }
     SqlGrammar grammar = new DepthLimitedGrammar(tokens);
     grammar.removeErrorListeners();
     grammar.setTrimParseTree(sql.length() > Shape.LONG_WEIGHT);
@@ -149,6 +157,22 @@ public final class Parser {
       RecognitionException cause = (RecognitionException) Objects.requireNonNull(e.getCause());
       throw Rejections.explain(tokens, cause.getOffendingToken());
     }
+  }
+
+  /** The largest trees take a third of a small heap, which no fixed budget could set aside. */
+  private static void requireRoom(long bytes) {
+    if (freeBytes() < bytes) {
+      System.gc();
+      if (freeBytes() < bytes) {
+        throw new SqlException(
+            SqlState.OVERLOADED, "the node has too little free memory for so long a statement");
+      }
+    }
+  }
+
+  private static long freeBytes() {
+    Runtime heap = Runtime.getRuntime();
+    return heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
   }
 
   /** Fails before the recursive descent can exhaust the stack. */
