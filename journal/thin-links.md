@@ -22,11 +22,31 @@ Spreading fetches over the replicas, which is right on a wide link, was wrong he
 each backed off from the same queue used under half of the link. A reply now says whether the link is
 full, and the cache then keeps to one replica.
 
+## A link that shrank for good
+
+A long run on an **uncapped** link, with 1% loss and a busy machine, logged that the link could not carry
+the log. Large results at that site stood still for 10 s. The congestion control already distrusted delay
+until a queue had overflowed. But after one overflow each cut renewed that proof, and took what had just got
+through as the capacity. That was only what the cut before had let out. So noise ratcheted the pace down.
+
+We put that in the model: 10 s at 48 Mbit/s, then an open link with 10 to 100 ms of delay in the host.
+
+| | paced, after 10 s | after 80 s | share of spares |
+|---|---|---|---|
+| Before | 0.12 MB/s | 0.11 MB/s | 0.05 |
+| Delay alone cannot lower the proven capacity, and the proof lapses after 60 s | 2.1 MB/s | 8.4 MB/s | 1 |
+
+The price is that a link which really is thin gets overfilled for a moment about once a minute. Over five
+modelled minutes at 20 Mbit/s the pace stayed at 2.0 MB/s, and the mean queue rose from 1.3 to 3.4 ms.
+
+Pages of large results had been sent as bulk, so that an export would not crowd out other replies. But bulk
+gets only what the other lanes leave, and a client waits for those pages. They now go with the long replies.
+
 ## Patches
 
 An update that leaves 1 KB or more alone crosses without those values. Values under 32 bytes always
 cross, because queries filter on them, and a result can be kept only if the log shows that the row is
-outside it. Those updates of 100 KB rows took 29 bytes each on the link, and every read stayed local.
+outside it. Those updates of 100 KB rows took 29 bytes each on the link, and at least 99% of reads stayed local.
 
 ## Summaries by table, not by partition
 

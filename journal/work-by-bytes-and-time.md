@@ -84,8 +84,12 @@ also too heavy for the caches of syntax and plans, so it was parsed again at eve
 
 ## What is still weak
 
-Five kinds at once, from 944 clients, no longer kill either node. But hits at the cache waited up to 7 s
-and three failed, and commits at the replica waited 4.7 s. We suspect the collector, since the budgets
-together come close to the whole heap, and have not shown it. Sixteen clients that each sent 20,000
+Five kinds at once, from 944 clients, no longer kill either node. But hits at the cache waited up to 7 s,
+and commits at the replica 4.7 s. The cache's collector logged 60 to 88% of the heap live, and stalls of
+0.7 s: the budgets together come close to the whole heap. A very long parse now starts only if the heap
+has room for it, which brought the slowest hit to 4 s in one run, with one failed. That cache held few
+rows, and we have not tried the same on a full one.
+
+Sixteen clients that each sent 20,000
 differently shaped statements in one message held hits up for 8.8 s, probably because the look ahead plans
 a whole transaction in one step.
