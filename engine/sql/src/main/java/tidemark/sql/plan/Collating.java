@@ -96,7 +96,7 @@ final class Collating {
   }
 
   /** The id of the collation of an operation. As in PostgreSQL, any other wins over the default. */
-  private long collationId(List<Expr> operands, Scope scope) {
+  long collationId(List<Expr> operands, Scope scope) {
     long shared = Definitions.DEFAULT_COLLATION;
     for (Expr operand : operands) {
       long own = collationId(operand, scope);
