@@ -1,14 +1,27 @@
 package tidemark.origin;
 
+import java.util.List;
 import java.util.UUID;
 import tidemark.log.LogPoint;
 import tidemark.sql.catalog.Catalog;
 
 /**
- * A cache's log as one read finds it.
+ * A cache's log as one read finds it. It tells a session what it may know of the {@link LogPoint}.
  *
  * @param floorTs what the read must reflect, which the log may not have reached yet
  * @param isFloorProved false if it would take a trip home to say how fresh is fresh enough
  */
 public record LogSight(
-    UUID history, LogPoint point, Catalog catalog, long floorTs, boolean isFloorProved) {}
+    UUID history, LogPoint point, Catalog catalog, long floorTs, boolean isFloorProved) {
+  public long closedTs() {
+    return point.closedTs();
+  }
+
+  public long redefinedTs() {
+    return point.redefinedTs();
+  }
+
+  public boolean isUntouchedSince(List<Integer> tables, long ts) {
+    return point.isUntouchedSince(tables, ts);
+  }
+}

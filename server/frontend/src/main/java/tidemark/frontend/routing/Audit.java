@@ -169,8 +169,8 @@ final class Audit implements Pipe.Listener {
     if (again.rest() != null || again.catalogVersion() != question.verdict.catalogVersion) {
       end(Outcome.UNDECIDED);
     } else if (sight != null
-        && sight.point().closedTs() >= Math.max(token, again.label())
-        && sight.point().isUntouchedSince(question.verdict.served.tables(), label)) {
+        && sight.closedTs() >= Math.max(token, again.label())
+        && sight.isUntouchedSince(question.verdict.served.tables(), label)) {
       end(Outcome.DIFFERENT);
     } else if (rounds < MAX_ROUNDS && deadline != null) {
       ours = again.rows();

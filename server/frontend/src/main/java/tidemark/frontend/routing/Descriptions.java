@@ -100,7 +100,7 @@ final class Descriptions {
     current.replies.raw(reply.bytes());
     if (reply.type() == 'T' || reply.type() == 'n') {
       LogSight sight = current.sight;
-      long sinceTs = sight.point().closedTs();
+      long sinceTs = sight.closedTs();
       routing.kept.put(
           current.question,
           new KeptAnswers.Answer(
@@ -127,7 +127,7 @@ final class Descriptions {
     if (answer == null) {
       throw missing();
     }
-    if (sight.point().closedTs() < sight.floorTs()) {
+    if (sight.closedTs() < sight.floorTs()) {
       run.reads.awaitLog(sight.floorTs(), parse);
     }
     lastAnswered = question;

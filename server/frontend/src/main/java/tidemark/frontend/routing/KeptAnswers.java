@@ -90,7 +90,7 @@ public final class KeptAnswers {
       byte[] messages, int rows, List<Integer> tables, UUID history, long sinceTs, long tokenTs) {
     /** As far as the log has come, which may be short of its token. */
     boolean holdsIn(LogSight sight) {
-      return history.equals(sight.history()) && sight.point().isUntouchedSince(tables, sinceTs);
+      return history.equals(sight.history()) && sight.isUntouchedSince(tables, sinceTs);
     }
   }
 

@@ -112,7 +112,7 @@ final class Recall {
     if (answer == null || !sight.isFloorProved()) {
       throw missing();
     }
-    long closedTs = sight.point().closedTs();
+    long closedTs = sight.closedTs();
     long neededTs = Math.max(sight.floorTs(), answer.tokenTs());
     if (closedTs < neededTs) {
       run.reads.awaitLog(neededTs, request);

@@ -49,7 +49,7 @@ final class Recorder {
       this.statement = statement;
       tables = question.part().hasRows() ? footprint.tables() : List.of();
       basis = start.basis;
-      sinceTs = start.sight.point().closedTs();
+      sinceTs = start.sight.closedTs();
     }
   }
 
@@ -91,8 +91,7 @@ final class Recorder {
         isWanted && state.status != 'E' ? routing.backend.sight(0, state.staleness.nanos()) : null;
     if (sight != null) {
       Basis basis =
-          new Basis(
-              state.settings.bearingOnAnswers(), sight.history(), sight.point().redefinedTs());
+          new Basis(state.settings.bearingOnAnswers(), sight.history(), sight.redefinedTs());
       start = new Start(state.settings, sight, basis);
     }
   }
