@@ -33,6 +33,11 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-store</artifactId>
       <version>${project.version}</version>
     </dependency>

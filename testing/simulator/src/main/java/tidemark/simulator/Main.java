@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.simulator.sealing.Sealing;
 
 /** Runs many seeds, or replays one. */
 @Command(
@@ -35,6 +36,9 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--site-nodes", description = "Run five far sites of this many nodes each.")
   @Nullable Integer siteNodes;
+
+  @Option(names = "--sealing", description = "Run a home that follows a model of PostgreSQL.")
+  boolean isSealing;
 
   @Option(names = "--threads", description = "How many seeds run at a time.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -99,6 +103,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private Map<String, Long> run(long seed) {
+    if (isSealing) {
+      return Sealing.run(seed);
+    }
     return siteNodes == null ? Simulation.run(seed) : Simulation.run(seed, siteNodes);
   }
 

@@ -49,7 +49,7 @@ public enum Promise {
     }
   }
 
-  void require(boolean kept, Supplier<String> detail) {
+  public void require(boolean kept, Supplier<String> detail) {
     if (!kept) {
       throw broken(detail.get());
     }

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.simulator.sealing.Sealing;
 
 class SimulationTest {
   private static final int SEEDS = 300;
@@ -58,6 +59,28 @@ class SimulationTest {
       assertTrue(totals.getOrDefault(what, 0L) >= 10, what + " in " + totals);
     }
     assertTrue(totals.get("reads from node") > 5 * totals.get("reads failed with 72000"));
+  }
+
+  @Test
+  void sealsKeepEveryPromiseWhilePostgresMigratesFailsAndGoesBack() {
+    Map<String, Long> totals = new TreeMap<>();
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      try {
+        Sealing.run(seed).forEach((what, count) -> totals.merge(what, count, Long::sum));
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("see ./tidemark simulate --sealing --replay " + seed, e);
+      }
+    }
+    for (String what :
+        List.of(
+            "tables judged",
+            "proofs",
+            "resumptions",
+            "new histories, by the slot",
+            "new histories, by the anchor")) {
+      assertTrue(totals.getOrDefault(what, 0L) >= 10, what + " in " + totals);
+    }
+    assertEquals(Sealing.run(1), Sealing.run(1));
   }
 
   static LongStream someSeeds() {

@@ -16,6 +16,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.seal.Demands;
 import tidemark.store.intake.Intake;
 
 /**

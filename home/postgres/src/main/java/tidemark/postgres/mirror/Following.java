@@ -17,6 +17,9 @@ import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.seal.Demands;
+import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.Sealer;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
@@ -29,10 +32,7 @@ import tidemark.store.intake.Upstream;
 /**
  * Follows PostgreSQL for one tenure, over as many connections as that takes.
  *
- * <p>A slot alone does not show that nothing was missed: one that was restored, made again or
- * inherited by a lagging standby resumes without complaint. So the slot is confirmed only up to the
- * start of the last sealed commit, and a new stream must begin by repeating that commit. If it does
- * not, a new history begins, and every table is copied again.
+ * <p>If one cannot go on from the last seal, a new history begins, and every table is copied again.
  */
 final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
@@ -47,7 +47,7 @@ final class Following implements Upstream.Follower {
   private final Mirror.Counters counters;
   private final Keeper keeper;
   private final String streamName;
-  private final Demands demands = new Demands();
+  private final Demands demands = new Demands(System::nanoTime);
   private final Thread thread =
       Thread.ofPlatform().name("postgres-sealer").daemon().unstarted(this::run);
   private volatile @Nullable Link control;
@@ -156,8 +156,9 @@ final class Following implements Upstream.Follower {
     ServerCatalog server = CatalogReader.read(link, settings.filter());
     Slot slot = Slot.of(link);
     Slot.State state = takeOver(slot);
-    Anchor anchor = Place.decode(intake.position()).anchor();
-    if (anchor != null && !canResume(link, state, anchor)) {
+    Place place = Place.decode(intake.position());
+    Anchor anchor = place.anchor();
+    if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
       startOver("the slot is lost, or is not where it was left");
       return;
     }
@@ -181,10 +182,12 @@ final class Following implements Upstream.Follower {
         Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
       Tables current = new Tables(intake, copier, server, settings.limits().heldBytes());
       tables = current;
-      Source source = new Source(link, slot, stream, settings.filter(), keeper);
+      ServerSource source =
+          new ServerSource(link, slot, stream, settings.filter(), keeper, counters.fingerprints());
       setEmpty(false);
-      Sealer sealer = new Sealer(source, intake, current, demands, counters);
-      if (anchor == null || source.next().anchor().equals(anchor)) {
+      Sealer sealer =
+          new Sealer(source, new StoreTarget(source, current, intake, counters), demands);
+      if (sealer.rejoin()) {
         sealer.sealOnce();
         LOG.info("Following {}", settings.url());
         trouble = null;
@@ -221,13 +224,8 @@ final class Following implements Upstream.Follower {
     return state;
   }
 
-  private static boolean canResume(Link link, Slot.@Nullable State slot, Anchor anchor)
-      throws SQLException {
-    return slot != null
-        && slot.isUsable()
-        && slot.confirmedPosition() <= anchor.position()
-        && link.one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", row -> row.getLong(1))
-            > anchor.position();
+  private static long serverPosition(Link link) throws SQLException {
+    return link.one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", row -> row.getLong(1));
   }
 
   /** Only a person can mend what is lacking, and until then the slot would only hold WAL. */

@@ -17,6 +17,7 @@ import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.seal.Demands;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;

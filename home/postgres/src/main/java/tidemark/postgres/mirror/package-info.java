@@ -1,5 +1,5 @@
 /**
- * Keeps the store equal to PostgreSQL's tables, and closes timestamps by seals. One thread follows
- * and seals; a few more copy tables in the background.
+ * Keeps the store equal to PostgreSQL's tables. One thread follows and seals; a few more copy
+ * tables in the background.
  */
 package tidemark.postgres.mirror;

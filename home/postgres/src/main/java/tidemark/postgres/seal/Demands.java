@@ -1,4 +1,4 @@
-package tidemark.postgres.mirror;
+package tidemark.postgres.seal;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -14,7 +15,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
 /** Those who wait for a seal whose heartbeat is sent after they asked. Any thread may use it. */
-final class Demands {
+public final class Demands {
   private static final long PATIENCE_NANOS = Scheduler.SECONDS;
 
   /** After a stall this long no site has a proof left, and a read is better refused at once. */
@@ -22,20 +23,27 @@ final class Demands {
 
   private record Demand(long number, long askedNanos, Reply<Long> reply) {}
 
+  private final LongSupplier clock;
   private final ArrayDeque<Demand> waiting = new ArrayDeque<>();
   private long lastNumber;
   private boolean isHurried;
-  private long sealedNanos = System.nanoTime();
-  private long provedNanos = System.nanoTime();
+  private long sealedNanos;
+  private long provedNanos;
   private @Nullable SqlException ending;
 
+  public Demands(LongSupplier clock) {
+    this.clock = clock;
+    sealedNanos = clock.getAsLong();
+    provedNanos = sealedNanos;
+  }
+
   /** One that is not urgent waits for the next seal that comes anyway. */
-  void add(boolean isUrgent, Reply<Long> reply) {
+  public void add(boolean isUrgent, Reply<Long> reply) {
     SqlException refusal;
     synchronized (this) {
       refusal = ending != null ? ending : isStalled() ? stalled() : null;
       if (refusal == null) {
-        waiting.add(new Demand(++lastNumber, System.nanoTime(), reply));
+        waiting.add(new Demand(++lastNumber, clock.getAsLong(), reply));
         if (isUrgent) {
           isHurried = true;
           notifyAll();
@@ -47,7 +55,7 @@ final class Demands {
   }
 
   /** Whether a seal came in time. */
-  boolean awaitSeal() throws InterruptedException {
+  public boolean awaitSeal() throws InterruptedException {
     BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
     add(/* isUrgent= */ true, Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
     return outcome.take();
@@ -62,12 +70,12 @@ final class Demands {
   }
 
   /** Names all who have asked so far, for {@link #answer}. */
-  synchronized long take() {
+  public synchronized long take() {
     isHurried = false;
     return lastNumber;
   }
 
-  void answer(long taken, long closedTs) {
+  public void answer(long taken, long closedTs) {
     restartClock();
     remove(demand -> demand.number <= taken).forEach(reply -> reply.succeed(closedTs));
   }
@@ -77,25 +85,25 @@ final class Demands {
     provedNanos = sentNanos;
   }
 
-  synchronized long lagNanos() {
-    return System.nanoTime() - provedNanos;
+  public synchronized long lagNanos() {
+    return clock.getAsLong() - provedNanos;
   }
 
-  synchronized void restartClock() {
-    sealedNanos = System.nanoTime();
+  public synchronized void restartClock() {
+    sealedNanos = clock.getAsLong();
   }
 
-  synchronized boolean isStalled() {
-    return System.nanoTime() - sealedNanos > HOPELESS_NANOS;
+  public synchronized boolean isStalled() {
+    return clock.getAsLong() - sealedNanos > HOPELESS_NANOS;
   }
 
-  void expire() {
-    long nowNanos = System.nanoTime();
+  public void expire() {
+    long nowNanos = clock.getAsLong();
     remove(demand -> nowNanos - demand.askedNanos > PATIENCE_NANOS)
         .forEach(reply -> reply.fail(stalled()));
   }
 
-  void end(SqlException why) {
+  public void end(SqlException why) {
     synchronized (this) {
       ending = why;
     }

@@ -1,4 +1,4 @@
-package tidemark.postgres.mirror;
+package tidemark.postgres.seal;
 
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -8,12 +8,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.Commit;
-import tidemark.store.intake.Intake;
-import tidemark.store.intake.Seal;
 
 /**
  * Closes timestamps. The stream alone cannot: it is silent about schema changes, it delivers
@@ -28,7 +25,7 @@ import tidemark.store.intake.Seal;
  *   <li>gives the store all of it as one batch, which closes the heartbeat's position.
  * </ol>
  */
-final class Sealer {
+public final class Sealer {
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
   private static final long MAX_REST_NANOS = 200 * Scheduler.MILLIS;
@@ -48,10 +45,8 @@ final class Sealer {
   private record Sent(Source.Heartbeat heartbeat, long taken, long nanos) {}
 
   private final Source source;
-  private final Intake intake;
-  private final Tables tables;
+  private final Target target;
   private final Demands demands;
-  private final Mirror.Counters counters;
 
   /** The streamed transactions that no snapshot has shown yet. */
   private final List<Integer> unseen = new ArrayList<>();
@@ -62,7 +57,7 @@ final class Sealer {
   private long walOffset;
   private int commits;
 
-  /** The last snapshot at which the catalog was known to be as {@link #tables} has it. */
+  /** The last snapshot at which the catalog was known to be as {@link #target} has it. */
   private @Nullable Snapshot checked;
 
   private boolean isServerQuiet;
@@ -70,17 +65,30 @@ final class Sealer {
   private long readNanos;
   private long beatNanos;
 
-  Sealer(Source source, Intake intake, Tables tables, Demands demands, Mirror.Counters counters) {
+  public Sealer(Source source, Target target, Demands demands) {
     this.source = source;
-    this.intake = intake;
-    this.tables = tables;
+    this.target = target;
     this.demands = demands;
-    this.counters = counters;
-    walOffset = Place.decode(intake.position()).walOffset();
+    walOffset = target.place().walOffset();
+  }
+
+  /**
+   * Whether the stream goes on from the last seal. A slot alone does not show that: one that was
+   * restored, made again or inherited by a lagging standby resumes without complaint. So the slot
+   * is confirmed only up to the start of the last sealed commit, which a new stream must repeat
+   * first.
+   */
+  public boolean rejoin() throws SQLException, InterruptedException {
+    Anchor anchor = target.place().anchor();
+    Commit first = null;
+    while (anchor != null && first == null) {
+      first = source.poll();
+    }
+    return first == null || first.anchor().equals(anchor);
   }
 
   /** Seals until the connection fails. */
-  void run() throws SQLException, InterruptedException {
+  public void run() throws SQLException, InterruptedException {
     while (true) {
       // However many ask, the catalog takes less than half of one of the server's cores.
       LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
@@ -92,7 +100,7 @@ final class Sealer {
     }
   }
 
-  void sealOnce() throws SQLException, InterruptedException {
+  public void sealOnce() throws SQLException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       while (sent.isEmpty()) {
         beat();
@@ -103,19 +111,17 @@ final class Sealer {
       Fingerprint.Sighting sighting = lookAfter(heartbeat);
       Commit last = takeInUpTo(heartbeat, sighting.snapshot());
       sighting = awaitVisible(sighting);
-      ServerCatalog before = tables.server();
-      if (sighting.hash().equals(before.fingerprint().hash())) {
+      if (sighting.hash().equals(target.fingerprint().hash())) {
         checked = sighting.snapshot();
       } else {
         checked = null;
         sent.clear();
-        long startNanos = System.nanoTime();
-        tables.adopt(source.readChangedCatalog());
-        readNanos += System.nanoTime() - startNanos;
+        long startNanos = source.nanos();
+        target.readCatalog(attempt == MAX_ATTEMPTS);
+        readNanos += source.nanos() - startNanos;
         if (attempt < MAX_ATTEMPTS) {
           continue;
         }
-        tables.dropChangedSince(before);
       }
       close(last, oldest);
       return;
@@ -124,9 +130,9 @@ final class Sealer {
 
   private void beat() throws SQLException {
     long taken = demands.take();
-    long startNanos = System.nanoTime();
+    long startNanos = source.nanos();
     Source.Heartbeat heartbeat = source.beat();
-    beatNanos = System.nanoTime();
+    beatNanos = source.nanos();
     if (heartbeat != null) {
       sent.add(new Sent(heartbeat, taken, startNanos));
     }
@@ -139,7 +145,7 @@ final class Sealer {
     if (earlier != null && isServerQuiet) {
       Snapshot snapshot = source.snapshot();
       if (snapshot.addsOnly(heartbeat.xid(), earlier)) {
-        return new Fingerprint.Sighting(snapshot, tables.server().fingerprint().hash());
+        return new Fingerprint.Sighting(snapshot, target.fingerprint().hash());
       }
     }
     Fingerprint.Sighting sighting = look();
@@ -148,17 +154,16 @@ final class Sealer {
   }
 
   private Fingerprint.Sighting look() throws SQLException {
-    long startNanos = System.nanoTime();
-    Fingerprint.Sighting sighting = source.look(tables.server().fingerprint());
-    lookNanos = System.nanoTime() - startNanos;
-    counters.fingerprints().increment();
+    long startNanos = source.nanos();
+    Fingerprint.Sighting sighting = source.look(target.fingerprint());
+    lookNanos = source.nanos() - startNanos;
     return sighting;
   }
 
   private Commit takeInUpTo(Source.Heartbeat heartbeat, Snapshot snapshot)
       throws SQLException, InterruptedException {
     while (true) {
-      if (System.nanoTime() - beatNanos > LAGGING_PERIOD_NANOS && sent.size() < MAX_HEARTBEATS) {
+      if (source.nanos() - beatNanos > LAGGING_PERIOD_NANOS && sent.size() < MAX_HEARTBEATS) {
         beat();
       }
       Commit commit = source.poll();
@@ -172,7 +177,7 @@ final class Sealer {
         return commit;
       }
       commits += commit.changes().isEmpty() ? 0 : 1;
-      tables.apply(commit);
+      target.apply(commit);
     }
   }
 
@@ -182,34 +187,26 @@ final class Sealer {
       return first;
     }
     for (int pauseMillis = 0; !unseen.isEmpty(); pauseMillis = Math.min(2 * pauseMillis + 1, 50)) {
-      Thread.sleep(pauseMillis);
-      source.watch();
+      source.pause(pauseMillis);
       unseen.removeIf(source.snapshot()::sees);
     }
     return look();
   }
 
   private void close(Commit heartbeat, Sent sending) throws InterruptedException {
-    if (heartbeat.endPosition() + walOffset <= intake.closedTs()) {
-      walOffset = intake.closedTs() + LEAP - heartbeat.endPosition();
+    if (heartbeat.endPosition() + walOffset <= target.closedTs()) {
+      walOffset = target.closedTs() + LEAP - heartbeat.endPosition();
     }
     Anchor anchor = heartbeat.anchor();
-    Tables.Batch batch = tables.gather(walOffset);
-    intake.seal(
-        new Seal(
-            heartbeat.endPosition() + walOffset,
-            commits,
-            batch.deltas(),
-            batch.schema(),
-            batch.keptIndexes(),
-            new Place(walOffset, anchor).encode()),
+    target.seal(
+        heartbeat.endPosition() + walOffset,
+        commits,
+        new Place(walOffset, anchor),
         closedTs -> {
           source.confirm(anchor);
           demands.onProved(sending.nanos);
           demands.answer(sending.taken, closedTs);
         });
-    tables.onSealed();
     commits = 0;
-    counters.seals().increment();
   }
 }

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.postgres.admin.Keeper;
@@ -15,12 +16,13 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.seal.Source;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.postgres.stream.Commit;
 
-/** What a seal asks of PostgreSQL, over one pair of connections. */
-final class Source {
+/** A real server, through an ordinary connection and the stream. */
+final class ServerSource implements Source {
   private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
   private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
 
@@ -34,39 +36,33 @@ final class Source {
       """
           .formatted(Commit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
 
-  /** Any role can send a message like ours, but not in our transaction. */
-  record Heartbeat(int xid, long mark) {
-    boolean is(Commit commit) {
-      return commit.xid() == xid && commit.mark() == mark;
-    }
-  }
-
   private final Link link;
   private final Slot slot;
   private final ChangeStream stream;
   private final TableFilter filter;
   private final Keeper keeper;
+  private final LongAdder looks;
   private final PreparedStatement heartbeat;
   private long mark = new SecureRandom().nextLong();
   private long watchedNanos;
 
-  Source(Link link, Slot slot, ChangeStream stream, TableFilter filter, Keeper keeper)
+  ServerSource(
+      Link link, Slot slot, ChangeStream stream, TableFilter filter, Keeper keeper, LongAdder looks)
       throws SQLException {
     this.link = link;
     this.slot = slot;
     this.stream = stream;
     this.filter = filter;
     this.keeper = keeper;
+    this.looks = looks;
     heartbeat = link.jdbc().prepareStatement(HEARTBEAT);
     heartbeat.setQueryTimeout(HEARTBEAT_SECONDS);
     watchedNanos = System.nanoTime();
   }
 
-  /**
-   * Commits a heartbeat as durably as any write. Null if a synchronous standby did not confirm it:
-   * a commit whose wait is cancelled succeeds, with only a warning.
-   */
-  @Nullable Heartbeat beat() throws SQLException {
+  /** A commit whose wait for a standby is cancelled succeeds, with only a warning. */
+  @Override
+  public @Nullable Heartbeat beat() throws SQLException {
     heartbeat.setLong(1, ++mark);
     try (ResultSet row = heartbeat.executeQuery()) {
       if (!row.next()) {
@@ -76,23 +72,26 @@ final class Source {
     }
   }
 
-  /** Null if no commit comes soon. Fails unless the stream is alive, harmless and this server's. */
-  @Nullable Commit poll() throws SQLException, InterruptedException {
+  @Override
+  public @Nullable Commit poll() throws SQLException, InterruptedException {
     Commit commit = stream.poll(POLL_NANOS);
     watch();
     return commit;
   }
 
-  Commit next() throws SQLException, InterruptedException {
-    Commit commit;
-    do {
-      commit = poll();
-    } while (commit == null);
-    return commit;
+  @Override
+  public void pause(int millis) throws SQLException, InterruptedException {
+    Thread.sleep(millis);
+    watch();
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
   }
 
   /** Also notices a server that is stopping, which would wait for the stream to go. */
-  void watch() throws SQLException {
+  private void watch() throws SQLException {
     if (System.nanoTime() - watchedNanos < WATCH_NANOS) {
       return;
     }
@@ -106,11 +105,14 @@ final class Source {
     }
   }
 
-  Snapshot snapshot() throws SQLException {
+  @Override
+  public Snapshot snapshot() throws SQLException {
     return Snapshot.read(link);
   }
 
-  Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+  @Override
+  public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+    looks.increment();
     return known.look(link);
   }
 
@@ -119,8 +121,8 @@ final class Source {
     return CatalogReader.read(link, filter);
   }
 
-  /** Any thread may call it. */
-  void confirm(Anchor anchor) {
+  @Override
+  public void confirm(Anchor anchor) {
     stream.confirm(anchor);
   }
 }

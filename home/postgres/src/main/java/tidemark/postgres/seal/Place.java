@@ -1,8 +1,9 @@
-package tidemark.postgres.mirror;
+package tidemark.postgres.seal;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.postgres.admin.Slot;
 import tidemark.postgres.stream.Anchor;
 
 /**
@@ -10,8 +11,17 @@ import tidemark.postgres.stream.Anchor;
  *
  * @param anchor the last commit that was sealed; null if no slot has been followed up to here
  */
-record Place(long walOffset, @Nullable Anchor anchor) {
-  byte[] encode() {
+public record Place(long walOffset, @Nullable Anchor anchor) {
+  /** Whether the slot could still deliver the anchor, on a server whose WAL has that length. */
+  public boolean isWithinReach(Slot.@Nullable State slot, long serverPosition) {
+    return anchor != null
+        && slot != null
+        && slot.isUsable()
+        && slot.confirmedPosition() <= anchor.position()
+        && serverPosition > anchor.position();
+  }
+
+  public byte[] encode() {
     ByteWriter out = new ByteWriter().varLong(walOffset);
     if (anchor != null) {
       out.int64(anchor.position()).int64(anchor.xid()).int64(anchor.micros());
@@ -19,7 +29,7 @@ record Place(long walOffset, @Nullable Anchor anchor) {
     return out.toBytes();
   }
 
-  static Place decode(byte[] bytes) {
+  public static Place decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return new Place(
         bytes.length == 0 ? 0 : in.varLong(),

@@ -1,0 +1,55 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.function.LongConsumer;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.Target;
+import tidemark.postgres.stream.Commit;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.Seal;
+
+/** Takes the seals of one connection into the store. */
+record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Counters counters)
+    implements Target {
+  @Override
+  public Fingerprint fingerprint() {
+    return tables.server().fingerprint();
+  }
+
+  @Override
+  public void readCatalog(boolean isLast) throws SQLException {
+    ServerCatalog before = tables.server();
+    tables.adopt(source.readChangedCatalog());
+    if (isLast) {
+      tables.dropChangedSince(before);
+    }
+  }
+
+  @Override
+  public void apply(Commit commit) {
+    tables.apply(commit);
+  }
+
+  @Override
+  public long closedTs() {
+    return intake.closedTs();
+  }
+
+  @Override
+  public Place place() {
+    return Place.decode(intake.position());
+  }
+
+  @Override
+  public void seal(long ts, int commits, Place place, LongConsumer onDurable)
+      throws InterruptedException {
+    Tables.Batch batch = tables.gather(place.walOffset());
+    intake.seal(
+        new Seal(ts, commits, batch.deltas(), batch.schema(), batch.keptIndexes(), place.encode()),
+        onDurable);
+    tables.onSealed();
+    counters.seals().increment();
+  }
+}

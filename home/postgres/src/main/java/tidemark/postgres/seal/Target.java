@@ -1,0 +1,30 @@
+package tidemark.postgres.seal;
+
+import java.sql.SQLException;
+import java.util.function.LongConsumer;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.stream.Commit;
+
+/** The mirrored tables, as a seal sees them. */
+public interface Target {
+  /** That of the catalog by which the tables are kept. */
+  Fingerprint fingerprint();
+
+  /**
+   * Reads the catalog anew, and lets go of the tables that the stream may not have kept current.
+   *
+   * @param isLast whether the next seal follows with no further heartbeat. Every table that has
+   *     changed in any way must then go, since its catalog may be newer than its rows.
+   */
+  void readCatalog(boolean isLast) throws SQLException;
+
+  void apply(Commit commit);
+
+  /** That of the last seal, durable or not. */
+  long closedTs();
+
+  Place place();
+
+  /** Stores all that was applied, and later gives the closed timestamp once it is durable. */
+  void seal(long ts, int commits, Place place, LongConsumer onDurable) throws InterruptedException;
+}

@@ -1,0 +1,278 @@
+package tidemark.simulator.sealing;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.seal.Demands;
+import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.Sealer;
+import tidemark.postgres.seal.Source;
+import tidemark.postgres.stream.Anchor;
+import tidemark.postgres.stream.Commit;
+import tidemark.simulator.Promise;
+import tidemark.simulator.sealing.ModelServer.Kind;
+import tidemark.simulator.sealing.ModelServer.Transaction;
+
+/** One seed's run: clients and faults, and a home that follows through them all. */
+public final class Sealing {
+  private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
+  private static final int TROUBLED_STEPS = 3_000;
+  private static final int MAX_STEPS = 2 * TROUBLED_STEPS;
+
+  private final SplittableRandom random;
+  private final ModelServer server;
+  private final Demands demands;
+  private final ModelStore store;
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final int busyPercent;
+  private final int changePercent;
+  private final int stepsPerFault;
+  private long nanos;
+  private long lastMark;
+  private int steps;
+  private int faults;
+  private boolean mayHaveLostPlace;
+
+  private Sealing(long seed) {
+    random = new SplittableRandom(seed);
+    server = new ModelServer(random);
+    demands = new Demands(() -> nanos);
+    store = new ModelStore(server, demands);
+    busyPercent = 1 << random.nextInt(7);
+    changePercent = 1 << random.nextInt(7);
+    stepsPerFault = 50 << random.nextInt(5);
+  }
+
+  /** Gives counts of what happened, or throws {@link Promise.Broken}. */
+  public static Map<String, Long> run(long seed) {
+    try {
+      return new Sealing(seed).run();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private Map<String, Long> run() throws InterruptedException {
+    while (!isOver()) {
+      try {
+        follow();
+      } catch (SQLException fault) {
+        LOG.info("step {}: {}", steps, fault.getMessage());
+        count(fault.getMessage());
+        // The server may grow past the old place before home is back.
+        for (int i = random.nextInt(100); i > 0; i--) {
+          work();
+        }
+      }
+    }
+    counts.put("seals", store.seals);
+    counts.put("tables judged", store.servedTables);
+    counts.put("catalog reads", store.catalogReads);
+    count("runs");
+    return counts;
+  }
+
+  private boolean isOver() {
+    return isCalm() && store.durable.tables().size() == ModelServer.TABLES;
+  }
+
+  private boolean isCalm() {
+    return steps > TROUBLED_STEPS;
+  }
+
+  private void follow() throws SQLException, InterruptedException {
+    store.connect();
+    Place place = store.place();
+    if (place.anchor() == null) {
+      server.makeSlot();
+    } else if (!place.isWithinReach(server.slot(), server.position())) {
+      startOver("new histories, by the slot");
+      return;
+    }
+    Sealer sealer = new Sealer(new Connection(place.anchor()), store, demands);
+    if (!sealer.rejoin()) {
+      startOver("new histories, by the anchor");
+      return;
+    }
+    count(place.anchor() == null ? "first connections" : "resumptions");
+    while (!isOver()) {
+      sealer.sealOnce();
+      mayHaveLostPlace &= !store.durable.place().equals(store.place());
+    }
+  }
+
+  private void startOver(String how) {
+    LOG.info("step {}: {}", steps, how);
+    Promise.SERVICE_RETURNS.require(mayHaveLostPlace, () -> "every table is copied for no reason");
+    count(how);
+    store.startOver();
+  }
+
+  /** Time passes. */
+  private void turn() throws SQLException {
+    for (int i = random.nextInt(1, 5); i > 0; i--) {
+      steps++;
+      Promise.SERVICE_RETURNS.require(steps < MAX_STEPS, () -> "the tables are not served again");
+      nanos += random.nextLong(10 * Scheduler.MILLIS);
+      work();
+      if (random.nextInt(3) == 0) {
+        store.persistOne();
+      }
+      if (random.nextInt(10) == 0) {
+        askForProof();
+      }
+      demands.expire();
+      if (!isCalm() && random.nextInt(stepsPerFault) == 0) {
+        throw new SQLException(strike());
+      }
+    }
+  }
+
+  private void work() {
+    if (random.nextInt(100) < busyPercent) {
+      Kind kind =
+          !isCalm() && random.nextInt(100) < changePercent
+              ? Kind.values()[random.nextInt(1, 4)]
+              : Kind.WRITE;
+      // An imitation may even guess the next heartbeat's mark.
+      var _ =
+          server.begin(
+              kind, random.nextInt(ModelServer.TABLES), kind == Kind.MESSAGE ? lastMark + 1 : 0);
+    }
+    if (random.nextBoolean()) {
+      server.advanceAny();
+    }
+  }
+
+  private String strike() {
+    faults++;
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        store.crash();
+        return "home crashes";
+      }
+      case 1 -> {
+        server.crash();
+        return "server crashes";
+      }
+      case 2 -> {
+        mayHaveLostPlace = true;
+        server.goBack(random.nextInt(1, 12));
+        return "server goes back in time";
+      }
+      case 3 -> {
+        mayHaveLostPlace = true;
+        if (random.nextBoolean()) {
+          server.dropSlot();
+        } else {
+          server.makeSlot();
+        }
+        return "slot is lost or made again";
+      }
+      default -> {
+        return "connection breaks";
+      }
+    }
+  }
+
+  private void askForProof() {
+    List<Transaction> confirmed =
+        server.wal.stream().filter(each -> each.changes(each.table) && each.isVisible()).toList();
+    demands.add(
+        random.nextBoolean(),
+        Reply.of(
+            _ -> {
+              count("proofs");
+              for (Transaction change : confirmed) {
+                Promise.STALENESS_BOUND.require(
+                    store.showsDurably(change) || !server.wal.contains(change),
+                    () ->
+                        "a proof misses "
+                            + change.id
+                            + ", which was confirmed before it was asked for");
+              }
+            },
+            _ -> count("proofs refused")));
+  }
+
+  private void count(@Nullable String what) {
+    counts.merge(Objects.requireNonNull(what), 1L, Long::sum);
+  }
+
+  private final class Connection implements Source {
+    private final int era = faults;
+    private long position;
+
+    Connection(@Nullable Anchor anchor) {
+      position =
+          Math.max(
+              anchor == null ? 0 : anchor.position(),
+              Objects.requireNonNull(server.slot()).confirmedPosition());
+    }
+
+    @Override
+    public @Nullable Heartbeat beat() throws SQLException {
+      turn();
+      Transaction heartbeat = server.beginHeartbeat(++lastMark);
+      while (!heartbeat.isVisible()) {
+        turn();
+        server.advance(heartbeat);
+      }
+      return random.nextInt(30) == 0 ? null : new Heartbeat((int) heartbeat.xid, heartbeat.mark);
+    }
+
+    @Override
+    public @Nullable Commit poll() throws SQLException {
+      if (random.nextInt(3) == 0) {
+        turn();
+        return null;
+      }
+      for (Transaction next : server.wal) {
+        if (next.start >= position && (next.kind == Kind.WRITE || next.kind == Kind.MESSAGE)) {
+          position = next.end;
+          return new Commit(next.anchor(), next.end, next.mark, List.of(), Set.of(), 0);
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public void pause(int millis) throws SQLException {
+      turn();
+    }
+
+    @Override
+    public Snapshot snapshot() throws SQLException {
+      turn();
+      return server.snapshot();
+    }
+
+    @Override
+    public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+      return new Fingerprint.Sighting(snapshot(), server.catalog().toString());
+    }
+
+    @Override
+    public void confirm(Anchor anchor) {
+      if (era == faults) {
+        server.confirm(anchor.position());
+      }
+    }
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+  }
+}
