@@ -60,6 +60,30 @@ class CheckerTest {
   }
 
   @Test
+  void inFrontOfPostgresAnAnswerMayBeOfALaterSealButNeverOfAnEarlierOne() {
+    checker.expectSeals();
+    commit(price(500), 100);
+    commit(price(600), 200);
+    commit(price(700), 300);
+    commit(fernway.setPrice(HOTEL + 1, NIGHT, 1), 400);
+    answer(availability, rowsAfter(availability, price(700)), 101);
+    answer(availability, rowsAfter(availability, price(600)), 300);
+    ledger.close();
+    assertCounts(1, 1, 0, 0);
+  }
+
+  @Test
+  void inFrontOfPostgresWritesThatOverlapMayHaveCommittedInEitherOrder() {
+    checker.expectSeals();
+    Ledger.Entry first = send(price(500));
+    commit(price(600), 200);
+    ledger.committed(first, 100);
+    answer(availability, rowsAfter(availability, price(500)), 200);
+    ledger.close();
+    assertCounts(0, 0, 1, 0);
+  }
+
+  @Test
   void catchesHalfOfATransaction() {
     Write booking = fernway.traffic(new SplittableRandom(1)).userWrite(5, Workload.FIRST_NEW_ID, 0);
     commit(booking, 100);

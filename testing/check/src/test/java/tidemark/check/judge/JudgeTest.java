@@ -8,12 +8,14 @@ import static tidemark.check.judge.Story.change;
 import static tidemark.check.judge.Story.unanswered;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Repeated;
 import tidemark.check.history.Event.Step;
 import tidemark.check.history.Event.Watermark;
+import tidemark.check.history.Event.Witnessed;
 import tidemark.check.model.Form;
 import tidemark.check.model.Statement;
 
@@ -39,6 +41,45 @@ class JudgeTest {
     assertBreaks(afterAddingFiveAt20().read(19, amountIs(37)).read(20, amountIs(42)));
     assertBreaks(afterAddingFiveAt20().read(20, amountIs(37)), Promise.SNAPSHOT);
     assertBreaks(afterAddingFiveAt20().read(19, amountIs(42)), Promise.SNAPSHOT);
+  }
+
+  /** PostgreSQL's account: heartbeats at 11, 15, 21 and 1000, and five added at that position. */
+  private static Story witnessed(long position, Statement... receipts) {
+    List<Statement> stock =
+        List.of(
+            Statement.of(Form.BUILD_SHELVES),
+            Statement.of(Form.FILL, 0, 0),
+            Statement.of(Form.SIGN, 1));
+    return new Story()
+        .add(new Witnessed(9, stock))
+        .add(new Witnessed(11, List.of()))
+        .add(new Witnessed(15, List.of()))
+        .add(
+            new Witnessed(
+                position,
+                Stream.concat(Stream.of(ADD_FIVE.statement()), Stream.of(receipts)).toList()))
+        .add(new Witnessed(21, List.of()))
+        .add(new Witnessed(1000, List.of()))
+        .commit(20, ADD_FIVE);
+  }
+
+  @Test
+  void inFrontOfPostgresALabelStandsForTheNextSeal() {
+    Statement sign = Statement.of(Form.SIGN, 2);
+    assertBreaks(witnessed(18, sign).read(15, amountIs(37)).read(16, amountIs(42)));
+    assertBreaks(witnessed(18, sign).read(16, amountIs(37)), Promise.SNAPSHOT);
+    // The heartbeat at 15 may have been no seal, but not for just some of the reads.
+    assertBreaks(witnessed(18, sign).read(12, amountIs(42)));
+    assertBreaks(
+        witnessed(18, sign).read(12, amountIs(42)).read(14, amountIs(37)), Promise.SNAPSHOT);
+  }
+
+  @Test
+  void inFrontOfPostgresAWriteMustCommitOnceAndBelowItsToken() {
+    Statement sign = Statement.of(Form.SIGN, 2);
+    assertBreaks(witnessed(18, sign, sign), Promise.AT_MOST_ONCE);
+    assertBreaks(witnessed(21, sign), Promise.TOKEN);
+    assertBreaks(witnessed(18), Promise.SAVED, Promise.SNAPSHOT);
   }
 
   @Test
