@@ -178,7 +178,7 @@ final class Following implements Upstream.Follower {
                 slot.name(),
                 anchor == null ? 0 : anchor.position(),
                 settings.limits(),
-                Boolean.getBoolean("keepPublished") ? _ -> {} : keeper::rest);
+                keeper::rest);
         Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
       Tables current = new Tables(intake, copier, server, settings.limits().heldBytes());
       tables = current;

@@ -133,11 +133,9 @@ public final class MirrorBenchmark {
   private void large(int[] sizes) throws Exception {
     load(4_000_000, 1);
     start();
-    Process second = Boolean.getBoolean("secondSlot") ? readSecondSlot() : null;
     for (int rows : sizes) {
       long startNanos = System.nanoTime();
       long oursBefore = cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'"));
-      long secondBefore = cpuNanos(processes("WHERE application_name = 'pg_recvlogical'"));
       CompletableFuture<Void> update =
           MirrorTest.inBackground(
               () -> {
@@ -166,47 +164,12 @@ public final class MirrorBenchmark {
       }
       update.join();
       System.out.printf(
-          "oldest proof %.2f s, none fresh for %d ms; sender %.1f CPU s, second %.1f%n",
+          "oldest proof %.2f s, none fresh for %d ms; sender %.1f CPU s%n",
           oldestNanos / 1e9,
           unprovedMillis,
-          (cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'")) - oursBefore) / 1e9,
-          (cpuNanos(processes("WHERE application_name = 'pg_recvlogical'")) - secondBefore) / 1e9);
-    }
-    if (second != null) {
-      CompletableFuture<Double> load = pgbench(20_000);
-      System.out.printf(
-          "second slot at 20,000 commits/s: %.0f%% of a core%n",
-          100 * serverCores("WHERE application_name = 'pg_recvlogical'", load::join));
-      second.destroy();
+          (cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'")) - oursBefore) / 1e9);
     }
     checkAndStop();
-  }
-
-  /** What a slot for the other tables alone would cost: it must still decode every change. */
-  private Process readSecondSlot() throws Exception {
-    link.execute("CREATE PUBLICATION others FOR TABLE small1");
-    link.executePatiently("SELECT pg_create_logical_replication_slot('others', 'pgoutput')");
-    Process reader =
-        new ProcessBuilder(
-                "pg_recvlogical",
-                "-d",
-                address,
-                "-S",
-                "others",
-                "--start",
-                "-f",
-                "/dev/null",
-                "-F",
-                "0",
-                "-o",
-                "proto_version=2",
-                "-o",
-                "publication_names=others",
-                "-o",
-                "streaming=true")
-            .start();
-    Thread.sleep(1000);
-    return reader;
   }
 
   private void load(int rows, int smallTables) throws Exception {

@@ -105,6 +105,14 @@ public final class Load implements AutoCloseable {
       tasks.add(threads.submit(() -> watchWatermark(node)));
     } else {
       run(node, true, 40, new Auditor(grapevine, recorder));
+      if (witness != null) {
+        // All the others may queue behind the locks of a cut-off client, as PostgreSQL has them.
+        run(
+            node,
+            false,
+            60,
+            session -> new Transaction(session, recorder, grapevine).whole(List.of()));
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import tidemark.simulator.sealing.ModelServer.Transaction;
 /** One seed's run: clients and faults, and a home that follows through them all. */
 public final class Sealing {
   private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
+  private static final List<Kind> UNUSUAL = List.of(Kind.MIGRATION, Kind.GRANT, Kind.MESSAGE);
   private static final int TROUBLED_STEPS = 3_000;
   private static final int MAX_STEPS = 2 * TROUBLED_STEPS;
 
@@ -143,7 +144,7 @@ public final class Sealing {
     if (random.nextInt(100) < busyPercent) {
       Kind kind =
           !isCalm() && random.nextInt(100) < changePercent
-              ? Kind.values()[random.nextInt(1, 4)]
+              ? UNUSUAL.get(random.nextInt(UNUSUAL.size()))
               : Kind.WRITE;
       // An imitation may even guess the next heartbeat's mark.
       var _ =
@@ -157,19 +158,19 @@ public final class Sealing {
 
   private String strike() {
     faults++;
-    switch (random.nextInt(6)) {
+    return switch (random.nextInt(6)) {
       case 0 -> {
         store.crash();
-        return "home crashes";
+        yield "home crashes";
       }
       case 1 -> {
         server.crash();
-        return "server crashes";
+        yield "server crashes";
       }
       case 2 -> {
         mayHaveLostPlace = true;
         server.goBack(random.nextInt(1, 12));
-        return "server goes back in time";
+        yield "server goes back in time";
       }
       case 3 -> {
         mayHaveLostPlace = true;
@@ -178,12 +179,10 @@ public final class Sealing {
         } else {
           server.makeSlot();
         }
-        return "slot is lost or made again";
+        yield "slot is lost or made again";
       }
-      default -> {
-        return "connection breaks";
-      }
-    }
+      default -> "connection breaks";
+    };
   }
 
   private void askForProof() {
