@@ -60,6 +60,10 @@ SELECT string_agg(substr('aAbBäÄ -_1ßéEzя', 1 + floor(random() * 15)::int, 
 FROM generate_series(1, 2000) n GROUP BY n % 500 EXCEPT SELECT w FROM words;
 UPDATE words SET bytes = w, swedish = w, icu = w, turkish = w, alike = w;
 
+CREATE TABLE derived (a int, twice int NOT NULL GENERATED ALWAYS AS (a * 2) STORED, id int PRIMARY KEY, b int);
+CREATE INDEX ON derived (b, twice);
+INSERT INTO derived (a, id, b) VALUES (1, 2, 3), (4, 5, 6);
+
 CREATE SCHEMA a;
 CREATE SCHEMA "B b";
 CREATE SCHEMA reader;

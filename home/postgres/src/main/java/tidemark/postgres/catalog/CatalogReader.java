@@ -287,7 +287,9 @@ public final class CatalogReader {
         """
         SELECT oid, rolname, rolsuper, rolcanlogin, rolbypassrls, ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
-            AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit) ORDER BY 1)
+            AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit) ORDER BY 1), ARRAY(
+          SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
+            AND coalesce((to_jsonb(m) -> 'set_option')::bool, true) ORDER BY 1)
         FROM pg_roles r
         """,
         row ->
@@ -296,8 +298,7 @@ public final class CatalogReader {
                 row.getString(2),
                 row.getBoolean(3),
                 row.getBoolean(4),
-                row.getBoolean(5),
-                ids(row, 6)));
+                row.getBoolean(5), ids(row, 6), ids(row, 7)));
   }
 
   /** A conversion of an enum through text is what PostgreSQL does anyway. */
@@ -344,7 +345,7 @@ public final class CatalogReader {
             """
             SELECT pubowner,
               pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
-                AND xmax = '0',
+                AND xmax = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 'n') = 'n',
               puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid),
               oid || '/' || xmin
             FROM pg_publication p WHERE pubname = ?

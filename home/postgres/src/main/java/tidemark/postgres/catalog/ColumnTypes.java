@@ -1,4 +1,5 @@
 package tidemark.postgres.catalog;
+import java.util.List;
 
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -40,15 +41,15 @@ public final class ColumnTypes {
   /** Null if a table with such a column cannot be mirrored. */
   static @Nullable Carried of(ServerCatalog server, Attribute attribute) {
     DataType base = base(server, attribute.type());
-    if (!isSafeToStream(server, base)) {
+if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
       return null;
     }
     int typmod = typmod(server, attribute);
-    ServerType own = describe(server, base);
-    SqlType type = computedType(server, attribute, own);
+    ServerType own = describe(server, attribute);
+    SqlType type = attribute.isGenerated() ? SqlType.OPAQUE : computedType(server, attribute, own);
     DeclaredType declared = new DeclaredType(type, TypeModifier.fromTypmod(type, typmod));
     // From version 18 a column may be marked NOT NULL before its rows have been checked.
-    boolean notNull = attribute.notNull() && server.database().serverVersion() < 18_0000;
+    boolean notNull = attribute.notNull() && own.form() != Form.NONE && server.database().serverVersion() < 18_0000;
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
         decoder(type, own),
@@ -59,13 +60,18 @@ public final class ColumnTypes {
     DataType base = base(server, attribute.type());
     return new ColumnSource(
         relation,
-        attribute.number(),
-        describe(server, base),
+        attribute.number(), describe(server, attribute),
         attribute.collation(),
         base.oid() != attribute.type());
   }
 
-  static ServerType describe(ServerCatalog server, DataType type) {
+  /** The stream leaves out a generated column, so the mirror cannot hold it. */
+private static ServerType describe(ServerCatalog server, Attribute attribute) {
+ServerType type = describe(server, base(server, attribute.type()));
+return attribute.isGenerated() ? new ServerType(type.oid(), "generated " + type.name(), type.length(), Form.NONE, List.of(), null) : type;
+}
+
+static ServerType describe(ServerCatalog server, DataType type) {
     ServerType element =
         type.element() == 0 ? null : describe(server, base(server, type.element()));
     Form form = form(type);

@@ -172,8 +172,9 @@ final class Judge {
     require(
         own.seesAllRows(table),
         it + " has row-level security that binds Tidemark's role, which lacks BYPASSRLS");
-    require(
-        table.columns().stream().noneMatch(Attribute::isGenerated), it + " has a generated column");
+    require(generated(table).equals(generated(root)), it + " has generated columns of its own");
+// Once it was published, PostgreSQL 18 would refuse its updates.
+require(generated(table).isEmpty() || !(isWholeRow(key) || table.identity() == FULL_IDENTITY), it + " has a generated column, and no key as its replica identity");
     require(
         own.mayRead(table)
             && own.mayUse(Objects.requireNonNull(server.schemas().get(table.schema()))),
@@ -223,11 +224,15 @@ final class Judge {
    */
   private List<String> layout(Relation table) {
     return table.columns().stream()
-        .map(column -> column.number() + ":" + typeVersion(column.type()))
+        .map(column -> column.number() + (column.isGenerated() ? "=" : ":") + typeVersion(column.type()))
         .toList();
   }
 
-  private String typeVersion(long oid) {
+  private static Set<String> generated(Relation table) {
+return table.columns().stream().filter(Attribute::isGenerated).map(Attribute::name).collect(Collectors.toSet());
+}
+
+private String typeVersion(long oid) {
     DataType type = server.types().get(oid);
     return type == null
         ? ""

@@ -17,7 +17,8 @@ public final class Rights {
   private static final long READ_ALL_DATA = 6181;
 
   private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
-  private final boolean isSuperuser;
+  private final Set<String> mayBecome = new HashSet<>();
+private final boolean isSuperuser;
   private final boolean bypassesPolicies;
 
   Rights(ServerCatalog server, long role) {
@@ -25,7 +26,15 @@ public final class Rights {
     isSuperuser = own != null && own.isSuperuser();
     bypassesPolicies = isSuperuser || (own != null && own.bypassesPolicies());
     hold(server, role);
-  }
+become(server, role);
+}
+
+private void become(ServerCatalog server, long oid) {
+Role role = server.roles().get(oid);
+if (role != null && mayBecome.add(role.name())) {
+role.becomes().forEach(next -> become(server, next));
+}
+}
 
   private void hold(ServerCatalog server, long oid) {
     Role role = server.roles().get(oid);
@@ -57,7 +66,7 @@ public final class Rights {
   }
 
   Definitions.Role forSites() {
-    return new Definitions.Role(held, readsAll(), bypassesPolicies);
+    return new Definitions.Role(held, readsAll(), bypassesPolicies, mayBecome);
   }
 
   private boolean readsAll() {

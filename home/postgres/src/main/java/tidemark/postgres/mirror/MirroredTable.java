@@ -1,4 +1,5 @@
 package tidemark.postgres.mirror;
+import java.util.stream.IntStream;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -226,14 +227,17 @@ final class MirroredTable {
             .filter(each -> each.table().oid() == layout.table())
             .findAny()
             .orElseThrow();
-    List<Long> types = leaf.table().columns().stream().map(Attribute::type).toList();
+    List<Attribute> columns = leaf.table().columns();
+List<Integer> streamed = IntStream.range(0, columns.size()).filter(i -> !columns.get(i).isGenerated()).boxed().toList();
+List<Long> types = streamed.stream().map(i -> columns.get(i).type()).toList();
+List<Integer> inRoot = streamed.stream().map(leaf.positions()::get).toList();
     Set<Integer> key =
-        source.keyColumns().stream().map(leaf.positions()::indexOf).collect(Collectors.toSet());
+        source.keyColumns().stream().map(inRoot::indexOf).collect(Collectors.toSet());
     if (Collections.indexOfSubList(layout.types(), types) != 0
         || (layout.identity() != null && !layout.identity().equals(key))) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns or its key are changing");
     }
-    int[] positions = leaf.positions().stream().mapToInt(Integer::intValue).toArray();
+    int[] positions = inRoot.stream().mapToInt(Integer::intValue).toArray();
     mappings.put(layout.table(), new Mapping(layout, positions));
     return positions;
   }

@@ -69,7 +69,7 @@ public final class Change {
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object[] tuple(
       ByteBuffer in, int[] positions, List<ColumnTypes.Decoder> decoders) {
-    @Nullable Object[] values = new Object[positions.length];
+    @Nullable Object[] values = new Object[decoders.size()];
     for (int i = 0, count = in.getShort(); i < count; i++) {
       byte form = in.get();
       int length = form == 'b' || form == 't' ? in.getInt() : 0;

@@ -25,7 +25,7 @@ sealed interface Phrase {
 
   record RollBackTo(String name) implements Phrase {}
 
-  /** Sets the search path or a name with a dot, for which the values must be just as written. */
+  /** Sets the role, the search path or a name with a dot, for which the values must be just as written. */
   record Assign(String name, List<String> values, boolean isLocal) implements Phrase {}
 
   /** Null if the statement is anything else. */
@@ -103,7 +103,11 @@ sealed interface Phrase {
       if (!isLocal) {
         take("session");
       }
-      String name = name();
+      if (lexemes.size() == next + 2 && take("role")) {
+String role = isNumber() ? null : value();
+return role == null ? null : new Assign("role", List.of(role), isLocal);
+}
+String name = name();
       while (name != null && take(".")) {
         String part = name();
         name = part == null ? null : name + "." + part;

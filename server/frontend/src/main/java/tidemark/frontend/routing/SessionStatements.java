@@ -137,8 +137,9 @@ final class SessionStatements implements SessionFunctions {
   void assign(Phrase.Assign phrase) {
     String name = phrase.name();
     List<String> values = phrase.values();
-    String value = name.contains(".") ? values.getFirst() : pathOf(values);
-    String written = name.contains(".") ? Sql.string(value) : value;
+    boolean isPath = name.equals("search_path");
+String value = isPath ? pathOf(values) : values.getFirst();
+String written = isPath ? value : Sql.string(value);
     change(name, value, phrase.isLocal(), setting(name, phrase.isLocal()) + written);
   }
 
@@ -167,7 +168,8 @@ final class SessionStatements implements SessionFunctions {
       throw LocalRun.because(
           "its session is pinned to a connection, as by LISTEN or a temporary table");
     }
-    if (state.status != 'I') {
+    if (name.equals("role")) { RoleChanges.requireAllowed(value, isLocal, state, routing.backend); }
+if (state.status != 'I') {
       transaction.set(name, value, isLocal, sql);
     } else if (isLocal) {
       throw LocalRun.because("no transaction is open");

@@ -140,7 +140,8 @@ final class Settings {
         String current = String.valueOf(get(name));
         yield lower.equals("iso") && current.startsWith("ISO,") ? current : null;
       }
-      case "search_path" -> PATH.matcher(value).matches() ? value : null;
+      case "role" -> value;
+case "search_path" -> PATH.matcher(value).matches() ? value : null;
       case "timezone" -> REGION.matcher(value).matches() && ZONES.contains(value) ? value : null;
       default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
     };
