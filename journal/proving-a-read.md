@@ -34,6 +34,22 @@ A sum of doubles depends on the order of the rows, and so on PostgreSQL's plan. 
 through sums of whole numbers too. Now the sum watches its terms, and gives up only once a partial sum
 could be rounded.
 
+## The time
+
+`WHERE expires > now()` is how sessions and tokens are checked, so it matters more than its share of
+queries. The built-in store gives it the site's estimate of home's clock. That would not do here: after
+`SET expires = now()`, an estimate that is a millisecond slow finds the session still valid, and home's
+clock is not PostgreSQL's anyway. An estimate from the pool's replies fails in the same way for a write
+that a session has only seen, or has a token for.
+
+So the time travels in the log (`Clock`), and a query takes that of the node's last seal, once the log has
+reached its token. The heartbeat's commit time is not quite enough, since a commit can begin after the
+heartbeat has read the clock and still come before it. A seal takes the latest of them all. An idle log
+gets five such records a second rather than one for each seal, as home keeps hours of it.
+
+Inside a `BEGIN` such a query is passed through. If the transaction went on in PostgreSQL, its `now()`
+would change midway.
+
 ## Finding the holes
 
 `ProofTest` is a script of the traps that we thought of. It passed, and I took that to mean more than it

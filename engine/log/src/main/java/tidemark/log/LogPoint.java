@@ -21,8 +21,10 @@ public final class LogPoint {
   private final long closedTs;
   private final long lastChangeTs;
   private final long lastBulkTs;
+  private final Clock clock;
 
-  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs) {
+  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs, Clock clock) {
+    this.clock = clock;
     this.log = log;
     this.closedTs = closedTs;
     this.lastChangeTs = lastChangeTs;
@@ -31,6 +33,11 @@ public final class LogPoint {
 
   public long closedTs() {
     return closedTs;
+  }
+
+  /** The last in the log; all zeros if there has been none. */
+  public Clock clock() {
+    return clock;
   }
 
   public long lastBulkTs() {

@@ -61,6 +61,7 @@ public final class RecentChanges {
   private long closedTs;
   private long lastChangeTs;
   private long lastBulkTs;
+  private Clock clock = Clock.NONE;
 
   public RecentChanges(long startTs, long budgetBytes) {
     this.startTs = startTs;
@@ -73,7 +74,7 @@ public final class RecentChanges {
 
   /** The log as far as it has been added. Only the appending thread may ask. */
   public LogPoint now() {
-    return new LogPoint(this, closedTs, lastChangeTs, lastBulkTs);
+    return new LogPoint(this, closedTs, lastChangeTs, lastBulkTs, clock);
   }
 
   /** Adds the next record. A schema change matches everything that was read before it. */
@@ -81,6 +82,7 @@ public final class RecentChanges {
     switch (record) {
       case RowChange change -> KeyChange.forEach(change, this::append);
       case BulkChange bulk -> append(bulk, null);
+      case Clock later -> clock = later.after(clock);
       case Touch touch -> indexToWrite(touch.table()).touchedTs = touch.commitTs();
       case SchemaChange schema -> {
         startTs = schema.commitTs();

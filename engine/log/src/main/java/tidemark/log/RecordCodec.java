@@ -15,6 +15,7 @@ final class RecordCodec {
   private static final int SCHEMA = BULK + 1;
   private static final int PATCH = SCHEMA + 1;
   private static final int TOUCH = PATCH + 1;
+  private static final int CLOCK = TOUCH + 1;
 
   private RecordCodec() {}
 
@@ -50,6 +51,7 @@ final class RecordCodec {
       }
       case SchemaChange schema -> out.int8(SCHEMA).bytes(schema.catalog());
       case Touch touch -> out.int8(TOUCH).varLong(touch.table());
+      case Clock clock -> out.int8(CLOCK).int64(clock.micros());
     }
   }
 
@@ -73,6 +75,7 @@ final class RecordCodec {
               in.bool() ? Call.readUnsigned(in) : null);
       case SCHEMA -> new SchemaChange(commitTs, in.bytes());
       case TOUCH -> new Touch(commitTs, in.varInt());
+      case CLOCK -> new Clock(commitTs, in.int64());
       default -> throw ByteReader.malformed();
     };
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import tidemark.log.BulkChange;
+import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
@@ -42,7 +43,7 @@ public final class LogView {
       switch (next) {
         case RowChange change -> KeyChange.forEach(change, addToRun);
         case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all));
-        case Touch touch -> changes.append(touch);
+        case Touch _, Clock _ -> changes.append(next);
         case SchemaChange schema -> {
           Catalog catalog = Catalog.decode(schema.catalog()).withVersion(schema.commitTs());
           plans = new QueryPlans(catalog);

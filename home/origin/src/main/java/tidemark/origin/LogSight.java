@@ -24,4 +24,9 @@ public record LogSight(
   public boolean isUntouchedSince(List<Integer> tables, long ts) {
     return point.isUntouchedSince(tables, ts);
   }
+
+  /** PostgreSQL's time, if the log has had it since a timestamp; otherwise 0. */
+  public long microsSince(long ts) {
+    return point.clock().commitTs() > ts ? point.clock().micros() : 0;
+  }
 }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import tidemark.core.ByteWriter;
 import tidemark.core.Keys;
 import tidemark.log.BulkChange;
+import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
@@ -50,7 +51,7 @@ final class LogFollower implements CommitLog.LogListener {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
-        case Touch _ -> {}
+        case Touch _, Clock _ -> {}
         case SchemaChange schema -> adopt(Catalog.decode(schema.catalog()));
       }
     }

@@ -17,6 +17,7 @@ import tidemark.disk.Store.Cursor;
 import tidemark.disk.Store.Edit;
 import tidemark.disk.Store.Snapshot;
 import tidemark.log.BulkChange;
+import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
@@ -112,7 +113,7 @@ final class RowKeeper {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
-        case Touch _ -> {}
+        case Touch _, Clock _ -> {}
         case SchemaChange schema ->
             adopt(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
       }

@@ -36,9 +36,10 @@ public record Definitions(
    *
    * @param holds the ids of the roles whose rights it has, with its own and 0 for everyone
    * @param readsAll whether it needs no grant to read a table or use a schema
- * @param mayBecome the roles for which its memberships allow {@code SET ROLE}
- */
-  public record Role(Set<Long> holds, boolean readsAll, boolean bypassesPolicies, Set<String> mayBecome) {
+   * @param mayBecome the roles for which its memberships allow {@code SET ROLE}
+   */
+  public record Role(
+      Set<Long> holds, boolean readsAll, boolean bypassesPolicies, Set<String> mayBecome) {
     public boolean isAmong(Set<Long> ids) {
       return !Collections.disjoint(holds, ids);
     }

@@ -49,7 +49,15 @@ final class DefinitionsCodec {
   static Definitions read(ByteReader in) {
     return new Definitions(
         in.varInt(),
-        readMap(in, ByteReader::string, from -> new Role(readIds(from), from.bool(), from.bool(), Set.copyOf(from.list(ByteReader::string)))),
+        readMap(
+            in,
+            ByteReader::string,
+            from ->
+                new Role(
+                    readIds(from),
+                    from.bool(),
+                    from.bool(),
+                    Set.copyOf(from.list(ByteReader::string)))),
         readMap(in, ByteReader::string, DefinitionsCodec::readSchema),
         readMap(in, ByteReader::varLong, Collation::readFrom),
         in.bool(),
@@ -63,7 +71,7 @@ final class DefinitionsCodec {
 
   private static void writeRole(Role role, ByteWriter out) {
     writeIds(role.holds(), out).bool(role.readsAll()).bool(role.bypassesPolicies());
-writeNames(new TreeSet<>(role.mayBecome()), out);
+    writeNames(new TreeSet<>(role.mayBecome()), out);
   }
 
   private static void writeSchema(Schema schema, ByteWriter out) {

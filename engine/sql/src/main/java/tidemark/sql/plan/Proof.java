@@ -69,6 +69,9 @@ final class Proof {
     if (compilation.usesSession) {
       throw Refusal.because("it asks about the session");
     }
+    if (compilation.chances > 0) {
+      throw Refusal.because("it depends on chance");
+    }
     compilation.vetting.requireDescribed(query.columns());
     requireSettings(compilation);
     compilation.vetting.lackingIndexes.requireNoneNeeded(compilation);

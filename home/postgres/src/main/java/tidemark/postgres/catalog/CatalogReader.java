@@ -298,7 +298,9 @@ public final class CatalogReader {
                 row.getString(2),
                 row.getBoolean(3),
                 row.getBoolean(4),
-                row.getBoolean(5), ids(row, 6), ids(row, 7)));
+                row.getBoolean(5),
+                ids(row, 6),
+                ids(row, 7)));
   }
 
   /** A conversion of an enum through text is what PostgreSQL does anyway. */

@@ -1,8 +1,8 @@
 package tidemark.postgres.catalog;
-import java.util.List;
 
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
@@ -41,7 +41,7 @@ public final class ColumnTypes {
   /** Null if a table with such a column cannot be mirrored. */
   static @Nullable Carried of(ServerCatalog server, Attribute attribute) {
     DataType base = base(server, attribute.type());
-if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
+    if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
       return null;
     }
     int typmod = typmod(server, attribute);
@@ -49,7 +49,10 @@ if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
     SqlType type = attribute.isGenerated() ? SqlType.OPAQUE : computedType(server, attribute, own);
     DeclaredType declared = new DeclaredType(type, TypeModifier.fromTypmod(type, typmod));
     // From version 18 a column may be marked NOT NULL before its rows have been checked.
-    boolean notNull = attribute.notNull() && own.form() != Form.NONE && server.database().serverVersion() < 18_0000;
+    boolean notNull =
+        attribute.notNull()
+            && own.form() != Form.NONE
+            && server.database().serverVersion() < 18_0000;
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
         decoder(type, own),
@@ -60,18 +63,22 @@ if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
     DataType base = base(server, attribute.type());
     return new ColumnSource(
         relation,
-        attribute.number(), describe(server, attribute),
+        attribute.number(),
+        describe(server, attribute),
         attribute.collation(),
         base.oid() != attribute.type());
   }
 
   /** The stream leaves out a generated column, so the mirror cannot hold it. */
-private static ServerType describe(ServerCatalog server, Attribute attribute) {
-ServerType type = describe(server, base(server, attribute.type()));
-return attribute.isGenerated() ? new ServerType(type.oid(), "generated " + type.name(), type.length(), Form.NONE, List.of(), null) : type;
-}
+  private static ServerType describe(ServerCatalog server, Attribute attribute) {
+    ServerType type = describe(server, base(server, attribute.type()));
+    return attribute.isGenerated()
+        ? new ServerType(
+            type.oid(), "generated " + type.name(), type.length(), Form.NONE, List.of(), null)
+        : type;
+  }
 
-static ServerType describe(ServerCatalog server, DataType type) {
+  static ServerType describe(ServerCatalog server, DataType type) {
     ServerType element =
         type.element() == 0 ? null : describe(server, base(server, type.element()));
     Form form = form(type);

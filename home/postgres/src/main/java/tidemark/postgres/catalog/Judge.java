@@ -173,8 +173,10 @@ final class Judge {
         own.seesAllRows(table),
         it + " has row-level security that binds Tidemark's role, which lacks BYPASSRLS");
     require(generated(table).equals(generated(root)), it + " has generated columns of its own");
-// Once it was published, PostgreSQL 18 would refuse its updates.
-require(generated(table).isEmpty() || !(isWholeRow(key) || table.identity() == FULL_IDENTITY), it + " has a generated column, and no key as its replica identity");
+    // Once it was published, PostgreSQL 18 would refuse its updates.
+    require(
+        generated(table).isEmpty() || !(isWholeRow(key) || table.identity() == FULL_IDENTITY),
+        it + " has a generated column, and no key as its replica identity");
     require(
         own.mayRead(table)
             && own.mayUse(Objects.requireNonNull(server.schemas().get(table.schema()))),
@@ -224,15 +226,20 @@ require(generated(table).isEmpty() || !(isWholeRow(key) || table.identity() == F
    */
   private List<String> layout(Relation table) {
     return table.columns().stream()
-        .map(column -> column.number() + (column.isGenerated() ? "=" : ":") + typeVersion(column.type()))
+        .map(
+            column ->
+                column.number() + (column.isGenerated() ? "=" : ":") + typeVersion(column.type()))
         .toList();
   }
 
   private static Set<String> generated(Relation table) {
-return table.columns().stream().filter(Attribute::isGenerated).map(Attribute::name).collect(Collectors.toSet());
-}
+    return table.columns().stream()
+        .filter(Attribute::isGenerated)
+        .map(Attribute::name)
+        .collect(Collectors.toSet());
+  }
 
-private String typeVersion(long oid) {
+  private String typeVersion(long oid) {
     DataType type = server.types().get(oid);
     return type == null
         ? ""

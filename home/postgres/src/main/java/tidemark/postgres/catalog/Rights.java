@@ -18,7 +18,7 @@ public final class Rights {
 
   private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
   private final Set<String> mayBecome = new HashSet<>();
-private final boolean isSuperuser;
+  private final boolean isSuperuser;
   private final boolean bypassesPolicies;
 
   Rights(ServerCatalog server, long role) {
@@ -26,15 +26,15 @@ private final boolean isSuperuser;
     isSuperuser = own != null && own.isSuperuser();
     bypassesPolicies = isSuperuser || (own != null && own.bypassesPolicies());
     hold(server, role);
-become(server, role);
-}
+    become(server, role);
+  }
 
-private void become(ServerCatalog server, long oid) {
-Role role = server.roles().get(oid);
-if (role != null && mayBecome.add(role.name())) {
-role.becomes().forEach(next -> become(server, next));
-}
-}
+  private void become(ServerCatalog server, long oid) {
+    Role role = server.roles().get(oid);
+    if (role != null && mayBecome.add(role.name())) {
+      role.becomes().forEach(next -> become(server, next));
+    }
+  }
 
   private void hold(ServerCatalog server, long oid) {
     Role role = server.roles().get(oid);

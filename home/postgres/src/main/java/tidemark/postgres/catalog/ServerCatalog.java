@@ -163,14 +163,18 @@ public record ServerCatalog(
       String output,
       boolean hasBinaryForm) {}
 
-  /** It has the rights of the roles that it {@code inherits}, may set those that it {@code becomes}, and so on upward. */
+  /**
+   * It has the rights of the roles that it {@code inherits}, may set those that it {@code becomes},
+   * and so on upward.
+   */
   public record Role(
       long oid,
       String name,
       boolean isSuperuser,
       boolean canLogIn,
       boolean bypassesPolicies,
-      List<Long> inherits, List<Long> becomes) {}
+      List<Long> inherits,
+      List<Long> becomes) {}
 
   /**
    * A publication.

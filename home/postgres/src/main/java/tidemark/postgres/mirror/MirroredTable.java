@@ -1,5 +1,4 @@
 package tidemark.postgres.mirror;
-import java.util.stream.IntStream;
 
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -228,9 +228,13 @@ final class MirroredTable {
             .findAny()
             .orElseThrow();
     List<Attribute> columns = leaf.table().columns();
-List<Integer> streamed = IntStream.range(0, columns.size()).filter(i -> !columns.get(i).isGenerated()).boxed().toList();
-List<Long> types = streamed.stream().map(i -> columns.get(i).type()).toList();
-List<Integer> inRoot = streamed.stream().map(leaf.positions()::get).toList();
+    List<Integer> streamed =
+        IntStream.range(0, columns.size())
+            .filter(i -> !columns.get(i).isGenerated())
+            .boxed()
+            .toList();
+    List<Long> types = streamed.stream().map(i -> columns.get(i).type()).toList();
+    List<Integer> inRoot = streamed.stream().map(leaf.positions()::get).toList();
     Set<Integer> key =
         source.keyColumns().stream().map(inRoot::indexOf).collect(Collectors.toSet());
     if (Collections.indexOfSubList(layout.types(), types) != 0

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -47,7 +48,14 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
       throws InterruptedException {
     Tables.Batch batch = tables.gather(place.walOffset());
     intake.seal(
-        new Seal(ts, commits, batch.deltas(), batch.schema(), batch.keptIndexes(), place.encode()),
+        new Seal(
+            ts,
+            commits,
+            tables.takeTime(Objects.requireNonNull(place.anchor())),
+            batch.deltas(),
+            batch.schema(),
+            batch.keptIndexes(),
+            place.encode()),
         onDurable);
     tables.onSealed();
     counters.seals().increment();

@@ -24,6 +24,7 @@ import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Verdict;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.Commit;
 import tidemark.sql.catalog.Catalog;
@@ -47,6 +48,9 @@ final class Tables {
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
   private static final long LAST_RETRY_NANOS = 600 * Scheduler.SECONDS;
 
+  /** PostgreSQL counts from the year 2000. */
+  private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
+
   /** As in a {@link Seal}. */
   record Batch(
       List<Delta> deltas, Seal.@Nullable Schema schema, @Nullable Set<Integer> keptIndexes) {}
@@ -68,6 +72,7 @@ final class Tables {
   private boolean isRearranged = true;
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long bytes;
+  private long latestMicros;
 
   Tables(Intake intake, Copier copier, ServerCatalog server, long maxBytes) {
     this.intake = intake;
@@ -114,7 +119,17 @@ final class Tables {
     }
   }
 
+  /**
+   * The time of a seal, since 1970. A commit before its heartbeat may have read the clock later.
+   */
+  long takeTime(Anchor heartbeat) {
+    long micros = Math.max(latestMicros, heartbeat.micros()) + POSTGRES_EPOCH_MICROS;
+    latestMicros = 0;
+    return micros;
+  }
+
   void apply(Commit commit) {
+    latestMicros = Math.max(latestMicros, commit.anchor().micros());
     for (long leaf : commit.spoiled()) {
       for (MirroredTable table : holdersOf(leaf)) {
         drop(table, "one transaction has changed too much of it");

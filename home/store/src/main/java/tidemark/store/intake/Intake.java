@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.SchemaChange;
@@ -51,6 +52,7 @@ public final class Intake {
   private static final int MAX_COPIES_IN_FLIGHT = 3;
 
   private static final int STAGED_CHUNKS_PER_BATCH = 4;
+  private static final long CLOCK_PERIOD_MICROS = 200_000;
   private static final byte[] NONE = {};
 
   private record Sent(List<Delta> deltas, int bytes, long nanos, LongConsumer onApplied) {}
@@ -62,6 +64,9 @@ public final class Intake {
   private final ReplicatedLog replicas;
   private final Storage storage;
   private final long lineage;
+
+  /** That of the last {@link Clock}. It belongs to the thread that seals. */
+  private long loggedMicros;
 
   // All guarded by this.
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -191,7 +196,7 @@ public final class Intake {
    */
   public void startOver(Seal.Schema empty, byte[] newPosition) throws InterruptedException {
     UUID history = new UUID(lineage, ThreadLocalRandom.current().nextLong());
-    seal(new Seal(closedTs() + 1, 0, List.of(), empty, Set.of(), newPosition), history, _ -> {});
+    seal(new Seal(closedTs() + 1, 0, 0, List.of(), empty, Set.of(), newPosition), history, _ -> {});
   }
 
   private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied)
@@ -222,6 +227,11 @@ public final class Intake {
     }
     if (schema != null) {
       records.addFirst(new SchemaChange(commitTs, encodedCatalog));
+    }
+    if (seal.micros() != 0
+        && (!records.isEmpty() || Math.abs(seal.micros() - loggedMicros) > CLOCK_PERIOD_MICROS)) {
+      loggedMicros = seal.micros();
+      records.add(new Clock(commitTs, loggedMicros));
     }
     Frame frame = Frame.of(commitTs - 1, seal.closedTs(), records);
     awaitFewerThan(MAX_IN_FLIGHT);

@@ -13,6 +13,7 @@ import tidemark.sql.catalog.Catalog;
  * between two seals cannot be satisfied by the old one.
  *
  * @param commits how many of the upstream's it covers
+ * @param micros the upstream's time since 1970, no earlier than any of them; 0 if it is not known
  * @param deltas those of tables outside the catalog are stored, but not logged
  * @param schema null if it is as it was
  * @param keptIndexes every index that is still wanted, in the catalog or not; null if that is as it
@@ -22,6 +23,7 @@ import tidemark.sql.catalog.Catalog;
 public record Seal(
     long closedTs,
     int commits,
+    long micros,
     List<Delta> deltas,
     @Nullable Schema schema,
     @Nullable Set<Integer> keptIndexes,

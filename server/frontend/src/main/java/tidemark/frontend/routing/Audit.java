@@ -78,9 +78,11 @@ final class Audit implements Pipe.Listener {
         Message.SYNC);
   }
 
-  /** Does nothing if the result is large, or enough audits are running. */
+  /** Does nothing if the result is large or depends on the time, or enough audits are running. */
   static void start(Routing routing, Question question, ResultRows rows, long label) {
-    if (rows.bytes().length <= MAX_BYTES / 8 && routing.audits.begin()) {
+    if (rows.bytes().length <= MAX_BYTES / 8
+        && !question.verdict.query.isVolatile()
+        && routing.audits.begin()) {
       Audit audit = new Audit(routing, question, rows, label);
       audit.deadline =
           routing.loop.schedule(

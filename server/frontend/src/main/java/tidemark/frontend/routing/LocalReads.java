@@ -8,6 +8,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.session.Parameters;
+import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.sql.Call;
@@ -65,12 +66,23 @@ final class LocalReads {
     return pending >= MAX_PENDING || (waits() && bytes > MAX_BYTES / 8);
   }
 
-  /** Throws the reason if the site may not answer. */
-  Verdict verdictOn(Statement.Plannable query, @Nullable ClientStatement statement) {
+  private Catalog requireCatalog() {
     if (catalog == null) {
       hasFallenBack = true;
       throw LocalRun.because("the node has not joined the log");
     }
+    return catalog;
+  }
+
+  /** The group is answered here only if this proves to be as fresh as a read. */
+  Catalog freshCatalog() {
+    usesCatalog = true;
+    return requireCatalog();
+  }
+
+  /** Throws the reason if the site may not answer. */
+  Verdict verdictOn(Statement.Plannable query, @Nullable ClientStatement statement) {
+    Catalog catalog = requireCatalog();
     Verdicts.View view = state.settings.view(routing.verdicts);
     Verdict verdict = statement == null ? null : statement.verdict;
     if (verdict == null
@@ -89,14 +101,20 @@ final class LocalReads {
   @Nullable ResultRows read(Verdict verdict, byte[] arguments, Request request, int index) {
     long token = Math.max(state.token, verdict.catalogVersion);
     Fetch<?> fetch = request.fetch(index);
-    if (fetch == null || !serves(fetch, verdict, token)) {
+    if (fetch == null
+        || !serves(fetch, verdict, token)
+        || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
         throw LocalRun.because(GAVE_UP);
       }
       verdict.gaveUpNanos = 0;
+      long nowMicros = verdict.query.isVolatile() ? nowMicros(request) : 0;
+      if (nowMicros < 0) {
+        return null;
+      }
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
       request.keep(index, asked);
-      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
+      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros);
       routing.backend.read(
           new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion),
           0,
@@ -135,6 +153,24 @@ final class LocalReads {
     }
     pending += fetch.isDoneOr(wake) ? 0 : 1;
     return fetch.value instanceof Gathered gathered ? gathered.figures : null;
+  }
+
+  /**
+   * PostgreSQL's time, no staler than the read may be and no earlier than any commit that the
+   * session has seen. It is -1 while the run waits for the log.
+   */
+  private long nowMicros(Request request) {
+    LogSight sight = routing.backend.sight(0, state.staleness.nanos());
+    if (sight != null && sight.isFloorProved() && sight.closedTs() < state.token) {
+      awaitLog(state.token, request);
+      return -1;
+    }
+    long micros = sight == null || !sight.isFloorProved() ? 0 : sight.microsSince(sight.floorTs());
+    if (micros == 0) {
+      throw LocalRun.because(
+          "it reads the clock, and the node has not had PostgreSQL's time lately");
+    }
+    return micros;
   }
 
   private boolean serves(Fetch<?> fetch, Object basis, long token) {

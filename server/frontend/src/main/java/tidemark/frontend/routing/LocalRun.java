@@ -106,8 +106,8 @@ final class LocalRun {
     state = before.copy();
     settingsAtStart = before.settings;
     cursorsAtStart = before.cursors;
-    session = new SessionStatements(routing, state, router.initial, passage);
     reads = new LocalReads(routing, state, router.wake, impatience);
+    session = new SessionStatements(routing, state, router.initial, passage, reads);
   }
 
   /** Has it answer queries with what PostgreSQL has said before, rather than run them. */
@@ -235,6 +235,7 @@ final class LocalRun {
         audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
       }
     }
+    reads.endGroup(request);
     ready();
   }
 
@@ -620,6 +621,10 @@ final class LocalRun {
       return verdict.query.executeInSession(call, session);
     }
     requireOwnSnapshot();
+    if (verdict.query.isVolatile() && (state.status != 'I' || readsInTransaction > 1)) {
+      // PostgreSQL could not be given the same time, if it had to go on with the transaction.
+      throw because("it reads the clock inside a transaction");
+    }
     Served served = verdict.served;
     byte[] all =
         served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;

@@ -25,7 +25,10 @@ sealed interface Phrase {
 
   record RollBackTo(String name) implements Phrase {}
 
-  /** Sets the role, the search path or a name with a dot, for which the values must be just as written. */
+  /**
+   * Sets the role, the search path or a name with a dot, for which the values must be just as
+   * written.
+   */
   record Assign(String name, List<String> values, boolean isLocal) implements Phrase {}
 
   /** Null if the statement is anything else. */
@@ -104,10 +107,10 @@ sealed interface Phrase {
         take("session");
       }
       if (lexemes.size() == next + 2 && take("role")) {
-String role = isNumber() ? null : value();
-return role == null ? null : new Assign("role", List.of(role), isLocal);
-}
-String name = name();
+        String role = isNumber() ? null : value();
+        return role == null ? null : new Assign("role", List.of(role), isLocal);
+      }
+      String name = name();
       while (name != null && take(".")) {
         String part = name();
         name = part == null ? null : name + "." + part;

@@ -40,12 +40,15 @@ final class SessionStatements implements SessionFunctions {
   private final State initial;
 
   private final Passage passage;
+  private final LocalReads reads;
   final LocalTransaction transaction;
 
   /** Whether the query that is running may change PostgreSQL's settings. */
   boolean maySetConfig;
 
-  SessionStatements(Routing routing, State state, State initial, Passage passage) {
+  SessionStatements(
+      Routing routing, State state, State initial, Passage passage, LocalReads reads) {
+    this.reads = reads;
     this.routing = routing;
     this.state = state;
     this.initial = initial;
@@ -138,8 +141,8 @@ final class SessionStatements implements SessionFunctions {
     String name = phrase.name();
     List<String> values = phrase.values();
     boolean isPath = name.equals("search_path");
-String value = isPath ? pathOf(values) : values.getFirst();
-String written = isPath ? value : Sql.string(value);
+    String value = isPath ? pathOf(values) : values.getFirst();
+    String written = isPath ? value : Sql.string(value);
     change(name, value, phrase.isLocal(), setting(name, phrase.isLocal()) + written);
   }
 
@@ -168,8 +171,10 @@ String written = isPath ? value : Sql.string(value);
       throw LocalRun.because(
           "its session is pinned to a connection, as by LISTEN or a temporary table");
     }
-    if (name.equals("role")) { RoleChanges.requireAllowed(value, isLocal, state, routing.backend); }
-if (state.status != 'I') {
+    if (name.equals("role")) {
+      RoleChanges.requireAllowed(value, isLocal, state, reads);
+    }
+    if (state.status != 'I') {
       transaction.set(name, value, isLocal, sql);
     } else if (isLocal) {
       throw LocalRun.because("no transaction is open");

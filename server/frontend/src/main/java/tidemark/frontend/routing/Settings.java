@@ -141,7 +141,7 @@ final class Settings {
         yield lower.equals("iso") && current.startsWith("ISO,") ? current : null;
       }
       case "role" -> value;
-case "search_path" -> PATH.matcher(value).matches() ? value : null;
+      case "search_path" -> PATH.matcher(value).matches() ? value : null;
       case "timezone" -> REGION.matcher(value).matches() && ZONES.contains(value) ? value : null;
       default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
     };

@@ -110,9 +110,7 @@ final class Verdicts {
   private Answer judge(Question question) {
     try {
       Served served = plans.serve(question.shape, question.view.viewer);
-      if (served.plan().isVolatile()) {
-        throw LocalRun.because("it depends on the time, or on chance");
-      }
+
       if (question.view.zone == null) {
         throw LocalRun.because("only PostgreSQL knows the session's time zone");
       }

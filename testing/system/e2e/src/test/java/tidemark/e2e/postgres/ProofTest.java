@@ -129,7 +129,7 @@ class ProofTest {
       throws Exception {
     boolean mustBeLocal = demand == '+' || demand == '*';
     List<String> expected = direct.exchange(way.apply(sql));
-    if (mustBeLocal && expected.stream().anyMatch(line -> line.startsWith("E "))) {
+    if (demand != '-' && expected.stream().anyMatch(line -> line.startsWith("E "))) {
       return "PostgreSQL refuses it: " + expected;
     }
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();

@@ -1,0 +1,48 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Session;
+
+class ClockTest {
+  private static final String SCHEMA =
+      "CREATE TABLE pass (id int PRIMARY KEY, ends timestamptz); INSERT INTO pass VALUES (1, 'infinity')";
+  private static final String VALID = "SELECT count(*) FROM pass WHERE ends > now()";
+  private static final String NOW = "SELECT extract(epoch FROM now()) FROM pass";
+
+  @Test
+  void aSitesTimeIsOneThatPostgresHasHadSinceEveryWriteItShows(@TempDir Path dir) throws Exception {
+    try (Fronted fronted = Fronted.start(dir, 40, 4, SCHEMA);
+        Session far = fronted.far();
+        Session admin = fronted.admin()) {
+      fronted.awaitLocal(VALID);
+      int local = 0;
+      for (int i = 0; i < 30; i++) {
+        Session writer = i % 2 == 0 ? far : admin;
+        writer.read("UPDATE pass SET ends = clock_timestamp() RETURNING id");
+        String token = i % 2 == 0 ? "0" : admin.read("SELECT pg_current_wal_insert_lsn()");
+        assertEquals("0", far.read("/* tidemark.token=" + token + " */ " + VALID));
+        local += far.source().equals("postgres") ? 0 : 1;
+      }
+      assertTrue(local > 0);
+
+      // With no writes, it goes on for longer than it may lag.
+      BigDecimal last = BigDecimal.ZERO;
+      for (int i = 0; i < 30; i++) {
+        BigDecimal before = new BigDecimal(admin.read(NOW + ", pg_sleep(0.1)"));
+        BigDecimal sites = new BigDecimal(far.read(NOW));
+        assertTrue(
+            sites.compareTo(last.max(before.subtract(BigDecimal.TWO))) >= 0,
+            sites + " at " + before);
+        assertTrue(sites.compareTo(new BigDecimal(admin.read(NOW))) <= 0);
+        last = far.source().equals("postgres") ? last : sites;
+      }
+      fronted.awaitLocal(NOW);
+    }
+  }
+}
