@@ -1,5 +1,6 @@
 package tidemark.pool;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -80,6 +81,7 @@ final class Dialler {
         .addListener(
             (ChannelFuture connected) -> {
               Channel channel = connected.channel();
+              channel.pipeline().addLast(new Closing());
               channel.closeFuture().addListener(_ -> scheduler.guarded(then));
               ServerConnection.closeSoon(scheduler, channel);
               var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(target.cancelRequest()));
@@ -108,6 +110,14 @@ final class Dialler {
   private static Message untyped(Consumer<ByteWriter> body) {
     byte[] typed = Message.of('?', body).bytes();
     return new Message('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
+  }
+
+  /** PostgreSQL answers no cancel request, and may reset its connection. */
+  private static final class Closing extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = context.close();
+    }
   }
 
   /** One login at one host. */

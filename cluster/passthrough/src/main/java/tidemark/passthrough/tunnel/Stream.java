@@ -192,10 +192,10 @@ public final class Stream {
   private void send(long number, byte[] bytes) {
     reportIsDue = false;
     consumedAsReported = consumed;
-    // A long transfer gives way to the log, and needs no redundancy.
-    boolean isBulk = bytes.length > 0 && unacknowledgedBytes > REPORT_BYTES;
+    // A long transfer is paced, and needs no redundancy. As bulk it would starve on a busy link.
+    boolean isLong = bytes.length > 0 && unacknowledgedBytes > REPORT_BYTES;
     carrier.send(
         new Frame.Segment(epoch, id, lastReceived, consumed, number, bytes),
-        isBulk ? Lane.BULK : Lane.REQUEST);
+        isLong ? Lane.AWAITED : Lane.REQUEST);
   }
 }
