@@ -113,7 +113,8 @@ final class LoginChecks {
                 new Profile(
                     pool.isMirrored(login),
                     Map.copyOf(connection.reported),
-                    Map.copyOf(SessionSql.settingsIn(outcome.rows())));
+                    Map.copyOf(SessionSql.settingsIn(outcome.rows())),
+                    SessionSql.spreadingIn(outcome.rows()));
             admit(new Passed(profile, server, startedNanos));
           });
     }

@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -67,6 +68,7 @@ final class SessionSql {
 
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
 
+  /** Rows of a name and a value. A null value marks a relation whose writes may spread. */
   private static final String PROFILE =
       "SET statement_timeout = 0; SELECT %s, %s FROM pg_catalog.pg_settings"
               .formatted(hex("pg_catalog.lower(name)"), hex("pg_catalog.current_setting(name)"))
@@ -86,7 +88,16 @@ final class SessionSql {
                 UNION SELECT pg_catalog.split_part(name, '.', 1) FROM pg_catalog.pg_settings
                 WHERE name LIKE '%.%' UNION SELECT 'tidemark') AS taken (prefix))""")
           + named("role", "pg_catalog.current_setting('role')")
-          + named("session_authorization", "SESSION_USER::pg_catalog.text");
+          + named("session_authorization", "SESSION_USER::pg_catalog.text")
+          + """
+           UNION ALL SELECT DISTINCT %s, NULL FROM pg_catalog.pg_class c
+          WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'f')
+            AND (relkind <> 'r' OR relhasrules OR relhassubclass OR relispartition
+              OR oid IN (SELECT tgrelid FROM pg_catalog.pg_trigger WHERE NOT tgisinternal)
+              OR oid IN (SELECT confrelid FROM pg_catalog.pg_constraint
+                WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')))
+          """
+              .formatted(hex("relname::pg_catalog.text"));
 
   private static final String HAS_TEMPORARIES =
       "EXISTS (SELECT FROM pg_catalog.pg_depend"
@@ -195,6 +206,14 @@ final class SessionSql {
       }
     }
     return settings;
+  }
+
+  static BitSet spreadingIn(List<List<@Nullable String>> profile) {
+    BitSet bits = new BitSet();
+    profile.stream()
+        .filter(row -> row.get(1) == null)
+        .forEach(row -> bits.set(Profile.bitOf(unhex(Objects.requireNonNull(row.getFirst())))));
+    return bits;
   }
 
   private static String unhex(String digits) {

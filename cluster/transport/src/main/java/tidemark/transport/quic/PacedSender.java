@@ -84,13 +84,16 @@ final class PacedSender {
       case LIVE -> live;
       case BULK -> bulk;
       case REQUEST, AWAITED ->
-          message.service() == Service.FEED ? catchUp : isLong(message) ? longAwaited : shortAwaited;
+          message.service() == Service.FEED
+              ? catchUp
+              : isLong(message) ? longAwaited : shortAwaited;
     };
   }
 
   /** What is passed through to PostgreSQL comes in short pieces, however long it is. */
   private static boolean isLong(Envelope message) {
-    boolean isPiece = message.service() == Service.POSTGRES || message.service() == Service.POSTGRES_REPLY;
+    boolean isPiece =
+        message.service() == Service.POSTGRES || message.service() == Service.POSTGRES_REPLY;
     return message.body().length > SHORT_BYTES || (isPiece && message.lane() == Lane.AWAITED);
   }
 

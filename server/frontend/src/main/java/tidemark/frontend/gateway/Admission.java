@@ -11,13 +11,20 @@ public final class Admission {
   final Runnable onEnd;
   private final Admissions.Known known;
 
-  Admission(Admissions.Known known, Runnable onEnd) {
+  private final SharedToken sharedToken;
+
+  Admission(Admissions.Known known, SharedToken sharedToken, Runnable onEnd) {
+    this.sharedToken = sharedToken;
     this.known = known;
     this.onEnd = onEnd;
   }
 
   public Login login() {
     return known.login;
+  }
+
+  public SharedToken sharedToken() {
+    return sharedToken;
   }
 
   /** The newest. It is the same object for as long as nothing in it changes. */

@@ -46,6 +46,9 @@ final class Admissions {
   /** When each role was last found to have a password. */
   private final Map<Role, Long> passwordsSeen = new HashMap<>();
 
+  /** For each role that PostgreSQL has let in. */
+  private final Map<Role, SharedToken> sharedTokens = new HashMap<>();
+
   Admissions(Gateway gateway) {
     this.gateway = gateway;
     scheduler = gateway.scheduler;
@@ -119,8 +122,9 @@ final class Admissions {
     }
 
     private void admitWaiters() {
+      SharedToken shared = sharedTokens.computeIfAbsent(roleOf(login), _ -> new SharedToken());
       for (Waiter waiter : waiters) {
-        Admission admission = new Admission(this, waiter.onEnd);
+        Admission admission = new Admission(this, shared, waiter.onEnd);
         sessions.add(admission);
         waiter.reply.succeed(admission);
       }

@@ -33,6 +33,7 @@ final class LocalReads {
   private static final String GAVE_UP =
       "it met values that a site cannot be sure to compute alike, as in a sum of doubles";
 
+  private final Router router;
   private final Routing routing;
   private final State state;
   private final Runnable wake;
@@ -49,10 +50,11 @@ final class LocalReads {
   /** Set if the site could have answered, had the log or home kept up. */
   boolean hasFallenBack;
 
-  LocalReads(Routing routing, State state, Runnable wake, @Nullable RuntimeException impatience) {
-    this.routing = routing;
+  LocalReads(Router router, State state, @Nullable RuntimeException impatience) {
+    this.router = router;
+    routing = router.routing;
     this.state = state;
-    this.wake = wake;
+    wake = router.wake;
     this.impatience = impatience;
     catalog = routing.backend.catalogAt(0);
   }
@@ -97,10 +99,23 @@ final class LocalReads {
     return verdict;
   }
 
+  /**
+   * Has a read reflect what its role's other sessions have written to its tables.
+   *
+   * @param earlier what it has asked for already. Later writes must not keep it waiting.
+   */
+  void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
+    if (state.sharesToken) {
+      long shared = router.admission.sharedToken().forTables(tables, router.triedNanos);
+      state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
+    }
+  }
+
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(Verdict verdict, byte[] arguments, Request request, int index) {
-    long token = Math.max(state.token, verdict.catalogVersion);
     Fetch<?> fetch = request.fetch(index);
+    shareToken(verdict.tables, fetch);
+    long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
         || !serves(fetch, verdict, token)
         || (verdict.query.isVolatile() && fetch.token < token)) {

@@ -106,7 +106,7 @@ final class LocalRun {
     state = before.copy();
     settingsAtStart = before.settings;
     cursorsAtStart = before.cursors;
-    reads = new LocalReads(routing, state, router.wake, impatience);
+    reads = new LocalReads(router, state, impatience);
     session = new SessionStatements(routing, state, router.initial, passage, reads);
   }
 
@@ -518,7 +518,7 @@ final class LocalRun {
   /** Gives the rows if it has read them from tables. */
   private @Nullable ResultRows run(
       Planned planned, byte[] arguments, Formats formats, Request request, int index) {
-    state.raiseToken(routing.resolve(planned.parsed.token()));
+    state.takeToken(routing.resolve(planned.parsed.token()));
     statementsRun++;
     Statement statement = planned.parsed.statement();
     if (planned.phrase != null) {

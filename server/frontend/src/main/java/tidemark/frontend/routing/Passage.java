@@ -31,6 +31,7 @@ final class Passage implements Pipe.Listener {
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
+  private final WrittenTables written = new WrittenTables();
   final Descriptions descriptions;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
@@ -140,6 +141,7 @@ final class Passage implements Pipe.Listener {
     if (!isBusy() && !isInTransaction) {
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
+      written.clear();
     }
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
@@ -161,7 +163,9 @@ final class Passage implements Pipe.Listener {
         isInGroup = true;
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
-        descriptions.onRun(outbound.textOf(request));
+        Text text = outbound.textOf(request);
+        descriptions.onRun(text);
+        written.add(text, router.routing.backend.catalogAt(0), router.admission.profile());
       }
       recorder.send(request, () -> outbound.send(request, why));
       if (Awaited.endsGroup(request.type)) {
@@ -323,6 +327,7 @@ final class Passage implements Pipe.Listener {
       hasFailed = tag.equals("ROLLBACK");
     } else if (tag.equals("DISCARD ALL")) {
       state.token = 0;
+      state.sharesToken = router.initial.sharesToken;
       state.setStaleness(router.initial.staleness, false);
     }
   }
@@ -350,6 +355,9 @@ final class Passage implements Pipe.Listener {
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     hasChanged |= last != null && writes(last);
+    if (state.sharesToken) {
+      written.share(settled.token(), router.admission);
+    }
     if (hasChanged && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();
     }

@@ -26,8 +26,8 @@ sealed interface Phrase {
   record RollBackTo(String name) implements Phrase {}
 
   /**
-   * Sets the role, the search path or a name with a dot, for which the values must be just as
-   * written.
+   * Sets the role, the search path, a name with a dot or a fixed time zone, which the parser would
+   * blur.
    */
   record Assign(String name, List<String> values, boolean isLocal) implements Phrase {}
 
@@ -110,6 +110,12 @@ sealed interface Phrase {
         String role = isNumber() ? null : value();
         return role == null ? null : new Assign("role", List.of(role), isLocal);
       }
+      if (take("time zone interval")) {
+        String offset = String.valueOf(value());
+        return take("hour to minute") && offset.matches("(?!-00:00)[+-](0\\d|1[0-4]):[0-5]\\d")
+            ? new Assign("timezone", List.of(zoneAt(offset.replace(":00", ""))), isLocal)
+            : null;
+      }
       String name = name();
       while (name != null && take(".")) {
         String part = name();
@@ -128,6 +134,11 @@ sealed interface Phrase {
       }
       boolean isKnown = name.contains(".") ? values.size() == 1 : name.equals("search_path");
       return isKnown && !values.isEmpty() ? new Assign(name, List.copyOf(values), isLocal) : null;
+    }
+
+    /** As PostgreSQL names it, with POSIX's opposite sign. */
+    private static String zoneAt(String offset) {
+      return "<" + offset + ">" + (offset.startsWith("+") ? "-" : "+") + offset.substring(1);
     }
 
     private @Nullable String value() {

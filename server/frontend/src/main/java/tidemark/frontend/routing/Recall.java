@@ -105,7 +105,10 @@ final class Recall {
       @Nullable ClientStatement statement,
       @Nullable Request bind,
       Request request) {
-    state.raiseToken(routing.resolve(footprint.token()));
+    state.takeToken(routing.resolve(footprint.token()));
+    if (part.hasRows()) {
+      run.reads.shareToken(footprint.tables(), request.fetch(1));
+    }
     LogSight sight = sight();
     Answer answer =
         routing.kept.get(Question.of(part, state.settings, footprint, statement, bind), sight);

@@ -42,6 +42,9 @@ public final class Router {
   final Passage passage;
   State state;
 
+  /** When the turn came of the group that is being tried in the site. */
+  long triedNanos;
+
   private final Inbox inbox;
   private List<Step> steps = List.of();
   private int nextStep;
@@ -248,6 +251,10 @@ public final class Router {
     }
     followProfile();
     long startNanos = turnNanos();
+    triedNanos = startNanos;
+    if (state.sharesToken && waitingSinceNanos == 0) {
+      state.raiseToken(admission.sharedToken().forAll(startNanos));
+    }
     LocalRun run = new LocalRun(this, state, impatience());
     try {
       run.run(group);

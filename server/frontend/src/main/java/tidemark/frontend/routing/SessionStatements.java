@@ -76,6 +76,7 @@ final class SessionStatements implements SessionFunctions {
             new Settings(admission.profile(), changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness));
     state.token = token == null ? 0 : routing.parseToken(token);
+    state.sharesToken = token == null;
     return state;
   }
 
@@ -185,6 +186,7 @@ final class SessionStatements implements SessionFunctions {
 
   private void setOwn(String name, @Nullable String value, boolean isLocal) {
     if (name.equals(Parameters.TOKEN)) {
+      state.sharesToken = false;
       state.token = value == null ? 0 : Math.max(state.token, routing.parseToken(value));
     } else if (name.equals(STALENESS)) {
       state.setStaleness(value == null ? initial.staleness : State.Staleness.of(value), isLocal);
@@ -211,6 +213,7 @@ final class SessionStatements implements SessionFunctions {
     }
     state.settings = new Settings(state.settings.profile, initial.settings.changed);
     state.token = 0;
+    state.sharesToken = initial.sharesToken;
     state.setStaleness(initial.staleness, false);
   }
 

@@ -27,6 +27,8 @@ final class Settings {
       Pattern.compile("([a-z_]\\w{0,30})(?:\\.[a-z_]\\w{0,30}){1,4}");
   private static final Pattern PATH =
       Pattern.compile("(?!,)(?:(?:^|, ?)(?:[a-z_]\\w*+|\"[ !#-~]++\")){1,16}");
+  private static final Pattern OFFSET =
+      Pattern.compile("<[+-]((?:0\\d|1[0-4])(?::[0-5]\\d)?)>[+-]\\1");
   private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
   private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,8})(ms|s|min|h|)");
   private static final Set<String> TIMEOUTS =
@@ -142,7 +144,11 @@ final class Settings {
       }
       case "role" -> value;
       case "search_path" -> PATH.matcher(value).matches() ? value : null;
-      case "timezone" -> REGION.matcher(value).matches() && ZONES.contains(value) ? value : null;
+      case "timezone" ->
+          (REGION.matcher(value).matches() && ZONES.contains(value))
+                  || OFFSET.matcher(value).matches()
+              ? value
+              : null;
       default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
     };
   }

@@ -36,6 +36,10 @@ final class State {
   record Savepoint(String name, State before) {}
 
   long token;
+
+  /** Whether it shares a token with its role's other sessions, as it does until it is given one. */
+  boolean sharesToken = true;
+
   long snapshot;
   String source = "node";
   Settings settings;
@@ -73,6 +77,7 @@ final class State {
   State copy() {
     State copy = new State(settings, staleness);
     copy.token = token;
+    copy.sharesToken = sharesToken;
     copy.snapshot = snapshot;
     copy.source = source;
     copy.stalenessAfterCommit = stalenessAfterCommit;
@@ -90,6 +95,12 @@ final class State {
 
   void raiseToken(long ts) {
     token = Math.max(token, ts);
+  }
+
+  /** Takes the token of a statement's comment, which is 0 if it has none. */
+  void takeToken(long ts) {
+    sharesToken &= ts == 0;
+    raiseToken(ts);
   }
 
   void setStaleness(Staleness value, boolean isLocal) {

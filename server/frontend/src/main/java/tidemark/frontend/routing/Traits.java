@@ -62,6 +62,12 @@ public final class Traits {
   /** Whether its statements leave names and settings as they were, unless a routine does not. */
   boolean keepsMeanings = true;
 
+  /** Whether it may change more than its {@link #targets} and what its routines do. */
+  boolean writesUnnamed;
+
+  /** The tables that it inserts into, updates or deletes from, without their schemas. */
+  final Set<String> targets = new LinkedHashSet<>(0);
+
   boolean changesSession;
   boolean readsSequences;
   boolean callsSetConfig;
@@ -103,6 +109,7 @@ public final class Traits {
     Traits traits = new Traits();
     if (sql.length() > Limits.STATEMENT_CHARS) {
       traits.onlyReads = false;
+      traits.writesUnnamed = true;
       traits.changesSession = true;
     }
     new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
@@ -154,6 +161,7 @@ public final class Traits {
     private boolean isInRoutine;
 
     private boolean mutates;
+    private boolean isInTarget;
     private boolean makesTable;
     private boolean setsConfig;
 
@@ -212,9 +220,28 @@ public final class Traits {
       } else if (token.equals("(")) {
         takeCall();
       }
+      takeTarget(token);
       third = second;
       second = last;
       last = token;
+    }
+
+    /** Takes each part of a target's name, as one too many only makes others wait. */
+    private void takeTarget(String token) {
+      boolean isAfterVerb =
+          (last.equals("into") && MUTATIONS.contains(second))
+              || (last.equals("update") && !second.equals("for") && !second.equals("key"))
+              || (last.equals("from") && second.equals("delete"));
+      boolean isName =
+          isAfterVerb
+              || (isInTarget && (last.equals(".") || last.equals("only") || last.equals("(")));
+      isInTarget = isName || (isInTarget && token.equals("."));
+      if (isName) {
+        traits.writesUnnamed |= token.isEmpty() || traits.targets.size() == MAX_NAMES;
+        if (!traits.writesUnnamed) {
+          traits.targets.add(Message.toText(token));
+        }
+      }
     }
 
     /** Only ASCII has case, and the other characters are parts of others. */
@@ -249,6 +276,7 @@ public final class Traits {
         isInRoutine = !word(0).equals("end");
         traits.onlyReads = false;
         traits.keepsMeanings = false;
+        traits.writesUnnamed = true;
         traits.writes = true;
         traits.changesSession = true;
       } else if (!leading.isEmpty()) {
@@ -274,6 +302,10 @@ public final class Traits {
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;
       traits.keepsMeanings &=
           !traits.changesSession && (traits.isData || OPENINGS.contains(verb)) && !makesTable;
+      traits.writesUnnamed |=
+          makesTable
+              || (!traits.isData && !OF_SESSION.contains(verb))
+              || leading.contains("prepared");
       traits.commits |= verb.equals("commit") || verb.equals("end") || verb.equals("prepare");
       switch (verb) {
         case "begin", "start" -> traits.opensTransaction = true;

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
@@ -23,6 +24,9 @@ final class Verdict {
 
   /** The {@link Message#resultType} of its rows. */
   final long resultType;
+
+  /** The ids of the primary indexes of its tables; null if they are not known. */
+  @Nullable List<Integer> tables;
 
   /** When it last met data that only PostgreSQL can compute on; 0 if it has not lately. */
   long gaveUpNanos;

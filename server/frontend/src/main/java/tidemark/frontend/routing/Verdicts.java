@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -15,6 +16,7 @@ import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Footprint;
 import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
@@ -114,9 +116,19 @@ final class Verdicts {
       if (question.view.zone == null) {
         throw LocalRun.because("only PostgreSQL knows the session's time zone");
       }
-      return new Answer(verdict(question.view, plans.catalog().version(), served), null);
+      Verdict verdict = verdict(question.view, plans.catalog().version(), served);
+      verdict.tables = tablesOf(question);
+      return new Answer(verdict, null);
     } catch (SqlException reason) {
       return new Answer(null, reason);
+    }
+  }
+
+  private @Nullable List<Integer> tablesOf(Question question) {
+    try {
+      return Footprint.of(question.shape.sql(), question.view.viewer, plans.catalog()).tables();
+    } catch (SqlException _) {
+      return null;
     }
   }
 

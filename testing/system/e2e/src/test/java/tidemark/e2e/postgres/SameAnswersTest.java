@@ -486,6 +486,20 @@ class SameAnswersTest {
   }
 
   @Test
+  void aFixedTimeZoneIsSetInTheSite() throws Exception {
+    sameInTheSite(
+        talk -> {
+          for (String offset : List.of("+00:00", "-03:30", "+14:00", "-00:30")) {
+            talk.run(
+                "SET client_min_messages TO warning;SET TIME ZONE INTERVAL '"
+                    + offset
+                    + "' HOUR TO MINUTE;",
+                "SHOW TimeZone");
+          }
+        });
+  }
+
+  @Test
   void aSearchPathIsSpeltAsPostgresSpellsIt() throws Exception {
     String words = fronted.direct("SELECT word FROM pg_get_keywords()");
     same(

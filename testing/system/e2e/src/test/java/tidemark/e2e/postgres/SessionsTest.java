@@ -55,6 +55,10 @@ class SessionsTest {
             CREATE TABLE item (id int PRIMARY KEY, name text);
             INSERT INTO item VALUES (1, 'one'), (2, 'two');
             CREATE TABLE event (id serial PRIMARY KEY, what text);
+            CREATE TABLE parent (id int PRIMARY KEY);
+            CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
+            CREATE FUNCTION adopt(int) RETURNS int LANGUAGE sql
+              AS 'INSERT INTO parent VALUES ($1); INSERT INTO child VALUES ($1) RETURNING id';
             CREATE VIEW names AS SELECT name FROM item WHERE random() >= 0;
             """);
   }
@@ -212,6 +216,32 @@ class SessionsTest {
               "SELECT current_setting('tidemark.source'), current_setting('tidemark.snapshot')"));
       assertEquals("seen", reader.read(NAME));
       assertFails("22023", () -> reader.withToken(1L << 50).read(NAME));
+    }
+  }
+
+  @Test
+  void connectionsThatCarryNoTokenSeeEachOthersWrites() throws Exception {
+    try (Session writer = fronted.far();
+        Session reader = fronted.far();
+        Session apart = fronted.far()) {
+      for (int i = 0; i < 20; i++) {
+        writer.write("UPDATE ONLY public.\"item\" SET name = 'n" + i + "' WHERE id = 1");
+        assertEquals("n" + i, reader.read(NAME));
+        writer.write("WITH w AS (UPDATE item SET name = 'k' WHERE id = 1) SELECT 1");
+        assertEquals("k", reader.read("SELECT name COLLATE \"C\" FROM item WHERE id = 1"));
+        writer.read("SELECT adopt(1)");
+        assertEquals("1", reader.read("SELECT count(*) FROM child"));
+        writer.write("DELETE FROM parent");
+        assertEquals("0", reader.read("SELECT count(*) FROM child"));
+      }
+      apart.read("SELECT tidemark.use_token('')");
+      fronted.cluster().fault("stall", "eu");
+      long token = writer.write("UPDATE item SET name = 'unheard' WHERE id = 1");
+      assertEquals("0", apart.read("SHOW tidemark.token"));
+      reader.read("SELECT count(*) FROM child");
+      assertTrue(reader.token() < token || reader.source().equals("postgres"));
+      assertEquals("unheard", reader.read(NAME));
+      assertTrue(reader.token() >= token);
     }
   }
 

@@ -1,0 +1,91 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.harness.Programs;
+import tidemark.testkit.Postgres;
+
+/** Real programs, unchanged, through a far site. One that is not installed is skipped. */
+class FrameworksTest {
+  private static final Path RECIPES = Path.of("../../../clients/examples/recipes");
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            80,
+            8,
+            """
+            CREATE TYPE mood AS ENUM ('good', 'bad');
+            CREATE TABLE item (id serial PRIMARY KEY, name text, mood mood, ratio float8, raw bytea);
+            INSERT INTO item VALUES (1, 'one', 'good', 0.1, 'é'), (2, E'tw\\to', NULL, 1e300, NULL);
+            CREATE VIEW names AS SELECT name FROM item;
+            SELECT lo_from_bytea(0, 'large');
+            """);
+    fronted.awaitLocal("SELECT name FROM item WHERE id = 1");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static Programs.Outcome run(int port, String... command) throws Exception {
+    ProcessBuilder program = new ProcessBuilder(command).directory(RECIPES.toFile());
+    program
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST", "127.0.0.1",
+                "PGPORT", Integer.toString(port),
+                "FAR_PORT", Integer.toString(fronted.port(Fronted.FAR)),
+                "PGDATABASE", "shop",
+                "PGUSER", "app",
+                "PGPASSWORD", "secret",
+                "PYTHONDONTWRITEBYTECODE", "1"));
+    return Programs.run(program);
+  }
+
+  /** Each writes at home and reads at once at the far site, which the log has yet to reach. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "/usr/bin/python3 | -c | import django, psycopg2 | django_test.py",
+        "ruby | -e | gem 'railties'; gem 'activerecord'; gem 'pg' | rails_test.rb",
+        "node | -e | require.resolve('pg') | token-pool.test.js"
+      })
+  void aRecipeCarriesATokenToAnotherSite(String language, String flag, String probe, String script)
+      throws Exception {
+    int home = fronted.port("home-1");
+    assumeTrue(run(home, "env", language, flag, probe).exitCode() == 0, "cannot run: " + probe);
+    String output = run(home, language, script).requireSuccess();
+    assertTrue(output.endsWith("passed\n"), output);
+  }
+
+  @Test
+  void aDumpEqualsADirectOne() throws Exception {
+    assertEquals(dump(fronted.server().port()), dump(fronted.port(Fronted.FAR)));
+  }
+
+  /** Each dump has a random key of its own. */
+  private static String dump(int port) throws Exception {
+    String program = Postgres.versions().getLast().resolve("pg_dump").toString();
+    return run(port, program).requireSuccess().replaceAll("(?m)^\\\\(un)?restrict .*", "");
+  }
+}
