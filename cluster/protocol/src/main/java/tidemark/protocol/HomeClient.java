@@ -61,8 +61,6 @@ public final class HomeClient {
 
   private static final long OBSTACLE_KEPT_NANOS = 10 * Scheduler.SECONDS;
   private static final int MAX_PENDING = 50_000;
-
-  /** A request keeps its values as well as its message, so they take twice this. */
   private static final long MAX_PENDING_BYTES =
       Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8);
 
@@ -71,7 +69,7 @@ public final class HomeClient {
 
   private static final class Request<T> extends PendingRequest<T> {
     final int kind;
-    final Consumer<ByteWriter> body;
+    Consumer<ByteWriter> body;
     byte[] encoded = new byte[0];
     @Nullable Peer target;
     int attempts;
@@ -94,6 +92,8 @@ public final class HomeClient {
       ByteWriter out = new ByteWriter(256).int64(id()).int8(kind);
       body.accept(out);
       encoded = out.toBytes();
+      // Only the message is counted, so its values must not stay as well.
+      body = _ -> {};
     }
   }
 

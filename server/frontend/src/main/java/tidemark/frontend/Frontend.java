@@ -98,7 +98,7 @@ public final class Frontend {
     this.security = security;
     sessions = counted(new Sessions(backend, System::nanoTime), loop.next());
     sqlLoops = own == null ? loop : own.group;
-    clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 4, metrics);
+    clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 5, metrics);
     SqlPort first = new SqlPort(sessions, clients, security);
     allClients.put(loop.next(), clients);
     sqlPorts.put(loop.next(), first);

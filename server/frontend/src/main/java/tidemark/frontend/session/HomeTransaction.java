@@ -149,9 +149,15 @@ final class HomeTransaction {
       if (open) {
         rollBack();
       }
-    } else if (Objects.requireNonNull(batch).ending == Ending.STAY_OPEN
-        && inFlight.isDoneOr(this::rollBack)) {
-      rollBack();
+      return;
+    }
+    // The request outlives the session, and must not keep alive what no account counts any more.
+    Runnable afterwards =
+        Objects.requireNonNull(batch).ending == Ending.STAY_OPEN ? this::rollBack : () -> {};
+    batch = null;
+    write = null;
+    if (inFlight.isDoneOr(afterwards)) {
+      afterwards.run();
     }
   }
 

@@ -107,6 +107,20 @@ class LimitsTest extends WireTest {
   }
 
   @Test
+  void aWriteOnItsWayHomeCountsAsItsConnectionsMemory() {
+    Wire writer = Wire.connect(port(10, 1 << 20));
+    writer.parse("s", INSERT).sync().send();
+    backend.holding = true;
+    assertEquals("", writer.call("s", "7", "x".repeat(200_000)).sync().send());
+    backend.release();
+    assertEquals("2 C(INSERT 0 1) Z(I)", writer.receive());
+
+    backend.holding = true;
+    writer.call("s", "8", "x".repeat(400_000)).sync().send();
+    assertFalse(writer.channel.isOpen());
+  }
+
+  @Test
   void theConnectionThatHoldsMostIsClosedWhenAllTogetherHoldTooMuch() {
     SqlPort small = port(10, 1 << 20);
     Wire greedy = Wire.connect(small);
