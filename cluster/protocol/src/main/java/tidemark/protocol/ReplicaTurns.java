@@ -27,9 +27,12 @@ public final class ReplicaTurns {
     return replicas.size();
   }
 
-  /** Each in turn. Null while all of them rest. */
-  public @Nullable Peer next() {
+  /** Each in turn, but {@code spared} only while all the others rest. Null while it rests too. */
+  public @Nullable Peer next(Peer spared) {
     Peer next = after(last);
+    if (spared.equals(next)) {
+      next = after(spared);
+    }
     if (next != null) {
       last = next;
     }

@@ -19,7 +19,11 @@ class ReplicaTurnsTest {
   private final ReplicaTurns turns = new ReplicaTurns(node, replicas, -1);
 
   private List<String> next(int count) {
-    return Stream.generate(turns::next).limit(count).map(Peer::name).toList();
+    return next(count, node.self());
+  }
+
+  private List<String> next(int count, Peer spared) {
+    return Stream.generate(() -> turns.next(spared)).limit(count).map(Peer::name).toList();
   }
 
   @Test
@@ -35,6 +39,16 @@ class ReplicaTurnsTest {
   @Test
   void noneIsAskedWhileAllRest() {
     replicas.forEach(replica -> turns.rest(replica, node.nowNanos()));
-    assertNull(turns.next());
+    assertNull(turns.next(replicas.getFirst()));
+  }
+
+  @Test
+  void aSparedReplicaIsAskedOnlyWhileTheOthersRest() {
+    Peer spared = replicas.getFirst();
+    assertEquals(List.of("b", "c", "b"), next(3, spared));
+    turns.rest(replicas.get(1), node.nowNanos());
+    assertEquals(List.of("c", "c"), next(2, spared));
+    turns.rest(replicas.get(2), node.nowNanos());
+    assertEquals(List.of("a", "a"), next(2, spared));
   }
 }

@@ -263,8 +263,9 @@ final class FetchAhead {
         && forHome.size() >= (evenIfFew ? 1 : perRequest)
         && !parts.home().isLinkDown()) {
       // Replicas that pace themselves apart leave much of a thin link idle, and crowd out reads.
+      // The leader's network is for commits and the log.
       Peer replica =
-          fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next();
+          fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next(parts.route().leader());
       if (replica == null) {
         return;
       }
