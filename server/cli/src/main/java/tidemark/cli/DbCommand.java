@@ -16,6 +16,7 @@ import tidemark.node.Replica;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.transport.loop.ThreadPlacement;
 
 /** Runs one database replica. */
 @Command(
@@ -103,6 +104,8 @@ final class DbCommand extends NodeCommand {
     // Raft's transport logs through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
+    // Commits wait for the collector and compactions just as reads do.
+    ThreadPlacement.favourClients(/* loops= */ 0);
     Replica replica =
         new Replica(
             dataDir,
