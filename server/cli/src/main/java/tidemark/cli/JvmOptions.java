@@ -16,8 +16,13 @@ public final class JvmOptions {
   private static final int LEAST_HELPERS = 2;
   private static final int MOST_COMPILERS = 4;
 
-  /** A heap that {@code isClaimed} gets its usual size from {@link HeapClaim}, and keeps it. */
-  private record Heap(long usualBytes, long largestBytes, boolean isClaimed) {}
+  /**
+   * A heap that {@code isClaimed} gets its usual size from {@link HeapClaim}, and keeps it.
+   *
+   * @param collectedBytes where ZGC aims to begin collecting. Threads go on allocating meanwhile,
+   *     and stall if that takes them beyond what is claimed.
+   */
+  private record Heap(long collectedBytes, long usualBytes, long largestBytes, boolean isClaimed) {}
 
   private JvmOptions() {}
 
@@ -25,12 +30,13 @@ public final class JvmOptions {
   public static List<String> forCache(long memoryBytes, int caches, int threads) {
     // A concurrent collector needs room to work in beyond what is live. It keeps to the usual size
     // while it can, and takes more rather than stop a thread.
-    long usualBytes = memoryBytes * 6 / 5 + 384 * ByteSize.MIB;
+    long collectedBytes = memoryBytes * 23 / 20 + 320 * ByteSize.MIB;
+    long usualBytes = memoryBytes * 5 / 4 + 384 * ByteSize.MIB;
     long largestBytes = memoryBytes * 3 / 2 + 512 * ByteSize.MIB;
     // Small caches are often a trial, which should leave most of the machine alone.
     long roomBytes = machineBytes() * (memoryBytes >= GIB ? 3 : 1) / 4;
     return options(
-        new Heap(usualBytes, largestBytes, usualBytes * caches <= roomBytes),
+        new Heap(collectedBytes, usualBytes, largestBytes, usualBytes * caches <= roomBytes),
         Math.max(LEAST_HELPERS, threads / 2));
   }
 
@@ -41,12 +47,13 @@ public final class JvmOptions {
    */
   public static List<String> forDatabase(long memoryBytes) {
     long heapBytes = Math.max(memoryBytes, GIB) + 2 * GIB;
-    long usualBytes = heapBytes * 2 / 3;
+    long collectedBytes = heapBytes * 2 / 3;
     boolean claims = memoryBytes > GIB && heapBytes <= machineBytes() * 3 / 4;
     // Long queries may make garbage on half of the cores, and a collector that falls behind stalls
     // commits too.
     int helpers = Math.max(LEAST_HELPERS, Runtime.getRuntime().availableProcessors() / 4);
-    List<String> options = options(new Heap(usualBytes, heapBytes, claims), helpers);
+    List<String> options =
+        options(new Heap(collectedBytes, heapBytes * 5 / 6, heapBytes, claims), helpers);
     // Or else the C library keeps what RocksDB has freed.
     options.addFirst("-XX:TrimNativeHeapInterval=5000");
     return options;
@@ -80,7 +87,7 @@ public final class JvmOptions {
           List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + helpers, "-XX:ParallelGCThreads=2"));
     }
     if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
-      options.add("-XX:SoftMaxHeapSize=" + size(heap.usualBytes));
+      options.add("-XX:SoftMaxHeapSize=" + size(heap.collectedBytes));
       options.add("-XX:InitialHeapSize=64m");
       if (usesZgc && heap.isClaimed) {
         options.addAll(List.of("-XX:-ZUncommit", "-D" + HeapClaim.BYTES + "=" + heap.usualBytes));

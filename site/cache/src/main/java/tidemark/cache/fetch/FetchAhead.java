@@ -265,7 +265,9 @@ final class FetchAhead {
       // Replicas that pace themselves apart leave much of a thin link idle, and crowd out reads.
       // The leader's network is for commits and the log.
       Peer replica =
-          fetcher.isLinkFull() ? replicas.preferring(parts.home().reader()) : replicas.next(parts.route().leader());
+          fetcher.isLinkFull()
+              ? replicas.preferring(parts.home().reader())
+              : replicas.next(parts.route().leader());
       if (replica == null) {
         return;
       }
