@@ -96,6 +96,103 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: TidemarkNodesMissing
+        # Only the leader counts them, so the gauge has a gap during an election.
+        expr: max by (site) (max_over_time(tidemark_nodes_missing[30s])) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} of the nodes at {{ $labels.site }} do not report to home."
+          description: They are down or cut off. Remove one that is gone for good with `tidemark status --forget`.
+
+      - alert: TidemarkNoLeader
+        expr: max(tidemark_db_leader) == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: No replica leads.
+          description: Reads and writes fail at every site. Each replica's /readyz says what it waits for.
+
+      - alert: TidemarkDatabaseDiskLow
+        expr: tidemark_db_disk_free_bytes < 2 ^ 30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has under 1 GB of disk left."
+
+      - alert: TidemarkCacheDiskFailed
+        # A cache tries a failed disk again within ten minutes.
+        expr: increase(tidemark_disk_failures_total[15m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: The disk of {{ $labels.instance }} has failed.
+          description: The cache has emptied it, and serves from memory. Its log has the cause.
+
+      - alert: TidemarkCacheCold
+        expr: tidemark_warmth < 0.9 and tidemark_planned_indexes > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value | humanizePercentage }} of its rows."
+          description: It has been cold for half an hour. Look at its link and its disk.
+
+      - alert: TidemarkMirrorBehind
+        expr: max(tidemark_postgres_lag_seconds) > 2
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Home is {{ $value | humanizeDuration }} behind PostgreSQL.
+          description: Sites cannot prove their answers fresh. `tidemark status` gives the cause.
+
+      - alert: TidemarkSlotLagging
+        expr: max(tidemark_postgres_slot_lag_bytes) > 2 ^ 30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replication slot is {{ $value | humanize1024 }}B of WAL behind.
+          description: PostgreSQL writes faster than home follows.
+
+      - alert: TidemarkSlotRetainsWal
+        # A slot that has no limit reports -1.
+        expr: |
+          max(
+            tidemark_postgres_slot_retained_bytes > (tidemark_postgres_slot_limit_bytes > 0) / 2
+            or tidemark_postgres_slot_retained_bytes > 8 * 2 ^ 30 and tidemark_postgres_slot_limit_bytes < 0
+          )
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replication slot retains {{ $value | humanize1024 }}B of WAL.
+          description: At its limit every table is copied again, and with no limit PostgreSQL's disk fills.
+
+      - alert: TidemarkCopySlow
+        expr: max(tidemark_postgres_tables{state="copying"}) > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: The copy of tables from PostgreSQL has lasted an hour.
+          description: Their reads go to PostgreSQL. `tidemark status` shows how far each has got.
+
+      - alert: TidemarkMoreTablesPassedThrough
+        expr: |
+          max(tidemark_postgres_tables{state="passed_through"})
+            > max(max_over_time(tidemark_postgres_tables{state="passed_through"}[10m] offset 1h))
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: More tables are passed through than an hour ago.
+          description: Their reads all go to PostgreSQL. `tidemark status` says why.
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels:

@@ -99,6 +99,94 @@ tests:
           - { labels: '{alertname="TidemarkReadsRefused", site="ap"}', value: 1 }
           - { labels: '{alertname="TidemarkNodeDown", site="eu"}', value: 1 }
 
+  - name: a site stays missing through an election, and a node of another restarts
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_nodes_missing{site="ap", instance="db-1"}', values: 2+0x6 0+0x11 }
+      - { series: 'tidemark_nodes_missing{site="ap", instance="db-2"}', values: 0+0x7 2+0x10 }
+      - { series: 'tidemark_nodes_missing{site="eu", instance="db-2"}', values: 0+0x9 1 1 0+0x6 }
+      - { series: 'tidemark_db_leader{instance="db-1"}', values: 1+0x6 0+0x11 }
+      - { series: 'tidemark_db_leader{instance="db-2"}', values: 0+0x7 1+0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (max_over_time(ALERTS{alertstate="firing"}[3m]))
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TidemarkNodesMissing", site="ap"}', value: 1 }
+
+  - name: no replica leads, and one is out of disk
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_db_leader{instance="db-1"}', values: 0+0x12 }
+      - { series: 'tidemark_db_disk_free_bytes{instance="db-1"}', values: 1000000+0x12 }
+      - { series: 'tidemark_db_disk_free_bytes{instance="db-2"}', values: 9000000000+0x12 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidemarkNoLeader"}', value: 1 }
+          - { labels: '{alertname="TidemarkDatabaseDiskLow", instance="db-1"}', value: 1 }
+
+  - name: a cache's disk fails, one stays cold, one warms, and one plans no rows
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_disk_failures_total{instance="ap-1"}', values: 0+0x29 1+0x5 }
+      - { series: 'tidemark_disk_failures_total{instance="eu-1"}', values: 0 1+0x34 }
+      - { series: 'tidemark_warmth{instance="ap-2"}', values: 0.4+0x35 }
+      - { series: 'tidemark_planned_indexes{instance="ap-2"}', values: 3+0x35 }
+      - { series: 'tidemark_warmth{instance="eu-1"}', values: 0+0.1x10 1+0x24 }
+      - { series: 'tidemark_planned_indexes{instance="eu-1"}', values: 3+0x35 }
+      - { series: 'tidemark_warmth{instance="eu-2"}', values: 0+0x35 }
+      - { series: 'tidemark_planned_indexes{instance="eu-2"}', values: 0+0x35 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCacheDiskFailed", instance="ap-1"}', value: 1 }
+          - { labels: '{alertname="TidemarkCacheCold", instance="ap-2"}', value: 1 }
+
+  - name: home stops following PostgreSQL, whose slot grows
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_postgres_lag_seconds{instance="db-1"}', values: 0+0x12 0+10x24 }
+      - { series: 'tidemark_postgres_slot_lag_bytes{instance="db-1"}', values: 0+0x12 0+300000000x24 }
+      - { series: 'tidemark_postgres_slot_retained_bytes{instance="db-1"}', values: 9+0x12 0+300000000x24 }
+      - { series: 'tidemark_postgres_slot_limit_bytes{instance="db-1"}', values: 8000000000+0x37 }
+      - { series: 'tidemark_postgres_slot_retained_bytes{instance="db-2"}', values: 0+0x37 }
+      - { series: 'tidemark_postgres_slot_limit_bytes{instance="db-2"}', values: 0+0x37 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TidemarkMirrorBehind"}', value: 1 }
+          - { labels: '{alertname="TidemarkSlotLagging"}', value: 1 }
+          - { labels: '{alertname="TidemarkSlotRetainsWal"}', value: 1 }
+
+  - name: a slot with no limit grows
+    interval: 1m
+    input_series:
+      - { series: tidemark_postgres_slot_retained_bytes, values: 0+1000000000x12 }
+      - { series: tidemark_postgres_slot_limit_bytes, values: -1+0x12 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 8m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="TidemarkSlotRetainsWal"}', value: 1 }
+
+  - name: a copy drags on, and a table comes to be passed through
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_postgres_tables{state="copying"}', values: 0+0x19 1+0x70 }
+      - { series: 'tidemark_postgres_tables{state="passed_through"}', values: 2+0x79 3+0x10 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 75m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCopySlow"}', value: 1 }
+          - { labels: '{alertname="TidemarkMoreTablesPassedThrough"}', value: 1 }
+
   - name: a certificate has a week left, and another cannot be used
     interval: 1m
     input_series:

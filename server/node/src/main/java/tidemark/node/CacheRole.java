@@ -109,8 +109,8 @@ final class CacheRole implements Role {
   }
 
   @Override
-  public List<Invalidations> invalidations() {
-    return cache.activity().stream()
+  public List<Invalidations> takeInvalidations() {
+    return cache.takeActivity().stream()
         .map(query -> new Invalidations(query.sql(), query.invalidations(), query.invalidatedBy()))
         .toList();
   }

@@ -116,8 +116,7 @@ public final class Node {
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
-    status =
-        scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics::value, queries));
+    status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
   }
 
   /** A cache that serves clients on so many threads. It does not listen yet. */

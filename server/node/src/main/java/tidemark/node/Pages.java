@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.node.status.Gathered;
 import tidemark.node.status.Overview;
 import tidemark.node.status.StatusExchange;
 
@@ -47,11 +48,26 @@ final class Pages {
         get("/metrics", (_, respond) -> metrics(respond)),
         get("/v1/cluster", (_, respond) -> status.gather(heard -> overview(heard, respond))),
         get("/v1/node", (_, respond) -> overview(status.own(), respond)),
+        new HttpRoute("POST", "/v1/forget", false, this::forget),
         file("/", "text/html; charset=utf-8", "page/index.html"),
         file("/status.js", SCRIPT, "page/status.js"),
+        file("/cells.js", SCRIPT, "page/cells.js"),
+        file("/plots.js", SCRIPT, "page/plots.js"),
+        file("/redraw.js", SCRIPT, "page/redraw.js"),
         file("/status.css", STYLE, "page/status.css"),
         file("/uplot.js", SCRIPT, PLOTS + "uPlot.iife.min.js"),
         file("/uplot.css", STYLE, PLOTS + "uPlot.min.css"));
+  }
+
+  private void forget(HttpRoute.Request request, Consumer<Response> respond) {
+    String node = request.query().getOrDefault("node", "");
+    if (node.isEmpty()) {
+      respond.accept(failure(400, "name the node, as in /v1/forget?node=eu-3"));
+    } else {
+      status.forget(
+          node,
+          outcome -> respond.accept(Response.text(outcome.httpStatus(), outcome.about(node))));
+    }
   }
 
   private void metrics(Consumer<Response> respond) {
@@ -59,7 +75,7 @@ final class Pages {
     render(respond, PrometheusMetrics.CONTENT_TYPE, () -> PrometheusMetrics.render(samples));
   }
 
-  private void overview(StatusExchange.Gathered gathered, Consumer<Response> respond) {
+  private void overview(Gathered gathered, Consumer<Response> respond) {
     render(respond, "application/json", () -> Overview.of(gathered).toJson());
   }
 

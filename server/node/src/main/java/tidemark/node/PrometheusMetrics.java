@@ -29,13 +29,13 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Metrics;
+import tidemark.node.status.StatusExchange;
 
 /**
  * A node's metrics. Values are sampled on the scheduler thread, which is quick, and turned into
  * text on another, so that a scrape never holds up a read.
  */
-final class PrometheusMetrics implements Metrics {
+final class PrometheusMetrics implements StatusExchange.Meters {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private record Series(String name, List<String> labels) {}
@@ -79,10 +79,11 @@ final class PrometheusMetrics implements Metrics {
     histograms.put(new Series(name, List.of(labels)), new Histogram(help, value));
   }
 
-  /** The value of one series; 0 if this node has no such series. On the scheduler thread. */
-  double value(String name, String... labels) {
+  /** On the scheduler thread. */
+  @Override
+  public double value(String name, String... labels) {
     Meter meter = meters.get(new Series(name, List.of(labels)));
-    return meter == null ? 0 : meter.value.getAsDouble();
+    return meter == null ? Double.NaN : meter.value.getAsDouble();
   }
 
   /** On the scheduler thread. */

@@ -15,6 +15,8 @@ import tidemark.frontend.gateway.Gateway;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
+import tidemark.node.status.Roster;
+import tidemark.node.status.RosterFile;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
@@ -57,7 +59,8 @@ public final class Replica {
     mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
-    Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened));
+    RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
+    Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
     serving = role;
     return role;
   }
@@ -98,8 +101,10 @@ public final class Replica {
     private final FeedServer feed;
     private final Backend backend;
     private final @Nullable PoolServer pool;
+    private final RosterFile roster;
 
-    Serving(Wiring wiring, DiskDatabase store) {
+    Serving(Wiring wiring, DiskDatabase store, RosterFile roster) {
+      this.roster = roster;
       this.store = store;
       settings = wiring.settings();
       scheduler = wiring.scheduler();
@@ -169,6 +174,16 @@ public final class Replica {
     @Override
     public boolean isReplica() {
       return true;
+    }
+
+    @Override
+    public List<Peer> replicas() {
+      return settings.replicas();
+    }
+
+    @Override
+    public Roster.Store rosterStore() {
+      return roster;
     }
 
     @Override

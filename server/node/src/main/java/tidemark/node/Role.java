@@ -1,5 +1,6 @@
 package tidemark.node;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
@@ -24,6 +25,16 @@ interface Role extends Observed {
   @Override
   default boolean isReady() {
     return backend().isReady();
+  }
+
+  @Override
+  default boolean isCold() {
+    return backend().isCold();
+  }
+
+  @Override
+  default @Nullable String obstacle() {
+    return backend().obstacle();
   }
 
   /** On the scheduler thread. */

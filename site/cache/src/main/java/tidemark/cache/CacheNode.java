@@ -109,6 +109,11 @@ public final class CacheNode implements Backend {
         "tidemark_warmth",
         "The part of its planned rows that this node has, from 0 to 1",
         Holdings::warmth);
+    gauge(
+        metrics,
+        "tidemark_planned_indexes",
+        "Indexes whose rows it fetches ahead of reads",
+        Holdings::plannedIndexes);
     feed.start(new LogFollower());
   }
 
@@ -269,9 +274,9 @@ public final class CacheNode implements Backend {
     }
   }
 
-  /** The query shapes whose results writes have closed most often, in that order. */
-  public List<QueryActivity> activity() {
-    return activity.busiest(holdings == null ? Catalog.EMPTY : holdings.log.catalog());
+  /** The query shapes with the most invalidations since the last call. */
+  public List<QueryActivity> takeActivity() {
+    return activity.take(holdings == null ? Catalog.EMPTY : holdings.log.catalog());
   }
 
   private final class Loop implements LoopReader {

@@ -24,6 +24,7 @@ import tidemark.store.rocks.OwnerOnly;
  * JOINING                         there until a replica that began empty has caught up
  * MIRROR                          there if the tables are a mirror of PostgreSQL's
  * PASS                            left by the last orderly stop
+ * ROSTER                          the nodes that have reported, for the status page; may be absent
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
@@ -120,6 +121,10 @@ public record DataDirectory(Path root) {
 
   public Path identity() {
     return root.resolve("CLUSTER");
+  }
+
+  public Path roster() {
+    return root.resolve("ROSTER");
   }
 
   public Path pass() {

@@ -1,6 +1,7 @@
 package tidemark.cli.dev;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import tidemark.cli.UserError;
 import tidemark.cli.dev.DevOptions.Site;
 import tidemark.cli.dev.NodeProcess.Place;
 import tidemark.node.NodeFaults;
+import tidemark.store.files.DataDirectory;
 import tidemark.transport.emulator.Link;
 import tidemark.transport.emulator.LinkEmulator;
 
@@ -63,6 +65,8 @@ final class Cluster {
       replicasBySite.put(site.name(), route(site, replicas));
     }
     for (Place replica : replicas) {
+      // The nodes of an earlier run with other flags are not missing from this one.
+      Files.deleteIfExists(new DataDirectory(replica.dataDir()).roster());
       List<String> flags = new ArrayList<>(options.dbFlags);
       flags.add("--memory=" + options.dbMemoryBytes);
       flags.add("--data-dir=" + replica.dataDir());

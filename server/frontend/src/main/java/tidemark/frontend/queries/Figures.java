@@ -9,6 +9,7 @@ import java.util.Map;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
+import tidemark.sql.syntax.Redaction;
 
 /**
  * What is known of one shape. Only its counts of calls are for all time. In everything else a call
@@ -31,10 +32,9 @@ public final class Figures {
   private final String query;
   private final Kind kind;
   private final long[] calls = new long[Place.ALL.length];
+  private final double[] recentCalls = new double[Place.ALL.length];
   private final double[] latencies = new double[Buckets.COUNT];
   private double callsPerSecond;
-  private double recent;
-  private double recentlyLocal;
   private String whyNotLocal = "";
   private long agedNanos;
 
@@ -75,7 +75,28 @@ public final class Figures {
   }
 
   public double localShare() {
-    return recentlyLocal / recent;
+    return 1 - recentlyFar() / recent();
+  }
+
+  /** The part of its recent calls that were answered there. */
+  public double share(Place place) {
+    return recentCalls[place.index()] / recent();
+  }
+
+  private double recent() {
+    double sum = 0;
+    for (double weight : recentCalls) {
+      sum += weight;
+    }
+    return sum;
+  }
+
+  private double recentlyFar() {
+    double sum = 0;
+    for (Place place : Place.ALL) {
+      sum += place.isLocal() ? 0 : recentCalls[place.index()];
+    }
+    return sum;
   }
 
   public double quantileMillis(double quantile) {
@@ -91,9 +112,9 @@ public final class Figures {
     double seconds = (nowNanos - agedNanos) / (double) Scheduler.SECONDS;
     agedNanos = nowNanos;
     callsPerSecond *= Math.exp(-seconds / RATE_SECONDS);
-    double kept = Math.min(1, Math.max(Math.exp(-seconds / RECENT_SECONDS), LEAST_WEIGHT / recent));
-    recent *= kept;
-    recentlyLocal *= kept;
+    double kept =
+        Math.min(1, Math.max(Math.exp(-seconds / RECENT_SECONDS), LEAST_WEIGHT / recent()));
+    Arrays.setAll(recentCalls, place -> recentCalls[place] * kept);
     Arrays.setAll(latencies, bucket -> latencies[bucket] * kept);
   }
 
@@ -103,8 +124,7 @@ public final class Figures {
       for (int bucket = 0; bucket < counts.length; bucket++) {
         calls[place.index()] += counts[bucket];
         latencies[bucket] += counts[bucket];
-        recent += counts[bucket];
-        recentlyLocal += place.isLocal() ? counts[bucket] : 0;
+        recentCalls[place.index()] += counts[bucket];
       }
     }
     callsPerSecond += tally.calls / RATE_SECONDS;
@@ -112,15 +132,19 @@ public final class Figures {
   }
 
   Figures add(Figures other) {
-    if (other.recent - other.recentlyLocal > recent - recentlyLocal) {
+    if (other.recentlyFar() > recentlyFar()) {
       whyNotLocal = other.whyNotLocal;
     }
     Arrays.setAll(calls, place -> calls[place] + other.calls[place]);
     Arrays.setAll(latencies, bucket -> latencies[bucket] + other.latencies[bucket]);
     callsPerSecond += other.callsPerSecond;
-    recent += other.recent;
-    recentlyLocal += other.recentlyLocal;
+    Arrays.setAll(recentCalls, place -> recentCalls[place] + other.recentCalls[place]);
     return this;
+  }
+
+  /** A copy with a text of at most so many characters, which no other shape has. */
+  public Figures shortened(int maxChars) {
+    return new Figures(Redaction.shorten(query, maxChars), kind, agedNanos).add(this);
   }
 
   Figures copy() {
@@ -131,9 +155,8 @@ public final class Figures {
   public void writeTo(ByteWriter out) {
     out.string(query).int8(kind.ordinal()).string(whyNotLocal);
     Arrays.stream(calls).forEach(out::varLong);
-    for (double weight : new double[] {callsPerSecond, recent, recentlyLocal}) {
-      out.int64(Double.doubleToLongBits(weight));
-    }
+    out.int64(Double.doubleToLongBits(callsPerSecond));
+    Arrays.stream(recentCalls).forEach(weight -> out.int64(Double.doubleToLongBits(weight)));
     Arrays.stream(latencies).forEach(weight -> out.varLong(Float.floatToIntBits((float) weight)));
   }
 
@@ -142,8 +165,7 @@ public final class Figures {
     figures.whyNotLocal = in.string();
     Arrays.setAll(figures.calls, _ -> in.varLong());
     figures.callsPerSecond = Double.longBitsToDouble(in.int64());
-    figures.recent = Double.longBitsToDouble(in.int64());
-    figures.recentlyLocal = Double.longBitsToDouble(in.int64());
+    Arrays.setAll(figures.recentCalls, _ -> Double.longBitsToDouble(in.int64()));
     Arrays.setAll(figures.latencies, _ -> Float.intBitsToFloat(in.varInt()));
     return figures;
   }

@@ -14,6 +14,25 @@ public interface Observed {
 
   boolean isReady();
 
+  /** Whether it can answer, but still lacks rows that a neighbour has. */
+  default boolean isCold() {
+    return false;
+  }
+
+  /** What keeps it from being ready, if that is known. */
+  default @Nullable String obstacle() {
+    return null;
+  }
+
+  /** All the replicas, if it is one. */
+  default List<Peer> replicas() {
+    return List.of();
+  }
+
+  default Roster.Store rosterStore() {
+    return Roster.Store.NONE;
+  }
+
   /** The replica that gathers the cluster's reports. */
   Peer leader();
 
@@ -33,13 +52,14 @@ public interface Observed {
   }
 
   /**
-   * How often writes have closed a statement's results since the node started.
+   * How often writes have closed a statement's results.
    *
    * @param cause the table and columns of the last such write
    */
   record Invalidations(String sql, long count, String cause) {}
 
-  default List<Invalidations> invalidations() {
+  /** Those since the last call, for the statements that have had most. */
+  default List<Invalidations> takeInvalidations() {
     return List.of();
   }
 }

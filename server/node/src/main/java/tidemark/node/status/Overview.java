@@ -2,111 +2,103 @@ package tidemark.node.status;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tidemark.net.Peer;
+import tidemark.node.status.NodeState.Lag;
+import tidemark.node.status.NodeState.State;
 import tidemark.postgres.mirror.MirrorStatus;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
- * What the status page and {@code tidemark status} show. A node that has fallen silent stays in
- * {@code nodes}, and counts in no other figure.
+ * What the status page and {@code tidemark status} show. A node that is missing stays in {@code
+ * nodes} and in its site's count, and adds to no other figure.
  *
- * @param queries the busiest, each second, on the few nodes of each site that report them
+ * @param problems the worst first
+ * @param nodes the replicas, and then the caches by site
  * @param postgres the leader's mirror, if there is one
  */
 public record Overview(
     String servedBy,
     boolean wholeCluster,
+    List<Problem> problems,
     List<Site> sites,
     List<NodeState> nodes,
     List<QueryLoad> queries,
     @Nullable MirrorStatus postgres) {
 
-  private static final long SILENT_MILLIS = 3_000;
-  private static final int MAX_QUERIES = 15;
-  private static final JsonMapper JSON =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  private static final int BUSIEST_QUERIES = 16;
 
   /**
-   * A site's caches.
+   * A site's caches. What none of them has reported is null or empty.
    *
-   * @param partitionLagMillis for each partition, the worst of its nodes; empty if none is known
+   * @param partitionLagMillis for each partition, the worst of its nodes
    */
   public record Site(
-      String name, int nodes, int readyNodes, List<Long> partitionLagMillis, Traffic perSecond) {}
-
-  /**
-   * One node.
-   *
-   * @param role {@code leader}, {@code follower}, {@code relay} or {@code cache}
-   * @param state {@code ready}, {@code not ready} or {@code silent}
-   * @param lagMillis of its worst partition; null if it follows no log
-   * @param warmPercent how much of its planned rows a cache has; null for a replica
-   * @param diskBytes what they take on its disk; likewise
-   */
-  public record NodeState(
       String name,
-      String site,
-      String role,
-      String state,
-      long heardMillisAgo,
-      @Nullable Long lagMillis,
-      @Nullable Integer warmPercent,
-      @Nullable Long diskBytes,
-      Traffic perSecond) {}
+      int nodes,
+      @Nullable Integer readyNodes,
+      List<Long> partitionLagMillis,
+      @Nullable Lag lag,
+      @Nullable Traffic perSecond) {}
 
-  private record Aged(Report report, long ageMillis) {
-    boolean isLive() {
-      return ageMillis < SILENT_MILLIS;
+  public static Overview of(Gathered gathered) {
+    List<Report> reports = new ArrayList<>();
+    List<NodeState> nodes = new ArrayList<>();
+    for (Gathered.Heard heard : gathered.reports()) {
+      reports.add(Report.decode(heard.report()));
+      nodes.add(NodeState.of(reports.getLast(), heard.ageMillis()));
     }
-  }
-
-  public static Overview of(StatusExchange.Gathered gathered) {
-    List<Aged> all =
-        gathered.reports().stream()
-            .map(heard -> new Aged(Report.decode(heard.report()), heard.ageMillis()))
-            .sorted(
-                Comparator.comparing((Aged one) -> !one.report.isReplica())
-                    .thenComparing(one -> one.report.node().site())
-                    .thenComparingInt(one -> one.report.node().name().length())
-                    .thenComparing(one -> one.report.node().name()))
-            .toList();
-    Map<String, List<Aged>> cachesBySite = new LinkedHashMap<>();
-    Map<String, QueryLoad> queries = new HashMap<>();
-    for (Aged one : all) {
-      if (!one.report.isReplica()) {
-        cachesBySite.computeIfAbsent(one.report.node().site(), _ -> new ArrayList<>()).add(one);
-      }
-      if (one.isLive()) {
-        one.report.queries().forEach(query -> queries.merge(query.sql(), query, QueryLoad::plus));
-      }
+    State silence = gathered.isWholeCluster() ? State.MISSING : State.UNKNOWN;
+    for (Gathered.Absent node : gathered.absent()) {
+      Long silentMillis = node.silentMillis() < 0 ? null : node.silentMillis();
+      nodes.add(
+          NodeState.absent(node.name(), node.site(), node.isReplica(), silence, silentMillis));
     }
+    nodes.sort(
+        Comparator.comparing(NodeState::servesASite)
+            .thenComparing(NodeState::site)
+            .thenComparingInt(node -> node.name().length())
+            .thenComparing(NodeState::name));
+    MirrorStatus postgres =
+        reports.stream().map(Report::postgres).filter(Objects::nonNull).findFirst().orElse(null);
+    List<Problem> problems = new ArrayList<>(NodeProblems.of(nodes));
+    if (!gathered.isWholeCluster()) {
+      problems.add(NodeProblems.noLeader(gathered.servedBy()));
+    }
+    if (postgres != null) {
+      problems.addAll(MirrorProblems.of(postgres));
+    }
+    problems.sort(Comparator.comparing(Problem::severity));
     return new Overview(
         gathered.servedBy(),
         gathered.isWholeCluster(),
-        cachesBySite.entrySet().stream().map(site -> site(site.getKey(), site.getValue())).toList(),
-        all.stream().map(Overview::node).toList(),
-        QueryLoad.top(queries.values(), MAX_QUERIES),
-        all.stream()
-            .filter(Aged::isLive)
-            .map(one -> one.report.postgres())
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null));
+        problems,
+        nodes.stream()
+            .filter(NodeState::servesASite)
+            .map(NodeState::site)
+            .distinct()
+            .map(site -> site(site, nodes, reports))
+            .toList(),
+        nodes,
+        QueryLoad.of(
+            reports.stream().flatMap(report -> report.queries().stream()).toList(),
+            BUSIEST_QUERIES),
+        postgres);
   }
 
-  private static Site site(String name, List<Aged> caches) {
-    List<Report> live = caches.stream().filter(Aged::isLive).map(Aged::report).toList();
+  private static Site site(String name, List<NodeState> nodes, List<Report> reports) {
+    List<State> states =
+        nodes.stream()
+            .filter(node -> node.servesASite() && node.site().equals(name))
+            .map(NodeState::state)
+            .toList();
     List<Long> worstLags = new ArrayList<>();
-    Traffic traffic = Traffic.NONE;
-    for (Report report : live) {
-      traffic = traffic.combine(report.perSecond(), Long::sum);
+    Traffic traffic = null;
+    for (Report report : reports) {
+      if (report.isReplica() || !report.node().site().equals(name)) {
+        continue;
+      }
+      traffic = report.perSecond().combine(traffic == null ? Traffic.NONE : traffic, Long::sum);
       List<Long> lags = report.partitionLagMillis();
       for (int partition = 0; partition < lags.size(); partition++) {
         if (partition == worstLags.size()) {
@@ -115,38 +107,18 @@ public record Overview(
         worstLags.set(partition, Math.max(worstLags.get(partition), lags.get(partition)));
       }
     }
-    int ready = (int) live.stream().filter(Report::isReady).count();
-    return new Site(name, caches.size(), ready, worstLags, traffic);
-  }
-
-  private static NodeState node(Aged one) {
-    Report report = one.report;
-    String role =
-        report.isReplica()
-            ? (report.hasDuty() ? "leader" : "follower")
-            : (report.hasDuty() ? "relay" : "cache");
-    Peer peer = report.node();
-    if (!one.isLive()) {
-      return new NodeState(
-          peer.name(), peer.site(), role, "silent", one.ageMillis, null, null, null, Traffic.NONE);
-    }
-    return new NodeState(
-        peer.name(),
-        peer.site(),
-        role,
-        report.isReady() ? "ready" : "not ready",
-        one.ageMillis,
-        report.partitionLagMillis().stream().max(Long::compare).orElse(null),
-        report.isReplica() ? null : report.warmPercent(),
-        report.isReplica() ? null : report.diskBytes(),
-        report.perSecond());
+    Integer ready =
+        states.contains(State.UNKNOWN)
+            ? null
+            : (Integer) (int) states.stream().filter(State::answersReads).count();
+    return new Site(name, states.size(), ready, worstLags, Lag.of(worstLags), traffic);
   }
 
   public byte[] toJson() {
-    return JSON.writeValueAsBytes(this);
+    return Json.MAPPER.writeValueAsBytes(this);
   }
 
   public static Overview fromJson(byte[] json) {
-    return JSON.readValue(json, Overview.class);
+    return Json.MAPPER.readValue(json, Overview.class);
   }
 }

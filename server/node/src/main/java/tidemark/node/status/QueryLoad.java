@@ -3,66 +3,80 @@ package tidemark.node.status;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.Place;
 
 /**
- * How a read has fared lately. Reads and invalidations are for each second, and calls for all time.
+ * How a statement shape has fared lately, on all the nodes that report it.
  *
  * @param sql with placeholders where its values were
- * @param invalidatedBy what last made one of its results stale
- * @param p99Ms that of the node where it is worst
+ * @param calls since those nodes began to count it
  * @param whyNotLocal empty if hardly any call leaves its site
+ * @param invalidations of its results, each second
+ * @param invalidatedBy what last made one of its results stale
  */
 public record QueryLoad(
     String sql,
-    long reads,
-    long invalidations,
-    String invalidatedBy,
+    double callsPerSecond,
     long calls,
-    double localShare,
+    double p50Ms,
     double p99Ms,
-    String whyNotLocal) {
-  void writeTo(ByteWriter out) {
-    out.string(sql).varLong(reads).varLong(invalidations).string(invalidatedBy).varLong(calls);
-    out.int64(Double.doubleToLongBits(localShare)).int64(Double.doubleToLongBits(p99Ms));
-    out.string(whyNotLocal);
-  }
+    Shares shares,
+    String whyNotLocal,
+    long invalidations,
+    String invalidatedBy) {
 
-  static QueryLoad readFrom(ByteReader in) {
-    return new QueryLoad(
-        in.string(),
-        in.varLong(),
-        in.varLong(),
-        in.string(),
-        in.varLong(),
-        Double.longBitsToDouble(in.int64()),
-        Double.longBitsToDouble(in.int64()),
-        in.string());
-  }
-
-  QueryLoad plus(QueryLoad other) {
-    String cause =
-        other.invalidations > invalidations || invalidatedBy.isEmpty()
-            ? other.invalidatedBy
-            : invalidatedBy;
-    double weight = (other.reads + 1.0) / (reads + other.reads + 2);
-    return new QueryLoad(
-        sql,
-        reads + other.reads,
-        invalidations + other.invalidations,
-        cause,
-        calls + other.calls,
-        localShare + (other.localShare - localShare) * weight,
-        Math.max(p99Ms, other.p99Ms),
-        other.localShare < localShare ? other.whyNotLocal : whyNotLocal);
-  }
+  /** The parts of its recent calls that were answered in each place, from 0 to 1. */
+  public record Shares(double node, double site, double home, double postgres) {}
 
   /** The busiest first. */
-  static List<QueryLoad> top(Collection<QueryLoad> queries, int count) {
-    return queries.stream()
-        .sorted(Comparator.comparingLong(QueryLoad::reads).reversed().thenComparing(QueryLoad::sql))
-        .limit(count)
+  static List<QueryLoad> of(Collection<QueryReport> reports, int count) {
+    Map<String, List<QueryReport>> byShape =
+        reports.stream().collect(Collectors.groupingBy(report -> report.figures().query()));
+    List<Figures> merged =
+        Figures.merge(reports.stream().map(QueryReport::figures).toList(), reports.size());
+    return worthShowing(merged, count).stream()
+        .map(figures -> of(figures, byShape.getOrDefault(figures.query(), List.of())))
         .toList();
+  }
+
+  /**
+   * So many of the busiest, which must come first, and then half as many that most often leave
+   * their site needlessly, since local shapes that are busier would hide them.
+   */
+  static List<Figures> worthShowing(List<Figures> ranked, int count) {
+    Stream<Figures> leaving =
+        ranked.stream()
+            .skip(count)
+            .filter(figures -> figures.kind() != Kind.WRITE && !figures.whyNotLocal().isEmpty())
+            .sorted(
+                Comparator.comparingDouble(one -> (one.localShare() - 1) * one.callsPerSecond()))
+            .limit(count / 2);
+    return Stream.concat(ranked.stream().limit(count), leaving).toList();
+  }
+
+  private static QueryLoad of(Figures sum, List<QueryReport> reports) {
+    return new QueryLoad(
+        sum.query(),
+        sum.callsPerSecond(),
+        sum.calls(),
+        sum.quantileMillis(0.5),
+        sum.quantileMillis(0.99),
+        new Shares(
+            sum.share(Place.NODE),
+            sum.share(Place.SITE),
+            sum.share(Place.HOME),
+            sum.share(Place.POSTGRES)),
+        sum.whyNotLocal(),
+        reports.stream().mapToLong(QueryReport::invalidations).sum(),
+        reports.stream()
+            .filter(report -> !report.invalidatedBy().isEmpty())
+            .max(Comparator.comparingLong(QueryReport::invalidations))
+            .map(QueryReport::invalidatedBy)
+            .orElse(""));
   }
 }

@@ -1,35 +1,40 @@
 package tidemark.node.status;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.net.Peer;
 import tidemark.postgres.mirror.MirrorStatus;
 
-/** A node's last second. */
+/** A node's last second. {@link NodeState} says what its parts mean. */
 record Report(
     Peer node,
     boolean isReplica,
     boolean hasDuty,
-    boolean isReady,
+    NodeState.State state,
+    @Nullable String obstacle,
     List<Long> partitionLagMillis,
-    int warmPercent,
-    long diskBytes,
+    @Nullable Integer warmPercent,
+    @Nullable DiskState disk,
     Traffic perSecond,
-    List<QueryLoad> queries,
+    List<QueryReport> queries,
     @Nullable MirrorStatus postgres) {
 
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   byte[] encode() {
     ByteWriter out = new ByteWriter();
     node.writeTo(out);
-    out.bool(isReplica).bool(hasDuty).bool(isReady);
+    out.bool(isReplica).bool(hasDuty).int8(state.ordinal());
+    optional(out, obstacle, (text, to) -> to.string(text));
     out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
-    perSecond.writeTo(out.varLong(warmPercent).varLong(diskBytes));
-    out.list(queries, QueryLoad::writeTo).bool(postgres != null);
-    if (postgres != null) {
-      postgres.writeTo(out);
-    }
+    optional(out, warmPercent, (percent, to) -> to.varLong(percent));
+    optional(out, disk, DiskState::writeTo);
+    perSecond.writeTo(out);
+    out.list(queries, QueryReport::writeTo);
+    optional(out, postgres, MirrorStatus::writeTo);
     return out.toBytes();
   }
 
@@ -39,12 +44,24 @@ record Report(
         Peer.readFrom(in),
         in.bool(),
         in.bool(),
-        in.bool(),
+        in.oneOf(NodeState.State.values()),
+        optional(in, ByteReader::string),
         in.list(ByteReader::varLong),
-        in.varInt(),
-        in.varLong(),
+        optional(in, ByteReader::varInt),
+        optional(in, DiskState::readFrom),
         Traffic.readFrom(in),
-        in.list(QueryLoad::readFrom),
-        in.bool() ? MirrorStatus.readFrom(in) : null);
+        in.list(QueryReport::readFrom),
+        optional(in, MirrorStatus::readFrom));
+  }
+
+  static <T> void optional(ByteWriter out, @Nullable T value, BiConsumer<T, ByteWriter> write) {
+    out.bool(value != null);
+    if (value != null) {
+      write.accept(value, out);
+    }
+  }
+
+  static <T> @Nullable T optional(ByteReader in, Function<ByteReader, T> read) {
+    return in.bool() ? read.apply(in) : null;
   }
 }

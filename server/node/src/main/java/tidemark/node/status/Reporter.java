@@ -5,27 +5,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Peer;
+import tidemark.node.status.NodeState.State;
 import tidemark.sql.syntax.Redaction;
 
 /** Turns a node's running totals into a report on the time since the last one. */
 final class Reporter {
-  private static final int MAX_QUERIES = 10;
   private static final int MAX_SQL_CHARS = 400;
+  private static final int BUSIEST_QUERIES = 10;
 
-  /** Queries spread evenly over a site, so a few of its nodes can speak for it. */
-  private static final int NODES_THAT_REPORT_QUERIES = 4;
+  /** Shapes with fewer calls a second are not reported. One call takes 17 s to fade so far. */
+  private static final double LEAST_RATE = 0.001;
+
+  /** To spare a large site's link, its other nodes report only their busiest shape. */
+  private static final int NODES_THAT_REPORT_QUERIES = 8;
+
+  /** Longer than a cache ever waits before it tries a failed disk again. */
+  private static final long DISK_FAILURE_SHOWN_NANOS = 900 * Scheduler.SECONDS;
 
   private final Peer self;
   private final Observed node;
   private final StatusExchange.Meters meters;
   private final QueryStatistics queries;
   private Traffic lastTraffic = Traffic.NONE;
-  private Map<String, Long> invalidations = Map.of();
+  private Map<String, String> lastCauses = Map.of();
+  private long diskFailures;
+  private long diskFailedNanos;
   private long lastNanos;
 
   Reporter(
@@ -45,23 +54,56 @@ final class Reporter {
     double seconds = Math.max(1, nowNanos - lastNanos) / (double) Scheduler.SECONDS;
     LongBinaryOperator rate = (now, before) -> Math.round(Math.max(0, now - before) / seconds);
     Traffic traffic = traffic();
+    boolean isReady = node.isReady();
+    boolean plansRows = meters.value("tidemark_planned_indexes") > 0;
     Report report =
         new Report(
             self,
             node.isReplica(),
             node.hasDuty(),
-            node.isReady(),
+            !isReady ? State.NOT_READY : node.isCold() ? State.WARMING : State.READY,
+            isReady ? null : node.obstacle(),
             node.partitionLagMillis(),
-            (int) (100 * meters.value("tidemark_warmth")),
-            (long) meters.value("tidemark_disk_bytes"),
+            plansRows ? (int) (100 * meters.value("tidemark_warmth")) : null,
+            disk(nowNanos),
             traffic.combine(lastTraffic, rate),
-            loads(rate),
+            queries(seconds),
             node.mirrorStatus());
     lastTraffic = traffic;
     lastNanos = nowNanos;
     return report;
   }
 
+  private @Nullable DiskState disk(long nowNanos) {
+    if (node.isReplica()) {
+      return new DiskState(null, figure("tidemark_db_disk_free_bytes"), null);
+    }
+    Long usedBytes = figure("tidemark_disk_bytes");
+    if (usedBytes == null) {
+      return null;
+    }
+    long failures = (long) meters.value("tidemark_disk_failures_total");
+    if (failures > diskFailures) {
+      diskFailures = failures;
+      diskFailedNanos = nowNanos;
+    }
+    long failedNanosAgo = nowNanos - diskFailedNanos;
+    long budgetBytes = (long) meters.value("tidemark_disk_budget_bytes");
+    // A disk that is not open has neither a budget nor a size.
+    return new DiskState(
+        budgetBytes == 0 ? null : usedBytes,
+        budgetBytes == 0 ? null : Math.max(0, budgetBytes - usedBytes),
+        failures > 0 && failedNanosAgo < DISK_FAILURE_SHOWN_NANOS
+            ? failedNanosAgo / Scheduler.MILLIS
+            : null);
+  }
+
+  private @Nullable Long figure(String series) {
+    double value = meters.value(series);
+    return value >= 0 ? (long) value : null;
+  }
+
+  /** A series that this kind of node lacks is NaN, which becomes 0. */
   private Traffic traffic() {
     return new Traffic(
         reads("node") + reads("site"),
@@ -75,38 +117,27 @@ final class Reporter {
     return (long) meters.value("tidemark_reads_total", "source", source);
   }
 
-  private List<QueryLoad> loads(LongBinaryOperator rate) {
-    String name = self.name();
-    long rank = node.neighbours().stream().filter(peer -> peer.name().compareTo(name) < 0).count();
-    if (rank >= NODES_THAT_REPORT_QUERIES) {
-      return List.of();
-    }
-    Map<String, Long> before = invalidations;
-    Map<String, String> causes = new HashMap<>();
-    invalidations = new HashMap<>();
-    for (Observed.Invalidations each : node.invalidations()) {
+  private List<QueryReport> queries(double seconds) {
+    Map<String, Long> invalidations = new HashMap<>();
+    Map<String, String> causes = new HashMap<>(lastCauses);
+    for (Observed.Invalidations each : node.takeInvalidations()) {
       String shape = Redaction.shapeOf(each.sql());
       invalidations.merge(shape, each.count(), Long::sum);
       causes.put(shape, each.cause());
     }
-    List<QueryLoad> loads = new ArrayList<>();
-    for (Figures read : queries.busiest(MAX_QUERIES, Reporter::isBusyRead)) {
-      long count = invalidations.getOrDefault(read.query(), 0L);
-      loads.add(
-          new QueryLoad(
-              Redaction.shorten(read.query(), MAX_SQL_CHARS),
-              Math.round(read.callsPerSecond()),
-              rate.applyAsLong(count, before.getOrDefault(read.query(), count)),
-              causes.getOrDefault(read.query(), ""),
-              read.calls(),
-              read.localShare(),
-              read.quantileMillis(0.99),
-              read.whyNotLocal()));
+    String name = self.name();
+    long rank = node.neighbours().stream().filter(peer -> peer.name().compareTo(name) < 0).count();
+    List<Figures> busy =
+        queries.busiest(QueryStatistics.SHAPES, figures -> figures.callsPerSecond() >= LEAST_RATE);
+    List<QueryReport> reports = new ArrayList<>();
+    lastCauses = new HashMap<>();
+    for (Figures figures :
+        QueryLoad.worthShowing(busy, rank < NODES_THAT_REPORT_QUERIES ? BUSIEST_QUERIES : 1)) {
+      String cause = causes.getOrDefault(figures.query(), "");
+      lastCauses.put(figures.query(), cause);
+      long rate = Math.round(invalidations.getOrDefault(figures.query(), 0L) / seconds);
+      reports.add(new QueryReport(figures.shortened(MAX_SQL_CHARS), rate, cause));
     }
-    return loads;
-  }
-
-  private static boolean isBusyRead(Figures figures) {
-    return figures.kind() == Kind.READ && figures.callsPerSecond() >= 0.01;
+    return reports;
   }
 }

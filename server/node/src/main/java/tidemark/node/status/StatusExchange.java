@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.net.Network;
@@ -22,38 +24,34 @@ import tidemark.net.Peer;
 public final class StatusExchange {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
   private static final long ASK_TIMEOUT_NANOS = 1_500 * Scheduler.MILLIS;
-  private static final long FORGET_NANOS = 600 * Scheduler.SECONDS;
-  private static final int MAX_NODES = 10_000;
+  private static final long FORGET_TIMEOUT_NANOS = 3 * Scheduler.SECONDS;
   private static final int MAX_WAITING = 64;
 
   private static final int REPORT = 0;
   private static final int ASK = 1;
   private static final int ANSWER = 2;
+  private static final int ROSTER = 3;
+  private static final int FORGET = 4;
+  private static final int FORGOTTEN = 5;
 
-  /** Reads one of the node's metrics. */
-  public interface Meters {
+  /** The node's metrics, which can also be read. */
+  public interface Meters extends Metrics {
+    /** NaN if the node has no such series. */
     double value(String name, String... labels);
   }
-
-  /** An encoded {@link Report}, and how long ago it came. */
-  record Heard(byte[] report, long ageMillis) {}
-
-  /**
-   * Reports, for {@link Overview#of}.
-   *
-   * @param isWholeCluster false if it holds only this node's
-   */
-  public record Gathered(String servedBy, boolean isWholeCluster, List<Heard> reports) {}
-
-  private record Received(byte[] report, long atNanos) {}
 
   private final Scheduler scheduler;
   private final Network network;
   private final Observed node;
   private final Reporter reporter;
-  private final Map<String, Received> received = new HashMap<>();
+
+  /** Null on a cache. */
+  private final @Nullable RollCall roll;
+
+  private final Map<Long, Consumer<Forgetting>> forgetters = new HashMap<>();
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
   private byte[] ownReport;
+  private long lastForgetId;
 
   public StatusExchange(
       Scheduler scheduler, Network network, Observed node, Meters meters, QueryStatistics queries) {
@@ -61,28 +59,67 @@ public final class StatusExchange {
     this.network = network;
     this.node = node;
     reporter = new Reporter(network.self(), node, meters, queries, scheduler.nowNanos());
+    roll = node.isReplica() ? new RollCall(scheduler, node, meters, this::sendRoster) : null;
     ownReport = reporter.next(scheduler.nowNanos()).encode();
+    lastForgetId = scheduler.wallMicros();
     network.listen(Service.STATUS, this::onMessage);
+    if (roll != null) {
+      roll.onReport(network.self(), ownReport);
+    }
     scheduler.repeat(PERIOD_NANOS, this::report);
   }
 
   /** This node's last report. */
   public Gathered own() {
-    return new Gathered(network.self().name(), false, List.of(new Heard(ownReport, 0)));
+    return new Gathered(
+        network.self().name(), false, List.of(new Gathered.Heard(ownReport, 0)), List.of());
   }
 
-  /** Every node's last report, or this node's alone if the leading replica does not answer. */
+  /** Every node's last report, or what this node knows if the leading replica does not answer. */
   public void gather(Consumer<Gathered> then) {
-    if (isGatherer()) {
-      then.accept(new Gathered(network.self().name(), node.hasDuty(), heard()));
-    } else if (waiting.size() >= MAX_WAITING) {
-      then.accept(own());
+    if (isGatherer() || waiting.size() >= MAX_WAITING) {
+      then.accept(known());
     } else {
       waiting.add(then);
       if (waiting.size() == 1) {
         ask();
       }
     }
+  }
+
+  /** Has the leading replica take a node that is gone for good off the roster. */
+  public void forget(String name, Consumer<Forgetting> then) {
+    if (roll != null && isGatherer()) {
+      then.accept(roll.forget(name));
+    } else if (forgetters.size() >= MAX_WAITING) {
+      then.accept(Forgetting.NO_LEADER);
+    } else {
+      long id = ++lastForgetId;
+      forgetters.put(id, then);
+      send(node.leader(), new ByteWriter().int8(FORGET).int64(id).string(name));
+      scheduler.schedule(FORGET_TIMEOUT_NANOS, () -> onForgotten(id, Forgetting.NO_LEADER));
+    }
+  }
+
+  private void onForgotten(long id, Forgetting outcome) {
+    Consumer<Forgetting> asker = forgetters.remove(id);
+    if (asker != null) {
+      asker.accept(outcome);
+    }
+  }
+
+  private Gathered known() {
+    String name = network.self().name();
+    if (roll != null) {
+      return new Gathered(name, node.hasDuty(), roll.heard(), roll.absent());
+    }
+    List<Gathered.Absent> neighbours =
+        node.neighbours().stream()
+            .map(
+                peer ->
+                    new Gathered.Absent(peer.name(), peer.site(), false, Gathered.Absent.UNKNOWN))
+            .toList();
+    return new Gathered(name, false, own().reports(), neighbours);
   }
 
   private void ask() {
@@ -92,7 +129,7 @@ public final class StatusExchange {
         ASK_TIMEOUT_NANOS,
         () -> {
           if (!askers.isEmpty()) {
-            answerWaiting(own());
+            answerWaiting(known());
           }
         });
   }
@@ -105,12 +142,12 @@ public final class StatusExchange {
   }
 
   private void report() {
-    long nowNanos = scheduler.nowNanos();
-    ownReport = reporter.next(nowNanos).encode();
-    received.values().removeIf(entry -> nowNanos - entry.atNanos > FORGET_NANOS);
-    if (isGatherer()) {
-      keep(network.self(), ownReport);
-    } else {
+    ownReport = reporter.next(scheduler.nowNanos()).encode();
+    if (roll != null) {
+      roll.onReport(network.self(), ownReport);
+      roll.tick();
+    }
+    if (!isGatherer()) {
       // Nobody waits for a report, so it takes the lane that sends no spare copies.
       byte[] message = new ByteWriter().int8(REPORT).bytes(ownReport).toBytes();
       network.send(node.leader(), Service.STATUS, Lane.BULK, message);
@@ -120,34 +157,42 @@ public final class StatusExchange {
   private void onMessage(Peer from, byte[] message) {
     ByteReader in = new ByteReader(message);
     switch (in.int8()) {
-      case REPORT -> keep(from, in.bytes());
-      case ASK ->
-          send(
-              from,
-              new ByteWriter()
-                  .int8(ANSWER)
-                  .list(heard(), (one, to) -> to.bytes(one.report).varLong(one.ageMillis)));
-      case ANSWER ->
-          answerWaiting(
-              new Gathered(
-                  network.self().name(),
-                  true,
-                  in.list(one -> new Heard(one.bytes(), one.varLong()))));
+      case REPORT -> requireRoll().onReport(from, in.bytes());
+      case ROSTER -> requireRoll().onRoster(from, in.list(Roster.Entry::readFrom));
+      case ASK -> {
+        ByteWriter answer = new ByteWriter().int8(ANSWER);
+        known().writeTo(answer);
+        send(from, answer);
+      }
+      case ANSWER -> {
+        Gathered answer = Gathered.readFrom(network.self().name(), in);
+        answerWaiting(answer.isWholeCluster() ? answer : known());
+      }
+      case FORGET -> {
+        ByteWriter answer = new ByteWriter().int8(FORGOTTEN).int64(in.int64());
+        send(from, writeOutcome(answer, requireRoll().forget(in.string())));
+      }
+      case FORGOTTEN -> onForgotten(in.int64(), in.oneOf(Forgetting.values()));
       default -> throw ByteReader.malformed();
     }
   }
 
-  private void keep(Peer from, byte[] report) {
-    if (received.size() < MAX_NODES || received.containsKey(from.name())) {
-      received.put(from.name(), new Received(report, scheduler.nowNanos()));
-    }
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
+  private static ByteWriter writeOutcome(ByteWriter out, Forgetting outcome) {
+    return out.int8(outcome.ordinal());
   }
 
-  private List<Heard> heard() {
-    long nowNanos = scheduler.nowNanos();
-    return received.values().stream()
-        .map(entry -> new Heard(entry.report, (nowNanos - entry.atNanos) / Scheduler.MILLIS))
-        .toList();
+  private RollCall requireRoll() {
+    if (roll == null) {
+      throw ByteReader.malformed();
+    }
+    return roll;
+  }
+
+  private void sendRoster(Peer to, List<Roster.Entry> entries) {
+    if (!to.name().equals(network.self().name())) {
+      send(to, new ByteWriter().int8(ROSTER).list(entries, Roster.Entry::writeTo));
+    }
   }
 
   private boolean isGatherer() {

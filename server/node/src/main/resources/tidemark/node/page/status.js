@@ -1,276 +1,320 @@
 // @ts-check
-// Draws /v1/cluster once a second. Everything that it says is put on the page as text, never markup.
-"use strict";
+// Shows /v1/cluster once a second.
+import { DASH, duration, localPercent, number, reads, size, table } from "./cells.js";
+import { plotMoment } from "./plots.js";
+import { element, redraw } from "./redraw.js";
 
 /**
- * @typedef {{local: number, forwarded: number, refused: number, commits: number,
- *   database_reads: number}} Traffic
- * @typedef {{name: string, nodes: number, ready_nodes: number, partition_lag_millis: number[],
- *   per_second: Traffic}} Site
- * @typedef {{name: string, site: string, role: string, state: string, heard_millis_ago: number,
- *   lag_millis: number | null, warm_percent: number | null, disk_bytes: number | null,
- *   per_second: Traffic}} NodeState
- * @typedef {{sql: string, reads: number, invalidations: number, invalidated_by: string}} QueryLoad
- * @typedef {{served_by: string, whole_cluster: boolean, sites: Site[], nodes: NodeState[],
- *   queries: QueryLoad[]}} Overview
- * @typedef {{seconds: number, sites: Map<string, Site>}} Moment
- * @typedef {{id: string, leastTop: number, value: (site: Site) => number | null,
- *   chart?: import("uplot")}} Plot
+ * @import {Column, Disk, Lag, Mirror, NodeState, Overview, Problem, QueryLoad, Site, Table,
+ *   Traffic, View} from "./cells.js"
  */
 
 const POLL_MILLIS = 1000;
-const MOMENTS_KEPT = 300;
-const LEAST_SECONDS_PLOTTED = 30;
+const TIMEOUT_MILLIS = 4000;
 const SLOW_MILLIS = 250;
 const STUCK_MILLIS = 2000;
-const PLOT_HEIGHT = 180;
-const COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#d55e00", "#8c8c8c"];
+const MAX_PARTITIONS_NAMED = 3;
 
-/** @type {Moment[]} */
-const moments = [];
+/** @type {Column<{lag: ?Lag}>} */
+const LAG = {
+  label: "Lag",
+  style: "number",
+  show: ({ lag }) => duration(lag?.millis) + inPartitions(lag?.partitions ?? []),
+  isTrouble: ({ lag }) => (lag?.millis ?? 0) >= STUCK_MILLIS,
+};
 
-/** Every site ever seen, so that each keeps its colour. @type {string[]} */
-const siteNames = [];
-
-/** @type {Plot[]} */
-const plots = [
-  { id: "lag", leastTop: 100, value: worstLag },
-  { id: "local", leastTop: 100, value: localPercent },
-  { id: "forwarded", leastTop: 10, value: (site) => site.per_second.forwarded },
-  { id: "refused", leastTop: 10, value: (site) => site.per_second.refused },
+/** @type {Column<{per_second: ?Traffic}>[]} */
+const TRAFFIC = [
+  { label: "Reads/s", style: "number", show: (row) => number(reads(row.per_second)) },
+  { label: "Local", style: "number", show: (row) => number(localPercent(row.per_second), "%") },
+  { label: "Forwarded/s", style: "number", show: (row) => number(row.per_second?.forwarded) },
+  {
+    label: "Refused/s",
+    style: "number",
+    show: (row) => number(row.per_second?.refused),
+    isTrouble: (row) => Boolean(row.per_second?.refused),
+  },
 ];
 
-/** @param {string} id */
-function element(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
+/** @type {Column<Site>[]} */
+const SITE_COLUMNS = [
+  { label: "Site", style: "name", show: (site) => site.name },
+  { label: "Partitions", style: "whole", show: (site) => strip(site.partition_lag_millis) },
+  {
+    label: "Ready",
+    style: "number",
+    show: (site) => `${number(site.ready_nodes)} of ${site.nodes}`,
+    isTrouble: (site) => site.ready_nodes !== site.nodes,
+  },
+  LAG,
+  ...TRAFFIC,
+];
 
-/** @param {Site} site */
-function worstLag(site) {
-  return site.partition_lag_millis.length ? Math.max(...site.partition_lag_millis) : null;
-}
+/** @type {Column<NodeState>[]} */
+const NODE_COLUMNS = [
+  { label: "Node", style: "name", show: (node) => node.name },
+  { label: "Site", show: (node) => node.site },
+  { label: "Role", show: (node) => node.role },
+  { label: "State", show: state, isTrouble: (node) => !["ready", "warming"].includes(node.state) },
+  LAG,
+  { label: "Warm", style: "number", show: (node) => number(node.warm_percent, "%") },
+  {
+    label: "Disk",
+    style: "number",
+    show: (node) => disk(node.disk),
+    isTrouble: (node) => node.disk?.failed_millis_ago != null,
+  },
+  ...TRAFFIC.map(onlyOfCaches),
+];
 
-/** @param {Traffic} traffic */
-function reads(traffic) {
-  return traffic.local + traffic.forwarded + traffic.refused;
-}
+/** @type {Column<QueryLoad>[]} */
+const QUERY_COLUMNS = [
+  { label: "Statement", style: "name prose", show: statement },
+  { label: "Calls/s", style: "number", show: (query) => number(query.calls_per_second) },
+  { label: "Calls", style: "number", show: (query) => number(query.calls) },
+  { label: "p50", style: "number", show: (query) => duration(query.p50_ms) },
+  { label: "p99", style: "number", show: (query) => duration(query.p99_ms) },
+  { label: "Answered by", show: shares },
+  { label: "Invalidated/s", style: "number", show: (query) => number(query.invalidations) },
+];
 
-/** @param {Site} site */
-function localPercent({ per_second: traffic }) {
-  return reads(traffic) ? Math.floor((1000 * traffic.local) / reads(traffic)) / 10 : null;
-}
+/** @type {Column<Mirror>[]} */
+const MIRROR_COLUMNS = [
+  {
+    label: "Home",
+    show: (mirror) => (mirror.trouble === null ? "following" : "not following"),
+    isTrouble: (mirror) => mirror.trouble !== null,
+  },
+  {
+    label: "Lag",
+    style: "number",
+    show: (mirror) => duration(mirror.lag_millis),
+    isTrouble: (mirror) => mirror.lag_millis >= STUCK_MILLIS,
+  },
+  { label: "Slot lag", style: "number", show: (mirror) => slotSize(mirror, "lag_bytes") },
+  { label: "WAL retained", style: "number", show: (mirror) => slotSize(mirror, "retained_bytes") },
+  { label: "WAL allowed", style: "number", show: (mirror) => slotSize(mirror, "limit_bytes") },
+  { label: "Tables served", style: "number", show: (mirror) => tableCount(mirror, "SERVED") },
+  { label: "Being copied", style: "number", show: (mirror) => tableCount(mirror, "COPYING") },
+  {
+    label: "Passed through",
+    style: "number",
+    show: (mirror) => tableCount(mirror, "PASSED_THROUGH"),
+  },
+];
+
+/** @type {Column<Table>[]} */
+const TABLE_COLUMNS = [
+  { label: "Table", style: "name", show: (table) => table.name },
+  {
+    label: "State",
+    style: "whole",
+    show: (table) => (table.state === "COPYING" ? "being copied" : "passed through"),
+  },
+  { label: "Detail", style: "whole prose", show: (table) => table.detail },
+];
 
 /**
- * @param {string | Node} content
- * @param {string} [className]
+ * Replicas do not count reads by their source.
+ * @param {Column<NodeState>} column
+ * @returns {Column<NodeState>}
  */
-function cell(content, className = "") {
-  const td = document.createElement("td");
-  td.className = className;
-  td.append(content);
-  return td;
+function onlyOfCaches(column) {
+  const isCache = (/** @type {NodeState} */ node) => ["cache", "relay"].includes(node.role);
+  return { ...column, show: (node) => (isCache(node) ? column.show(node) : DASH) };
 }
 
-/**
- * @param {number | null} value
- * @param {string} [unit]
- * @param {boolean} [isTrouble]
- */
-function numberCell(value, unit = "", isTrouble = false) {
-  const text = value === null ? "–" : value.toLocaleString("en") + unit;
-  return cell(text, isTrouble ? "number trouble" : "number");
-}
-
-/** @param {number | null} millis */
-function lagCell(millis) {
-  return numberCell(millis, " ms", (millis ?? 0) >= STUCK_MILLIS);
-}
-
-/** @param {Traffic} traffic */
-function slowPathCells({ forwarded, refused }) {
-  return [numberCell(forwarded), numberCell(refused, "", refused > 0)];
-}
-
-/**
- * @param {string} id
- * @param {HTMLElement[][]} rows
- */
-function fillTable(id, rows) {
-  element(id).replaceChildren(
-    ...rows.map((cells) => {
-      const tr = document.createElement("tr");
-      tr.append(...cells);
-      return tr;
-    }),
-  );
+/** @param {number[]} partitions */
+function inPartitions(partitions) {
+  if (partitions.length > MAX_PARTITIONS_NAMED) {
+    return ` in ${partitions.length} partitions`;
+  }
+  const noun = partitions.length === 1 ? "partition" : "partitions";
+  return partitions.length ? ` in ${noun} ${partitions.join(", ")}` : "";
 }
 
 /** @param {number[]} lags */
-function partitionStrip(lags) {
-  if (!lags.length) {
-    return "no word of the log";
-  }
-  const strip = document.createElement("div");
-  strip.className = "partitions";
-  lags.forEach((millis, partition) => {
-    const square = strip.appendChild(document.createElement("span"));
-    square.dataset.lag = millis < SLOW_MILLIS ? "good" : millis < STUCK_MILLIS ? "slow" : "stuck";
-    square.title = `partition ${partition}: ${millis} ms`;
-  });
-  return strip;
+function strip(lags) {
+  const squares = lags.map((millis, partition) => ({
+    tag: "span",
+    attributes: {
+      title: `partition ${partition}`,
+      "data-lag": millis < SLOW_MILLIS ? "good" : millis < STUCK_MILLIS ? "slow" : "stuck",
+    },
+    content: "",
+  }));
+  return lags.length ? [{ tag: "div", attributes: { class: "partitions" }, content: squares }] : DASH;
 }
 
-/** @param {Site} site */
-function siteRow(site) {
-  const isShort = site.ready_nodes < site.nodes;
+/** @param {NodeState} node */
+function state({ state, heard_millis_ago: silence }) {
+  if (state === "missing" && silence !== null) {
+    return `missing for ${duration(silence)}`;
+  }
+  return state === "not ready" ? "refuses reads" : state;
+}
+
+/** @param {?Disk} disk */
+function disk(disk) {
+  if (disk?.failed_millis_ago != null) {
+    return `failed ${duration(disk.failed_millis_ago)} ago`;
+  } else if (disk?.free_bytes == null) {
+    return DASH;
+  }
+  return disk.used_bytes === null
+    ? `${size(disk.free_bytes)} free`
+    : `${size(disk.used_bytes)} of ${size(disk.used_bytes + disk.free_bytes)}`;
+}
+
+/** @param {QueryLoad} query */
+function statement({ sql, shares, why_not_local: why, invalidated_by: cause }) {
+  const far = number(100 * (shares.home + shares.postgres), "%");
   return [
-    cell(site.name),
-    cell(partitionStrip(site.partition_lag_millis)),
-    numberCell(site.ready_nodes, ` of ${site.nodes}`, isShort),
-    lagCell(worstLag(site)),
-    numberCell(reads(site.per_second)),
-    numberCell(localPercent(site), "%"),
-    ...slowPathCells(site.per_second),
+    { tag: "code", content: sql },
+    { tag: "p", content: why && `Why ${far} are not local: ${why}` },
+    { tag: "p", content: cause && `Last invalidated by ${cause}` },
   ];
 }
 
 /** @param {QueryLoad} query */
-function queryRow(query) {
-  return [
-    cell(query.sql, "sql"),
-    numberCell(query.reads),
-    numberCell(query.invalidations),
-    cell(query.invalidated_by, "sql"),
-  ];
-}
-
-/** @param {NodeState} node */
-function isWell(node) {
-  return node.state === "ready";
-}
-
-/** @param {NodeState} node */
-function nodeRow(node) {
-  const silence = ` for ${Math.round(node.heard_millis_ago / 1000)} s`;
-  return [
-    cell(node.name),
-    cell(node.site),
-    cell(node.role),
-    cell(node.state + (node.state === "silent" ? silence : ""), isWell(node) ? "" : "trouble"),
-    lagCell(node.lag_millis),
-    numberCell(node.warm_percent, "%"),
-    numberCell(node.disk_bytes === null ? null : Math.round(node.disk_bytes / 2 ** 20), " MB"),
-    numberCell(node.per_second.local),
-    ...slowPathCells(node.per_second),
-  ];
-}
-
-/** @param {Plot} plot */
-function plotSize(plot) {
-  return { width: element(plot.id).clientWidth, height: PLOT_HEIGHT };
+function shares(query) {
+  return Object.entries(query.shares)
+    .filter(([, share]) => share >= 0.0005)
+    .map(([place, share]) => ({ tag: "div", key: place, content: `${place} ${number(100 * share, "%")}` }));
 }
 
 /**
- * @param {Plot} plot
- * @returns {import("uplot").Options}
+ * @param {Mirror} mirror
+ * @param {keyof Mirror["slot"]} figure
  */
-function plotOptions(plot) {
-  const lines = { stroke: "#8884", width: 1 };
-  const axis = { stroke: "#7b8896", grid: lines, ticks: lines };
-  return {
-    ...plotSize(plot),
-    axes: [{ ...axis, space: 80, size: 30, values: "{HH}:{mm}:{ss}" }, { ...axis, size: 60 }],
-    cursor: { drag: { x: false, y: false } },
-    scales: {
-      x: { range: (_, first, last) => [Math.min(first, last - LEAST_SECONDS_PLOTTED), last] },
-      y: { range: (_, __, most) => [0, 1.05 * Math.max(plot.leastTop, most ?? 0)] },
-    },
-    series: [
-      { label: "time", value: "{HH}:{mm}:{ss}" },
-      ...siteNames.map((label, i) => ({
-        label,
-        stroke: COLOURS[i % COLOURS.length],
-        width: 2,
-        points: { show: false },
-      })),
-    ],
-  };
+function slotSize({ slot }, figure) {
+  const isKnown = Object.values(slot).some(Boolean);
+  return !isKnown ? DASH : slot[figure] < 0 ? "no limit" : size(slot[figure]);
 }
 
-/** @param {Plot} plot */
-function draw(plot) {
-  /** @type {import("uplot").AlignedData} */
-  const data = [
-    moments.map((moment) => moment.seconds),
-    ...siteNames.map((name) =>
-      moments.map(({ sites }) => {
-        const site = sites.get(name);
-        return site ? plot.value(site) : null;
-      }),
-    ),
-  ];
-  if (plot.chart?.series.length === data.length) {
-    plot.chart.setData(data);
-    plot.chart.setSize(plotSize(plot));
-  } else {
-    plot.chart?.destroy();
-    plot.chart = new uPlot(plotOptions(plot), data, element(plot.id));
-  }
-}
-
-/** @param {Site[]} sites */
-function plotMoment(sites) {
-  siteNames.push(...sites.map((site) => site.name).filter((name) => !siteNames.includes(name)));
-  const heard = sites.filter((site) => site.partition_lag_millis.length);
-  moments.push({ seconds: Date.now() / 1000, sites: new Map(heard.map((s) => [s.name, s])) });
-  moments.splice(0, moments.length - MOMENTS_KEPT);
-  plots.forEach(draw);
+/**
+ * Home knows of no table until it has reached PostgreSQL.
+ * @param {Mirror} mirror
+ * @param {string} state
+ */
+function tableCount({ tables, trouble }, state) {
+  const isKnown = tables.length || trouble === null;
+  return isKnown ? number(tables.filter((table) => table.state === state).length) : DASH;
 }
 
 /** @param {Overview} overview */
 function summary({ served_by: servedBy, nodes }) {
-  const leader = nodes.find((node) => node.role === "leader" && node.state !== "silent");
+  const leader = nodes.find((node) => node.role === "leader");
   const parts = [`Seen from ${servedBy}`];
   if (leader) {
-    const databaseReads = nodes.reduce((sum, node) => sum + node.per_second.database_reads, 0);
+    const all = nodes.reduce((sum, node) => sum + (node.per_second?.database_reads ?? 0), 0);
     parts.push(`${leader.name} leads`);
-    parts.push(`${leader.per_second.commits.toLocaleString("en")} commits/s`);
-    parts.push(`${databaseReads.toLocaleString("en")} database reads/s`);
+    parts.push(number(leader.per_second?.commits, " commits/s"));
+    parts.push(number(all, " database reads/s"));
   }
   return parts.join(" · ");
 }
 
-/** @param {string} text */
-function warn(text) {
-  element("warning").textContent = text;
-  element("warning").hidden = !text;
+/** @param {string} text with commands in backquotes */
+function withCode(text) {
+  return text.split("`").map((content, i) => ({ tag: i % 2 ? "code" : "span", content }));
+}
+
+/** @param {Omit<Problem, "nodes">[]} problems */
+function showProblems(problems) {
+  const isWell = problems.every((problem) => problem.severity === "notice");
+  const well = { id: "well", severity: "well", text: "Nothing is wrong.", advice: "" };
+  document.title = isWell ? "Tidemark" : `⚠ ${problems[0].text} – Tidemark`;
+  redraw(
+    element("problems"),
+    [...(isWell ? [well] : []), ...problems].map(({ id, severity, text, advice }) => ({
+      tag: "li",
+      key: id,
+      attributes: { class: severity },
+      content: [
+        { tag: "strong", content: text },
+        { tag: "p", content: withCode(advice) },
+      ],
+    })),
+  );
+}
+
+/**
+ * Those that the worst problems name come first.
+ * @param {Overview} overview
+ */
+function troubleFirst({ nodes, problems }) {
+  const named = [...new Set(problems.flatMap((problem) => problem.nodes))];
+  const ranks = new Map(named.map((name, rank) => [name, rank]));
+  /** @param {NodeState} node */
+  const rank = (node) => ranks.get(node.name) ?? named.length;
+  return nodes.toSorted((a, b) => rank(a) - rank(b));
 }
 
 /** @param {Overview} overview */
 function show(overview) {
-  const { sites, queries, nodes } = overview;
-  element("summary").textContent = summary(overview);
-  warn(overview.whole_cluster ? "" : "This node reaches no leading replica, so others are missing.");
-  fillTable("sites", sites.map(siteRow));
-  fillTable("queries", queries.length ? queries.map(queryRow) : [[cell("No reads just now.")]]);
-  fillTable("nodes", [...nodes.filter((n) => !isWell(n)), ...nodes.filter(isWell)].map(nodeRow));
+  const { problems, sites, queries, postgres } = overview;
+  /** @param {{name: string}} row */
+  const byName = (row) => row.name;
+  const unserved = postgres?.tables.filter((table) => table.state !== "SERVED") ?? [];
+  showProblems(problems);
+  redraw(element("summary"), summary(overview));
+  redraw(element("sites"), table(SITE_COLUMNS, sites, byName));
+  redraw(element("nodes"), table(NODE_COLUMNS, troubleFirst(overview), byName));
+  redraw(element("queries"), table(QUERY_COLUMNS, queries, (query) => query.sql));
+  element("no-queries").hidden = queries.length > 0;
+  element("postgres").hidden = !postgres;
+  redraw(element("mirror"), table(MIRROR_COLUMNS, postgres ? [postgres] : [], () => "mirror"));
+  redraw(element("tables"), table(TABLE_COLUMNS, unserved, byName));
   plotMoment(sites);
 }
 
+/**
+ * @param {string} node
+ * @param {Date} since
+ * @param {string} why
+ */
+function showSilence(node, since, why) {
+  const clock = since.toLocaleTimeString("en-GB");
+  const silence = duration(Math.max(2000, Date.now() - since.getTime()));
+  showProblems([
+    {
+      id: "silence",
+      severity: "critical",
+      text: `${node} has not answered since ${clock}, ${silence} ago.`,
+      advice: `The grey figures are from then. Any other node's page shows the cluster. (${why})`,
+    },
+  ]);
+}
+
+/** @returns {Promise<Overview>} */
+async function fetchOverview() {
+  // A relative address would inherit a password in the page's own, which fetch refuses.
+  const address = location.origin + location.pathname + "v1/cluster";
+  const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
+  if (!response.ok) {
+    throw new Error(`HTTP ${response.status}`);
+  }
+  return response.json();
+}
+
+let lastAnswer = { node: "This node", at: new Date() };
+
 async function poll() {
   try {
-    // A relative address would inherit a password in the page's own, which fetch refuses.
-    const address = location.origin + location.pathname + "v1/cluster";
-    const response = await fetch(address, { signal: AbortSignal.timeout(5 * POLL_MILLIS) });
-    if (!response.ok) {
-      throw new Error(`HTTP ${response.status}`);
+    const overview = await fetchOverview();
+    if (document.body.classList.contains("stale")) {
+      plotMoment([]);
     }
-    show(await response.json());
+    show(overview);
+    lastAnswer = { node: overview.served_by, at: new Date() };
+    document.body.classList.remove("stale");
   } catch (error) {
-    warn(`This node is not answering (${error}). The figures are from before.`);
-    plotMoment([]);
+    document.body.classList.add("stale");
+    showSilence(lastAnswer.node, lastAnswer.at, error instanceof Error ? error.message : "");
+  } finally {
+    setTimeout(poll, POLL_MILLIS);
   }
-  setTimeout(poll, POLL_MILLIS);
 }
 
 poll();

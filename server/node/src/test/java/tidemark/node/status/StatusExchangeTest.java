@@ -2,129 +2,184 @@ package tidemark.node.status;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
-import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
-import tidemark.frontend.queries.QueryStatistics;
-import tidemark.frontend.queries.Tallies;
 import tidemark.net.Peer;
-import tidemark.testkit.SimNode;
+import tidemark.node.status.NodeState.Lag;
+import tidemark.node.status.NodeState.State;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.postgres.mirror.MirrorStatus.TableStatus;
 import tidemark.testkit.World;
 
 class StatusExchangeTest {
   private static final long SECOND = Scheduler.SECONDS;
+  private static final Peer LEADER = TestNode.peer("db-1");
 
   private final World world = new World(1);
-  private final SimNode leader = world.start("db-1", "home");
-  private final StatusExchange atHome = exchange(leader, 0);
+  private final TestNode home = start("db-1");
 
   @Test
   void aFarNodeSeesEverySiteWithItsWorstLagAndItsSummedRates() {
     world.links().setRoundTrip("eu", 80 * Scheduler.MILLIS);
-    StatusExchange atEu = exchange(world.start("eu-1", "eu"), 10);
-    exchange(world.start("eu-2", "eu"), 30);
-    exchange(world.start("ap-1", "ap"), 5);
+    TestNode eu = startBusy("eu-1", 10);
+    startBusy("eu-2", 30);
+    startBusy("ap-1", 5);
     world.runFor(20 * SECOND);
 
-    Overview overview = gather(atEu);
+    Overview overview = eu.overview();
 
     assertTrue(overview.wholeCluster());
+    assertEquals(List.of(), overview.problems());
     assertEquals(
         List.of(
-            new Overview.Site("ap", 1, 1, List.of(5L, 95L), new Traffic(10, 5, 5, 5, 5)),
-            new Overview.Site("eu", 2, 2, List.of(30L, 90L), new Traffic(80, 40, 40, 40, 40))),
+            new Overview.Site(
+                "ap", 1, 1, List.of(5L, 95L), new Lag(95, List.of()), new Traffic(10, 5, 0, 5, 5)),
+            new Overview.Site(
+                "eu",
+                2,
+                2,
+                List.of(30L, 90L),
+                new Lag(90, List.of()),
+                new Traffic(80, 40, 0, 40, 40))),
         overview.sites());
     assertEquals(1, overview.queries().size());
     QueryLoad load = overview.queries().getFirst();
     assertEquals(
         List.of("SELECT ?", 45L, "a write"),
         List.of(load.sql(), load.invalidations(), load.invalidatedBy()));
-    assertEquals(45, (double) load.reads(), 3);
-    assertEquals(List.of(0.0, "it is far"), List.of(load.localShare(), load.whyNotLocal()));
+    assertEquals(45, load.callsPerSecond(), 3);
+    assertEquals(new QueryLoad.Shares(0, 0, 0, 1), load.shares());
+    assertEquals("it is far", load.whyNotLocal());
     assertEquals(300, load.p99Ms(), 1);
-    assertEquals(overview, Overview.fromJson(overview.toJson()));
   }
 
   @Test
-  void aCutSiteIsSilentAtHomeAndSeesOnlyItself() {
-    StatusExchange atEu = exchange(world.start("eu-1", "eu"), 10);
+  void aCutSiteIsMissingAtHomeWithNoFiguresAndSeesOnlyItself() {
+    TestNode eu = startBusy("eu-1", 10);
     world.runFor(3 * SECOND);
     world.links().cutSite("eu");
+    eu.isReady = false;
     world.runFor(4 * SECOND);
 
-    Overview fromHome = gather(atHome);
+    Overview fromHome = home.overview();
     assertEquals(
-        List.of("ready", "silent"),
-        fromHome.nodes().stream().map(Overview.NodeState::state).toList());
-    assertEquals(List.of(new Overview.Site("eu", 1, 0, List.of(), Traffic.NONE)), fromHome.sites());
+        List.of(State.READY, State.MISSING),
+        fromHome.nodes().stream().map(NodeState::state).toList());
+    assertNull(fromHome.nodes().getLast().perSecond());
+    assertEquals(List.of(new Overview.Site("eu", 1, 0, List.of(), null, null)), fromHome.sites());
 
-    Overview fromEu = gather(atEu);
+    Overview fromEu = eu.overview();
     assertFalse(fromEu.wholeCluster());
-    assertEquals(List.of("eu-1"), fromEu.nodes().stream().map(Overview.NodeState::name).toList());
+    assertEquals(List.of("eu-1"), fromEu.nodes().stream().map(NodeState::name).toList());
+    assertEquals(List.of("eu-1 refuses reads.", "eu-1 reaches no leading replica."), eu.problems());
   }
 
-  private Overview gather(StatusExchange exchange) {
-    List<StatusExchange.Gathered> answers = new ArrayList<>();
-    exchange.gather(answers::add);
-    world.runFor(3 * SECOND);
-    assertEquals(1, answers.size());
-    return Overview.of(answers.getFirst());
-  }
-
-  /** A node all of whose counters rise by {@code rate} each second. */
-  private StatusExchange exchange(SimNode node, long rate) {
-    LongSupplier total = () -> rate * (node.nowNanos() / SECOND);
-    Observed observed =
-        new Observed() {
-          @Override
-          public boolean isReplica() {
-            return node.equals(leader);
-          }
-
-          @Override
-          public boolean hasDuty() {
-            return isReplica();
-          }
-
-          @Override
-          public boolean isReady() {
-            return true;
-          }
-
-          @Override
-          public Peer leader() {
-            return leader.self();
-          }
-
-          @Override
-          public List<Long> partitionLagMillis() {
-            return List.of(rate, 100 - rate);
-          }
-
-          @Override
-          public List<Invalidations> invalidations() {
-            return List.of(new Invalidations("SELECT $1", total.getAsLong(), "a write"));
-          }
-        };
-    QueryStatistics queries = new QueryStatistics(Metrics.NONE, node::nowNanos);
-    Tallies tallies = new Tallies(queries, node);
-    if (rate > 0) {
-      node.repeat(
-          SECOND / rate,
-          () -> {
-            tallies
-                .of("SELECT $1", Kind.READ)
-                .add(Place.POSTGRES, 260 * Scheduler.MILLIS, "it is far");
-            tallies.handOver();
-          });
+  @Test
+  void aNewlyHotShapeLeadsAtOnceAndOneThatLeavesTheSiteIsNotCrowdedOut() {
+    TestNode eu = start("eu-1");
+    for (int shape = 0; shape < 40; shape++) {
+      run(eu, "SELECT old" + shape, 20, Place.NODE);
     }
-    return new StatusExchange(node, node, observed, (_, _) -> (double) total.getAsLong(), queries);
+    run(eu, "SELECT rare", 1, Place.HOME);
+    world.runFor(120 * SECOND);
+    run(eu, "SELECT fresh", 200, Place.NODE);
+    world.runFor(2 * SECOND);
+
+    List<QueryLoad> queries = home.overview().queries();
+    assertEquals("SELECT fresh", queries.getFirst().sql());
+    assertEquals("SELECT rare", queries.getLast().sql());
+  }
+
+  @Test
+  void eachTroubleOfACacheIsPutInWords() {
+    start("ap-1").lags = List.of(3L, 125_000L, 9L);
+    start("eu-1").lags = List.of(125_000L, 125_000L);
+    TestNode cold = start("sa-1");
+    cold.set("tidemark_planned_indexes", 2);
+    cold.set("tidemark_warmth", 0.42);
+    TestNode idle = start("sa-2");
+    idle.set("tidemark_planned_indexes", 0);
+    idle.set("tidemark_warmth", 0);
+    idle.set("tidemark_disk_bytes", 0);
+    idle.set("tidemark_disk_failures_total", 1);
+    idle.gauge("tidemark_reads_refused_total", "", rising(idle, 7));
+    home.set("tidemark_db_disk_free_bytes", 5 << 20);
+    world.runFor(10 * SECOND + SECOND / 2);
+
+    assertEquals(
+        List.of(
+            "sa-2 refuses some reads: 7 a second.",
+            "db-1 has as little as 5 MB of disk left.",
+            "Partition 1 is 2 min behind at ap-1.",
+            "The whole log is 2 min behind at eu-1.",
+            "The disk of sa-2 failed 9 s ago.",
+            "sa-1 is cold, with 42% of its rows."),
+        home.problems());
+    world.runFor(900 * SECOND);
+    assertFalse(home.problems().toString().contains("failed"));
+  }
+
+  @Test
+  void eachTroubleOfTheMirrorIsPutInWords() {
+    home.mirror = new MirrorStatus(null, 40, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
+    world.runFor(2 * SECOND);
+    assertEquals(List.of(), home.problems());
+
+    home.mirror =
+        new MirrorStatus(
+            null,
+            61_000,
+            new Slot.Usage(3L << 30, 9L << 30, -1),
+            List.of(
+                new TableStatus("a", MirrorStatus.State.COPYING, ""),
+                new TableStatus("b", MirrorStatus.State.COPYING, ""),
+                new TableStatus("c", MirrorStatus.State.SERVED, ""),
+                new TableStatus("d", MirrorStatus.State.PASSED_THROUGH, "")));
+    world.runFor(2 * SECOND);
+    assertEquals(
+        List.of(
+            "Home is 61 s behind PostgreSQL.",
+            "The replication slot is 3.0 GB of WAL behind.",
+            "The replication slot retains 9.0 GB of WAL, and has no limit.",
+            "2 tables are being copied: a and b.",
+            "1 table is passed through: d."),
+        home.problems());
+  }
+
+  private TestNode start(String name) {
+    return new TestNode(
+        world, TestNode.peer(name), List.of(LEADER), () -> LEADER, new TestNode.Disk());
+  }
+
+  /** A node whose counters rise by {@code rate} each second. */
+  private TestNode startBusy(String name, long rate) {
+    TestNode node = start(name);
+    node.lags = List.of(rate, 100 - rate);
+    node.invalidations = List.of(new Observed.Invalidations("SELECT $1", rate, "a write"));
+    for (String source : List.of("node", "site", "home")) {
+      node.gauge("tidemark_reads_total", "", rising(node, rate), "source", source);
+    }
+    node.gauge("tidemark_db_commits_total", "", rising(node, rate));
+    node.gauge("tidemark_db_reads_total", "", rising(node, rate));
+    run(node, "SELECT $1", rate, Place.POSTGRES);
+    return node;
+  }
+
+  private static DoubleSupplier rising(TestNode node, long rate) {
+    return () -> (double) (rate * Math.floorDiv(node.sim.nowNanos(), SECOND));
+  }
+
+  private static void run(TestNode node, String sql, long rate, Place place) {
+    node.sim.repeat(
+        SECOND / rate,
+        () -> node.tallies.of(sql, Kind.READ).add(place, 260 * Scheduler.MILLIS, "it is far"));
   }
 }

@@ -113,6 +113,10 @@ public final class Holdings {
     return plan.heldPart();
   }
 
+  public int plannedIndexes() {
+    return plan.planned().size();
+  }
+
   public int holes() {
     return holeRefresh.count();
   }

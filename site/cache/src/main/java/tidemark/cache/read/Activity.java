@@ -13,10 +13,9 @@ import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
-/** Counts invalidations for the query shapes that have most, from any thread. */
+/** Counts the invalidations of each query shape until they are taken, from any thread. */
 public final class Activity {
   private static final int MAX_SHAPES = 512;
-  private static final int MAX_CHARS = 4_096;
   private static final int SHOWN = 20;
 
   private static final class Tally {
@@ -24,7 +23,7 @@ public final class Activity {
     LogCheck.@Nullable Match cause;
   }
 
-  private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
+  private volatile Map<String, Tally> tallies = new ConcurrentHashMap<>();
   private final LongAdder invalidations;
 
   public Activity(Metrics metrics) {
@@ -36,7 +35,16 @@ public final class Activity {
   void onInvalidation(Call call, LogCheck.@Nullable Match cause) {
     if (cause != null) {
       invalidations.increment();
-      Tally tally = tally(call);
+      Map<String, Tally> current = tallies;
+      String sql = call.shape().sql();
+      Tally tally = current.get(sql);
+      if (tally == null) {
+        // A busy shape is nearly sure to be among the first.
+        if (current.size() >= MAX_SHAPES) {
+          return;
+        }
+        tally = current.computeIfAbsent(sql, _ -> new Tally());
+      }
       tally.invalidations.increment();
       if (!cause.equals(tally.cause)) {
         tally.cause = cause;
@@ -44,36 +52,21 @@ public final class Activity {
     }
   }
 
-  public List<QueryActivity> busiest(Catalog catalog) {
-    return tallies.entrySet().stream()
+  /** The shapes with the most since the last call. A count that races with it may be lost. */
+  public List<QueryActivity> take(Catalog catalog) {
+    Map<String, Tally> taken = tallies;
+    tallies = new ConcurrentHashMap<>();
+    return taken.entrySet().stream()
         .map(
             entry -> {
               Tally tally = entry.getValue();
               return new QueryActivity(
                   entry.getKey(), tally.invalidations.sum(), describe(tally.cause, catalog));
             })
+        .filter(shape -> !shape.invalidatedBy().isEmpty())
         .sorted(Comparator.comparingLong(QueryActivity::invalidations).reversed())
         .limit(SHOWN)
         .toList();
-  }
-
-  private Tally tally(Call call) {
-    String whole = call.shape().sql();
-    String sql = whole.length() > MAX_CHARS ? whole.substring(0, MAX_CHARS) : whole;
-    Tally tally = tallies.get(sql);
-    return tally != null ? tally : newTally(sql);
-  }
-
-  private synchronized Tally newTally(String sql) {
-    if (tallies.size() >= MAX_SHAPES) {
-      long median =
-          tallies.values().stream()
-              .mapToLong(t -> t.invalidations.sum())
-              .sorted()
-              .toArray()[MAX_SHAPES / 2];
-      tallies.values().removeIf(quiet -> quiet.invalidations.sum() <= median);
-    }
-    return tallies.computeIfAbsent(sql, _ -> new Tally());
   }
 
   private static String describe(LogCheck.@Nullable Match cause, Catalog catalog) {

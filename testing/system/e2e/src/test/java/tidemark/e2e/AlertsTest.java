@@ -15,8 +15,9 @@ import tidemark.harness.DevCluster;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 
-class AlertsTest {
+public class AlertsTest {
   static final String ABOUT_CERTIFICATES = "tidemark_certificate";
+  public static final String ABOUT_POSTGRES = "tidemark_postgres";
   private static final Path RULES = Path.of("../../../deploy/alerts.yml");
 
   @Test
@@ -37,16 +38,17 @@ class AlertsTest {
     }
     String published =
         cluster.get("db-1", "/metrics").body() + cluster.get("eu-1", "/metrics").body();
-    // Only nodes with certificates have the others, so SecureClusterTest looks for those.
+    // SecureClusterTest and MirrorStatusTest look for those that only their clusters have.
     assertEquals(
         List.of(),
         missingFrom(published).stream()
             .filter(name -> !name.startsWith(ABOUT_CERTIFICATES))
+            .filter(name -> !name.startsWith(ABOUT_POSTGRES))
             .toList());
   }
 
   /** The metrics that the rules or the manual name, and this text lacks. */
-  static List<String> missingFrom(String published) throws IOException {
+  public static List<String> missingFrom(String published) throws IOException {
     String named =
         Files.readString(RULES) + Files.readString(Path.of("../../../docs/operations.md"));
     return Pattern.compile("tidemark_\\w+")

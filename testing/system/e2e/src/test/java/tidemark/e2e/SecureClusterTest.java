@@ -143,6 +143,17 @@ class SecureClusterTest {
   }
 
   @Test
+  void onlyAUserWhoMayWriteCanForgetANode() throws Exception {
+    Programs.Outcome reader = status(readerPassword, "--user=reports", "--forget=eu-9");
+    assertEquals(1, reader.exitCode());
+    assertTrue(reader.output().contains("the user is read-only"), reader.output());
+    assertTrue(status("wrong", "--forget=eu-9").output().contains("not the password"));
+    Eventually.expect(
+        "the leader's answer",
+        () -> status(password, "--forget=eu-9").output().contains("never heard of a node"));
+  }
+
+  @Test
   void aRemovedUserLosesAnOpenConnection() throws Exception {
     String secret = password("user", "add", "leaver", "--dir=" + secrets);
     Eventually.expect(
@@ -264,12 +275,13 @@ class SecureClusterTest {
     return new Session(DriverManager.getConnection(url, user, secret));
   }
 
-  private static Programs.Outcome status(String secret) throws Exception {
+  private static Programs.Outcome status(String secret, String... flags) throws Exception {
     ProcessBuilder status =
         Programs.tidemark(
             "status",
             "--url=https://127.0.0.1:" + (basePort + 11),
             "--ca=" + secrets.resolve("ca.crt"));
+    status.command().addAll(List.of(flags));
     status.environment().put("PGPASSWORD", secret);
     return Programs.run(status);
   }

@@ -9,13 +9,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.openqa.selenium.By;
-import org.openqa.selenium.chrome.ChromeDriver;
 import tidemark.core.Keys;
-import tidemark.harness.Browser;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.harness.StatusPage;
 
 /** The status page, in a real browser. */
 class StatusPageTest {
@@ -23,29 +21,29 @@ class StatusPageTest {
   private static final String SECRET = "hunter2";
 
   private static DevCluster cluster;
-  private static ChromeDriver browser;
+  private static StatusPage page;
 
   @BeforeAll
   static void openBrowser() throws Exception {
-    browser = Browser.open();
+    page = new StatusPage();
     cluster = SharedCluster.get();
   }
 
   @AfterAll
   static void closeBrowser() {
-    if (browser != null) {
-      browser.quit();
+    if (page != null) {
+      page.close();
     }
   }
 
   @Test
   void anyNodesPageShowsEverySiteAndWhichPartitionLags() throws Exception {
     for (String node : List.of("eu-2", "db-1")) {
-      browser.get(cluster.url(node, "/").toString());
+      page.visit(cluster, node);
       Eventually.expect(
-          "three sites", () -> count("#sites .partitions span") == 3 * Keys.PARTITIONS);
-      assertEquals(4, count(".plot canvas"));
-      assertEquals(cluster.nodes().size(), count("#nodes tr"));
+          "three sites", () -> page.count("#sites .partitions span") == 3 * Keys.PARTITIONS);
+      assertEquals(4, page.count(".plot canvas"));
+      assertEquals(cluster.nodes().size(), page.count("#nodes tbody tr"));
     }
     cluster.fault("lag", "ap", "17");
     try (Session home = cluster.session("home-1")) {
@@ -58,17 +56,71 @@ class StatusPageTest {
       Eventually.expect(
           "one stuck partition",
           () ->
-              count("#sites [data-lag=stuck]") == 1
-                  && count("#sites tr:first-child [data-lag=stuck][title^='partition 17:']") == 1);
+              page.count("#sites [data-lag=stuck]") == 1
+                  && page.count("#sites tr:first-child [data-lag=stuck][title='partition 17']")
+                      == 1);
+      page.await("#problems", "Partition 17 is \\d+ s behind at ap-1\\.");
+      page.await("#sites tbody tr", "^ap.*\\d+ s in partition 17");
+      page.await("#nodes tbody tr", "^ap-1\\tap\\trelay\\tready\\t\\d+ s in partition 17");
+      page.await("#lag .u-legend", "ap\\s*[\\d,]{5,} ms");
+      page.assertNothingIsClipped();
+      assertSelectionOutlastsReports("#problems .warning strong", "Partition 17 is ");
+      assertSelectionOutlastsReports("#nodes tbody td", "ap-1");
     } finally {
       cluster.fault("heal");
     }
-    Eventually.expect("no stuck partition", () -> count("#sites [data-lag=stuck]") == 0);
+    Eventually.expect("no stuck partition", () -> page.count("#sites [data-lag=stuck]") == 0);
+    page.await("#problems", "^Nothing is wrong");
+  }
+
+  private static void assertSelectionOutlastsReports(String selector, String start)
+      throws InterruptedException {
+    page.run(
+        """
+        const text = document.querySelector(arguments[0]).firstChild;
+        getSelection().setBaseAndExtent(text, 0, text, arguments[1]);
+        """,
+        selector,
+        start.length());
+    for (int reports = 0; reports < 2; reports++) {
+      String before = page.text("#lag .u-legend");
+      Eventually.expect("a report", () -> !page.text("#lag .u-legend").equals(before));
+    }
+    assertEquals(start, page.run("return getSelection().getRangeAt(0).toString()"));
+  }
+
+  @Test
+  void newlyHotQueriesAreListedApartThoughTheyDifferOnlyInTheMiddle() throws Exception {
+    page.visit(cluster, "db-1");
+    String padding = ", name".repeat(100);
+    try (Session home = cluster.session("home-1")) {
+      for (int call = 0; call < 40 * 20; call++) {
+        home.read("SELECT name AS old" + call % 40 + " FROM hotels WHERE id = 7");
+      }
+      Eventually.expect(
+          "both queries",
+          () -> {
+            for (String column : List.of("id", "stars")) {
+              home.read(
+                  "SELECT id AS fresh"
+                      + padding
+                      + ", "
+                      + column
+                      + padding
+                      + " FROM hotels WHERE id = 7");
+            }
+            return page.text("#queries").split("AS fresh", -1).length == 3;
+          });
+    }
+    page.await(
+        "#queries",
+        "AS fresh[^\\t]*\\t[\\d.,]+\\t[\\d,]+\\t[\\d.]+ ms\\t[\\d.]+ ms\\s+node [\\d.]+%");
+    page.assertNothingIsClipped();
   }
 
   @Test
   void aBusyQueryIsShownAsTextWithItsCauseAndWithoutItsValues() throws Exception {
-    browser.get(cluster.url("db-1", "/").toString());
+    page.visit(cluster, "db-1");
     try (Session home = cluster.session("home-1")) {
       home.write("CREATE TABLE login (name text PRIMARY KEY, visits int)");
       home.write("INSERT INTO login VALUES ('" + SECRET + "', 0)");
@@ -84,17 +136,10 @@ class StatusPageTest {
             }
             String everything = cluster.get("db-1", "/v1/cluster").body();
             assertFalse(everything.contains(SECRET), everything);
-            return text("#queries").matches("(?s).*" + MARKUP + "[^\n]*\t[^\n]*login.*");
+            return page.text("#queries")
+                .matches("(?s).*" + MARKUP + "[^\t]*invalidated by login.*");
           });
-      assertEquals(0, count("#injected"));
+      assertEquals(0, page.count("#injected"));
     }
-  }
-
-  private static int count(String selector) {
-    return browser.findElements(By.cssSelector(selector)).size();
-  }
-
-  private static String text(String selector) {
-    return browser.findElement(By.cssSelector(selector)).getDomProperty("innerText");
   }
 }

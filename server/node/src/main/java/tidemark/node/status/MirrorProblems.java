@@ -1,0 +1,93 @@
+package tidemark.node.status;
+
+import static tidemark.node.status.Problem.Severity.CRITICAL;
+import static tidemark.node.status.Problem.Severity.NOTICE;
+import static tidemark.node.status.Problem.Severity.WARNING;
+import static tidemark.node.status.Words.agreeing;
+import static tidemark.node.status.Words.size;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidemark.node.status.Problem.Severity;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.postgres.mirror.MirrorStatus.State;
+import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+
+/** Says what is wrong on PostgreSQL's side. The alerts in {@code deploy/} have the same limits. */
+final class MirrorProblems {
+  private static final long FAR_BEHIND_BYTES = 1L << 30;
+
+  /** For a slot that has no limit. */
+  private static final long MUCH_WAL_BYTES = 8L << 30;
+
+  private final List<Problem> found = new ArrayList<>();
+
+  private MirrorProblems() {}
+
+  static List<Problem> of(MirrorStatus mirror) {
+    MirrorProblems problems = new MirrorProblems();
+    problems.findLag(mirror);
+    problems.findSlotTrouble(mirror.slot());
+    problems.findTables(
+        mirror, State.COPYING, "being copied", "go to PostgreSQL until it is done.");
+    problems.findTables(mirror, State.PASSED_THROUGH, "passed through", "all go to PostgreSQL.");
+    return problems.found;
+  }
+
+  private void findLag(MirrorStatus mirror) {
+    String advice = "Sites cannot prove their answers fresh, so reads go to PostgreSQL or fail.";
+    if (mirror.trouble() != null) {
+      String cause = mirror.trouble().replaceFirst("\\.$", "");
+      add("mirror", CRITICAL, "Home is not following PostgreSQL: " + cause + ".", advice);
+    } else if (mirror.lagMillis() >= NodeState.Lag.FAR_MILLIS) {
+      String lag = Words.duration(mirror.lagMillis());
+      add("mirror", WARNING, "Home is " + lag + " behind PostgreSQL.", advice);
+    }
+  }
+
+  private void findSlotTrouble(Slot.Usage slot) {
+    if (slot.lagBytes() >= FAR_BEHIND_BYTES) {
+      add(
+          "slot lag",
+          WARNING,
+          "The replication slot is " + size(slot.lagBytes()) + " of WAL behind.",
+          "PostgreSQL writes faster than home follows.");
+    }
+    String retained = "The replication slot retains " + size(slot.retainedBytes()) + " of WAL";
+    String cause = " Look for a transaction that has been open for long.";
+    if (slot.limitBytes() > 0 && slot.retainedBytes() > slot.limitBytes() / 2) {
+      add(
+          "slot size",
+          WARNING,
+          retained + ", of the " + size(slot.limitBytes()) + " allowed.",
+          "Beyond that PostgreSQL gives it up, and every table is copied again." + cause);
+    } else if (slot.limitBytes() < 0 && slot.retainedBytes() > MUCH_WAL_BYTES) {
+      add(
+          "slot size",
+          WARNING,
+          retained + ", and has no limit.",
+          "It can fill PostgreSQL's disk, unless max_slot_wal_keep_size is set." + cause);
+    }
+  }
+
+  private void findTables(MirrorStatus mirror, State state, String words, String effect) {
+    List<String> names =
+        mirror.tables().stream()
+            .filter(table -> table.state() == state)
+            .map(TableStatus::name)
+            .toList();
+    if (!names.isEmpty()) {
+      String count = names.size() + agreeing(names, " table is ", " tables are ");
+      add(
+          words,
+          NOTICE,
+          count + words + ": " + Words.list(names) + ".",
+          agreeing(names, "Its reads ", "Their reads ") + effect);
+    }
+  }
+
+  private void add(String id, Severity severity, String text, String advice) {
+    found.add(new Problem(id, severity, text, advice, List.of()));
+  }
+}

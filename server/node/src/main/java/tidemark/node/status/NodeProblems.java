@@ -1,0 +1,286 @@
+package tidemark.node.status;
+
+import static tidemark.node.status.Problem.Severity.CRITICAL;
+import static tidemark.node.status.Problem.Severity.NOTICE;
+import static tidemark.node.status.Problem.Severity.WARNING;
+import static tidemark.node.status.Words.agreeing;
+import static tidemark.node.status.Words.duration;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.node.status.NodeState.Lag;
+import tidemark.node.status.NodeState.State;
+import tidemark.node.status.Problem.Severity;
+
+/** Says what is wrong with nodes. Those of a site that have the same trouble share a sentence. */
+public final class NodeProblems {
+  private static final int WARM_PERCENT = 90;
+  private static final long LEAST_FREE_BYTES = 1L << 30;
+
+  /** A site's caches, or the replicas. */
+  private final List<NodeState> group;
+
+  private final String site;
+  private final boolean areCaches;
+  private final List<Problem> found = new ArrayList<>();
+
+  private NodeProblems(List<NodeState> group) {
+    this.group = group;
+    site = group.getFirst().site();
+    areCaches = group.getFirst().servesASite();
+  }
+
+  public static List<Problem> of(List<NodeState> nodes) {
+    Collection<List<NodeState>> groups =
+        nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> List.of(node.site(), node.servesASite()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    return groups.stream().flatMap(group -> new NodeProblems(group).find().stream()).toList();
+  }
+
+  static Problem noLeader(String node) {
+    return new Problem(
+        "no leader",
+        CRITICAL,
+        node + " reaches no leading replica.",
+        "It is cut off or the database is down, so it cannot tell how the other nodes are.",
+        List.of());
+  }
+
+  private List<Problem> find() {
+    findStopped(State.DEAD);
+    findStopped(State.PAUSED);
+    findMissing();
+    findUnready();
+    findRefusals();
+    findLag();
+    findFailedDisks();
+    findFullDisks();
+    findCold();
+    return found;
+  }
+
+  private void findStopped(State state) {
+    List<NodeState> stopped = where(node -> node.state() == state);
+    if (!stopped.isEmpty()) {
+      String text = "%s %s %s.".formatted(names(stopped), agreeing(stopped, "is", "are"), state);
+      String action = state == State.DEAD ? "start" : "resume";
+      add(
+          state.toString(),
+          severityOfLosing(),
+          stopped,
+          text,
+          "Use `tidemark fault " + action + " NODE`.");
+    }
+  }
+
+  private void findMissing() {
+    List<NodeState> missing = where(node -> node.state() == State.MISSING);
+    if (missing.isEmpty()) {
+      return;
+    }
+    long silentMillis = figures(missing, NodeState::heardMillisAgo).min().orElse(-1);
+    String silence =
+        "%s %s not reported%s."
+            .formatted(
+                names(missing),
+                agreeing(missing, "has", "have"),
+                silentMillis < 0 ? "" : " for " + duration(silentMillis));
+    String lost =
+        !areCaches
+            ? agreeing(missing, "A replica is", missing.size() + " replicas are")
+            : missing.size() == group.size()
+                ? "Site " + site + " is"
+                : "%d of %d caches at %s %s"
+                    .formatted(missing.size(), group.size(), site, agreeing(missing, "is", "are"));
+    String advice =
+        areCaches
+            ? "A cache that is down or cut off from home serves no reads. If one is gone for good,"
+                + " run `tidemark status --forget NODE`."
+            : "The database stops if it loses a majority of its replicas.";
+    add("missing", severityOfLosing(), missing, lost + " missing: " + silence, advice);
+  }
+
+  private Severity severityOfLosing() {
+    return group.stream().anyMatch(node -> node.state().answersReads()) ? WARNING : CRITICAL;
+  }
+
+  private void findUnready() {
+    List<NodeState> unready = where(node -> node.state() == State.NOT_READY);
+    if (!unready.isEmpty()) {
+      String usual =
+          areCaches
+              ? "A cache does so while it has no word from home to prove its answers fresh."
+              : "A replica does so while it has no leader.";
+      add(
+          "not ready",
+          CRITICAL,
+          unready,
+          "%s %s reads.".formatted(names(unready), agreeing(unready, "refuses", "refuse")),
+          unready.stream()
+              .map(NodeState::obstacle)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(usual));
+    }
+  }
+
+  private void findRefusals() {
+    Function<NodeState, @Nullable Long> refused =
+        node -> node.perSecond() == null ? null : node.perSecond().refused();
+    List<NodeState> refusing =
+        where(node -> node.state().answersReads() && figures(List.of(node), refused).sum() > 0);
+    if (!refusing.isEmpty()) {
+      add(
+          "refusing",
+          CRITICAL,
+          refusing,
+          "%s %s some reads: %d a second."
+              .formatted(
+                  names(refusing),
+                  agreeing(refusing, "refuses", "refuse"),
+                  figures(refusing, refused).sum()),
+          "They are more than the site or home can take, or could not be proved fresh in time.");
+    }
+  }
+
+  private void findLag() {
+    // A node that is cut off falls behind too, which is the least of its troubles.
+    List<NodeState> behind =
+        where(node -> node.state().answersReads() && isBehind(node.lag(), true));
+    if (!behind.isEmpty()) {
+      add(
+          "behind",
+          WARNING,
+          behind,
+          "The whole log is %s behind at %s.".formatted(worstLag(behind), names(behind)),
+          "Reads there go home. Look at the link, and for bulk writes.");
+    }
+    List<NodeState> patchy = where(node -> isBehind(node.lag(), false));
+    if (!patchy.isEmpty()) {
+      List<Integer> partitions =
+          patchy.stream()
+              .flatMap(node -> Objects.requireNonNull(node.lag()).partitions().stream())
+              .distinct()
+              .sorted()
+              .toList();
+      add(
+          "partitions",
+          WARNING,
+          patchy,
+          "%s %s %s %s behind at %s."
+              .formatted(
+                  agreeing(partitions, "Partition", "Partitions"),
+                  Words.list(partitions),
+                  agreeing(partitions, "is", "are up to"),
+                  worstLag(patchy),
+                  names(patchy)),
+          "Reads of the rows that have changed there go home. Look at the relay's log and the link.");
+    }
+  }
+
+  private static boolean isBehind(@Nullable Lag lag, boolean asAWhole) {
+    return lag != null && lag.millis() >= Lag.FAR_MILLIS && lag.partitions().isEmpty() == asAWhole;
+  }
+
+  private static String worstLag(List<NodeState> nodes) {
+    return duration(
+        figures(nodes, node -> Objects.requireNonNull(node.lag()).millis()).max().orElseThrow());
+  }
+
+  private void findFailedDisks() {
+    Function<NodeState, @Nullable Long> failedAgo =
+        node -> node.disk() == null ? null : node.disk().failedMillisAgo();
+    List<NodeState> failed = where(node -> failedAgo.apply(node) != null);
+    if (!failed.isEmpty()) {
+      long seconds = figures(failed, failedAgo).min().orElseThrow() / 1_000;
+      add(
+          "disk failed",
+          WARNING,
+          failed,
+          "The %s of %s failed %s."
+              .formatted(
+                  agreeing(failed, "disk", "disks"),
+                  names(failed),
+                  seconds < 2 ? "just now" : duration(seconds * 1_000) + " ago"),
+          "A cache empties such a disk, serves from memory, and tries it again. Its log has the cause.");
+    }
+  }
+
+  private void findFullDisks() {
+    Function<NodeState, @Nullable Long> free =
+        node -> node.disk() == null ? null : node.disk().freeBytes();
+    List<NodeState> full =
+        where(node -> figures(List.of(node), free).anyMatch(bytes -> bytes < LEAST_FREE_BYTES));
+    // A cache is meant to fill its budget.
+    if (!areCaches && !full.isEmpty()) {
+      add(
+          "disk full",
+          WARNING,
+          full,
+          "%s %s as little as %s of disk left."
+              .formatted(
+                  names(full),
+                  agreeing(full, "has", "have"),
+                  Words.size(figures(full, free).min().orElseThrow())),
+          "A replica cannot commit without room.");
+    }
+  }
+
+  private void findCold() {
+    Function<NodeState, @Nullable Long> warmth =
+        node -> node.warmPercent() == null ? null : Long.valueOf(node.warmPercent());
+    List<NodeState> cold =
+        where(
+            node ->
+                node.state() == State.WARMING
+                    || figures(List.of(node), warmth).anyMatch(percent -> percent < WARM_PERCENT));
+    if (!cold.isEmpty()) {
+      add(
+          "cold",
+          NOTICE,
+          cold,
+          "%s %s cold, with %s%d%% of %s rows."
+              .formatted(
+                  names(cold),
+                  agreeing(cold, "is", "are"),
+                  agreeing(cold, "", "as little as "),
+                  figures(cold, warmth).min().orElse(0),
+                  agreeing(cold, "its", "their")),
+          "More reads go home until the rest have been fetched.");
+    }
+  }
+
+  private List<NodeState> where(Predicate<NodeState> hasIt) {
+    return group.stream().filter(hasIt).toList();
+  }
+
+  /** Those that are known. */
+  private static LongStream figures(
+      List<NodeState> nodes, Function<NodeState, @Nullable Long> figure) {
+    return nodes.stream().map(figure).filter(Objects::nonNull).mapToLong(Long::longValue);
+  }
+
+  private static String names(List<NodeState> nodes) {
+    return Words.list(nodes.stream().map(NodeState::name).toList());
+  }
+
+  private void add(
+      String kind, Severity severity, List<NodeState> nodes, String text, String advice) {
+    String id = kind + (areCaches ? " at " + site : " among the replicas");
+    found.add(
+        new Problem(id, severity, text, advice, nodes.stream().map(NodeState::name).toList()));
+  }
+}

@@ -1,0 +1,74 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.e2e.AlertsTest;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.harness.StatusPage;
+
+/** PostgreSQL's side of the status page, in a real browser. */
+class MirrorStatusTest {
+  private static final String MARKUP = "<img src=x id=injected>";
+  private static final String ESCAPE = "\033";
+  private static final String SCHEMA =
+      """
+      CREATE TABLE item (id int PRIMARY KEY, name text);
+      INSERT INTO item VALUES (1, 'one');
+      CREATE UNLOGGED TABLE "%s%s[2J" (id int PRIMARY KEY);
+      CREATE UNLOGGED TABLE draft (id int PRIMARY KEY);
+      """
+          .formatted(MARKUP, ESCAPE);
+
+  @Test
+  void thePageSaysWhatIsNotServedAndWhatTheSlotCosts(@TempDir Path dir) throws Exception {
+    try (StatusPage page = new StatusPage();
+        Fronted fronted = Fronted.start(dir, 40, 4, SCHEMA)) {
+      page.visit(fronted.cluster(), Fronted.FAR);
+      page.await("#problems", "^Nothing is wrong.*2 tables are passed through: [^\n]*" + MARKUP);
+      page.await("#tables", "draft\tpassed through\t[^\n]*unlogged");
+      page.await("#mirror tbody", "^following\t[^\t]+\t\\d+ .B\t\\d+ .B\t[^\t]+\t1\t0\t2$");
+      try (Session far = fronted.far()) {
+        Eventually.expect(
+            "a shape that is passed through",
+            () ->
+                far.read("SELECT id FROM draft") != null
+                    && page.text("#queries").contains("draft"));
+      }
+      page.await("#queries", "FROM draft\\s+Why 100% are not local: [^\t]*draft.*postgres 100%");
+      assertEquals(0, page.count("#injected"));
+      page.assertNothingIsClipped();
+
+      String printed = Programs.run(Programs.tidemark("status", "--dir=" + dir)).requireSuccess();
+      assertTrue(printed.contains("2 tables are passed through"), printed);
+      assertFalse(printed.contains(ESCAPE));
+      assertEquals(
+          List.of(),
+          AlertsTest.missingFrom(fronted.cluster().get("db-1", "/metrics").body()).stream()
+              .filter(name -> name.startsWith(AlertsTest.ABOUT_POSTGRES))
+              .toList());
+
+      try (Session open = fronted.admin()) {
+        open.jdbc().setAutoCommit(false);
+        open.jdbc().createStatement().execute("INSERT INTO item VALUES (2, 'not committed')");
+        fronted.direct("ALTER SYSTEM SET max_slot_wal_keep_size = '64MB'");
+        fronted.direct("SELECT pg_reload_conf()");
+        fronted.direct("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 36000000))");
+        page.await("#problems", "slot retains \\d+ MB of WAL, of the 64 MB allowed");
+      }
+
+      fronted.direct("ALTER ROLE app NOLOGIN");
+      fronted.direct(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
+      page.await("#problems", "Home is not following PostgreSQL: [^\n]*not permitted to log in");
+      page.await("#mirror tbody", "^not following");
+    }
+  }
+}
