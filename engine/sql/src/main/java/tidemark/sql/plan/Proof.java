@@ -76,8 +76,8 @@ final class Proof {
     requireSettings(compilation);
     compilation.vetting.lackingIndexes.requireNoneNeeded(compilation);
     Lookup lookup = compilation.lookup;
-    if (compilation.vetting.readsOtherBases() && definitions.serverVersion() < 16_0000) {
-      throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
+    if (compilation.vetting.readsNewerForms() && definitions.serverVersion() < 16_0000) {
+      throw Refusal.because(Served.NEWER_FORM);
     }
     // Only a read of a table proves that the catalog is fresh.
     if (!query.readsTables() && compilation.vetting.types().contains(SqlType.ENUM)) {

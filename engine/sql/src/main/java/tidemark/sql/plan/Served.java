@@ -23,6 +23,10 @@ import tidemark.sql.exec.ServerText;
 public final class Served {
   static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
 
+  static final String NEWER_FORM =
+      "it has a value in a form that PostgreSQL reads only from version 16";
+  private static final Pattern PLUS_INFINITY = Pattern.compile("\\+\\s*[iI]");
+
   private final Shape shape;
   private final Query plan;
   private final Latitude latitude;
@@ -31,7 +35,7 @@ public final class Served {
   private final @Nullable ServerType[] enums;
   private final List<Integer> parameterOids;
   private final boolean readsMonthFirst;
-  private final boolean readsOtherBases;
+  private final boolean readsNewerForms;
 
   /** For a query that calls only the session's own functions, in which no catalog has a say. */
   public static Served ofSession(Shape shape, Query plan) {
@@ -46,14 +50,14 @@ public final class Served {
       List<String> settings,
       Map<Integer, ServerType> enumParameters,
       boolean readsMonthFirst,
-      boolean readsOtherBases) {
+      boolean readsNewerForms) {
     this.shape = shape;
     this.plan = plan;
     this.latitude = latitude;
     this.tables = tables;
     this.settings = List.copyOf(settings);
     this.readsMonthFirst = readsMonthFirst;
-    this.readsOtherBases = readsOtherBases;
+    this.readsNewerForms = readsNewerForms;
     enums = new ServerType[plan.parameterTypes().size() - settings.size()];
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < enums.length; i++) {
@@ -102,7 +106,7 @@ public final class Served {
     if (enumType != null) {
       ServerText.Label.position(enumType, TextFormat.utf8(bytes, offset, length));
     }
-    if (isBinary || (readsMonthFirst && readsOtherBases)) {
+    if (isBinary || (readsMonthFirst && readsNewerForms)) {
       return;
     }
     SqlType type = plan.parameterTypes().get(index);
@@ -112,15 +116,18 @@ public final class Served {
         && !ISO_DATE_FIRST.matcher(TextFormat.utf8(bytes, offset, length)).matches()) {
       throw Refusal.because("it has a date that starts with no year, and DateStyle is not MDY");
     }
-    for (int i = offset; !readsOtherBases && scalar.isNumber() && i < offset + length; i++) {
-      if (marksOtherBase(bytes[i])) {
-        throw Refusal.because("it has a number that PostgreSQL reads only from version 16");
-      }
+    if (!readsNewerForms
+        && (scalar.isNumber() || scalar.isTemporal())
+        && isNewerForm(new String(bytes, offset, length, StandardCharsets.ISO_8859_1), scalar)) {
+      throw Refusal.because(NEWER_FORM);
     }
   }
 
-  static boolean marksOtherBase(int character) {
-    return character > '9' && "_xXoObB".indexOf(character) >= 0;
+  /** Such as {@code '0x1F'} for a number, or {@code '+infinity'} for a date. */
+  static boolean isNewerForm(String text, SqlType scalar) {
+    return scalar.isNumber()
+        ? text.chars().anyMatch(c -> c > '9' && "_xXoObB".indexOf(c) >= 0)
+        : scalar.isTemporal() && PLUS_INFINITY.matcher(text).find();
   }
 
   /** The literals that were lifted out of the query, checked and encoded. */

@@ -50,7 +50,7 @@ final class Vetting {
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
-  private boolean readsOtherBases;
+  private boolean readsNewerForms;
 
   Vetting(Compilation compilation) {
     this.compilation = compilation;
@@ -78,15 +78,15 @@ final class Vetting {
     return readsDates;
   }
 
-  /** Whether it has a string such as {@code '0x1F'} for a number. */
-  boolean readsOtherBases() {
-    return readsOtherBases;
+  /** Whether it has a string that PostgreSQL 15 would not take. */
+  boolean readsNewerForms() {
+    return readsNewerForms;
   }
 
   void noteLiteral(String text, SqlType type) {
     SqlType scalar = type.isArray() ? type.element() : type;
     readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
-    readsOtherBases |= scalar.isNumber() && text.chars().anyMatch(Served::marksOtherBase);
+    readsNewerForms |= Served.isNewerForm(text, scalar);
   }
 
   Expr vet(Expr value, Scope scope) {

@@ -57,7 +57,8 @@ public final class CatalogReader {
     Set<Long> included = included();
     Set<Long> described = new TreeSet<>(included);
     described.addAll(
-        link.list("SELECT c.oid " + USER_RELATIONS + "AND relkind = 'v'", row -> row.getLong(1)));
+        link.list(
+            "SELECT c.oid " + USER_RELATIONS + "AND relkind IN ('v', 'c')", row -> row.getLong(1)));
     String tableIds = arrayOf(described);
     Map<Long, List<Attribute>> columns = columns(tableIds);
     return new ServerCatalog(

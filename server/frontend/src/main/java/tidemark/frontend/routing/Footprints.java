@@ -62,6 +62,17 @@ final class Footprints {
     return finding;
   }
 
+  /** Adds to why the site does not run a query why it keeps no answer to it either. */
+  SqlException explain(
+      SqlException cause, @Nullable Text text, Settings settings, @Nullable Catalog catalog) {
+    String reason = text == null || catalog == null ? "" : on(text, settings, catalog).reason;
+    return reason.isEmpty()
+            || cause.getMessage().contains(reason)
+            || cause.getMessage().equals(Reasons.WRITES)
+        ? cause
+        : new SqlException(cause.state(), cause.getMessage() + "; no answer is kept, as " + reason);
+  }
+
   /** Whether PostgreSQL may read one of a Bind's values from its clock. */
   static boolean mayReadClock(Request bind) {
     return Mentions.CLOCK_WORD

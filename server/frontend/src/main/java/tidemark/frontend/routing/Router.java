@@ -264,7 +264,12 @@ public final class Router {
         if (run.current != null) {
           run.current.wasPassedThrough = !run.reads.hasFallenBack;
         }
-        passThrough(group, reason, run.current, run.reads.hasFallenBack);
+        passThrough(
+            group,
+            routing.footprints.explain(
+                reason, run.current, state.settings, routing.backend.catalogAt(0)),
+            run.current,
+            run.reads.hasFallenBack);
         return true;
       }
       run = recalled;

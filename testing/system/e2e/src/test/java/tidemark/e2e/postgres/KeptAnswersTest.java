@@ -220,6 +220,42 @@ class KeptAnswersTest {
     assertTrue(reader.get() > 0);
   }
 
+  /** A crash can take back a commit that an answer has shown, and that the log never will. */
+  @Test
+  void noAnswerOutlastsACrash() throws Exception {
+    String sql = "SELECT same(count(*)) FROM job";
+    fronted.awaitLocal(sql);
+    fronted.server().crash();
+    fronted.server().resume();
+    Eventually.expect("the log to go on", KeptAnswersTest::isCaughtUp);
+    try (RawClient far = far()) {
+      catchUp(far);
+      far.run(sql);
+      assertEquals("postgres", far.parameters.get("tidemark.source"));
+    }
+  }
+
+  private static boolean isCaughtUp() throws Exception {
+    try (RawClient far = far()) {
+      catchUp(far);
+      return !far.parameters.get("tidemark.source").equals("postgres");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void aQueryThatIsNeitherRunNorKeptGivesBothReasons() throws Exception {
+    try (Session far = fronted.far()) {
+      far.read("SELECT same(pg_backend_pid()) FROM item");
+      Eventually.expect(
+          "its reason",
+          () ->
+              far.read("SELECT why_not_local FROM tidemark.queries")
+                  .contains("no answer is kept, as it calls pg_backend_pid"));
+    }
+  }
+
   private static int readRising(String sql, AtomicBoolean isOver) throws SQLException {
     int kept = 0;
     try (Session far = fronted.far()) {
