@@ -281,6 +281,7 @@ public final class CacheNode implements Backend {
 
   private final class Loop implements LoopReader {
     private final LoopReads reads;
+    private final CatchUpGate gate = new CatchUpGate(feed);
 
     Loop(LoopReads reads) {
       this.reads = reads;
@@ -292,9 +293,17 @@ public final class CacheNode implements Backend {
       if (held == null) {
         return false;
       }
-      Demand demand =
-          entrance.admit(held, read, scheduler.nowNanos(), 0, new LabellingSink(read, reply));
-      return demand == null || (demand.floor.proved() && reads.answer(held, demand));
+      long nowNanos = scheduler.nowNanos();
+      LabellingSink sink = new LabellingSink(read, reply);
+      Demand demand = entrance.admit(held, read, nowNanos, 0, sink);
+      if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
+        return true;
+      }
+      boolean refused = gate.refuses(demand.floor, held.log.frontier().ts(), nowNanos);
+      if (refused) {
+        sink.fail(CatchUpGate.refusal());
+      }
+      return refused;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.cache.Scene.Pending;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
 import tidemark.origin.ReadResult;
 
@@ -88,6 +89,25 @@ class OverloadTest {
     List<Pending<ReadResult>> reads = missInALongTurn(280, 1);
     reads.addAll(missInALongTurn(10, 700));
     reads.forEach(read -> assertEquals("[]", text(scene.await(read))));
+  }
+
+  @Test
+  void afterAnOutageAFloodIsRefusedAtOnceUntilTheLogHasComeOrFiveSecondsHavePassed() {
+    scene.loadHotels();
+    Runnable heal = scene.world.links().cutSite(Scene.SITE);
+    scene.feedServer.setFault(Scene.SITE, new FeedFault(0, 0, /* stalled= */ true));
+    scene.pass(4_000);
+    scene.ask(0, miss(), 0, 0);
+    heal.run();
+    scene.pass(1_500);
+
+    List<Pending<ReadResult>> flood = missInALongTurn(1_000, 0);
+    assertEquals("72000", flood.getLast().error.state());
+    assertEquals(800, flood.stream().filter(read -> read.error != null).count());
+    assertEquals("[]", text(scene.await(flood.getFirst())));
+
+    scene.pass(4_000);
+    missInALongTurn(1_000, 0).forEach(read -> assertEquals("[]", text(scene.await(read))));
   }
 
   /** Node 0 runs no timer for a while, and then comes to these reads. */

@@ -1,0 +1,47 @@
+package tidemark.cache;
+
+import tidemark.core.Allowance;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.protocol.Floor;
+import tidemark.protocol.HomeRoute;
+
+/**
+ * Goes on refusing most of one event loop's reads after an outage, until the missed log is in. If
+ * they waited for it, clients' pools would fill, and the queue behind them would outlast the
+ * outage.
+ */
+final class CatchUpGate {
+  private static final long FAR_BEHIND_MICROS = 1_000_000;
+
+  /** A log that has not come by then may never, and home should get the reads that it can take. */
+  private static final long LONGEST_NANOS = 5 * Scheduler.SECONDS;
+
+  private static final int PASSED_PER_SECOND = 200;
+
+  private final HomeRoute route;
+  private final Allowance passed = new Allowance();
+  private long shutUntilNanos = Long.MIN_VALUE;
+
+  CatchUpGate(HomeRoute route) {
+    this.route = route;
+  }
+
+  /** For a read that the loop cannot answer, with the log applied up to {@code logTs}. */
+  boolean refuses(Floor floor, long logTs, long nowNanos) {
+    if (!floor.proved() && !route.hasFreshProof()) {
+      shutUntilNanos = nowNanos + LONGEST_NANOS;
+    }
+    return floor.proved()
+        && nowNanos < shutUntilNanos
+        && floor.ts() - logTs > FAR_BEHIND_MICROS
+        && !passed.tryTake(PASSED_PER_SECOND, nowNanos);
+  }
+
+  static SqlException refusal() {
+    return new SqlException(
+        SqlState.READ_REFUSED,
+        "read refused: this node is catching up after losing touch with home");
+  }
+}
