@@ -174,3 +174,6 @@ select id, to_jsonb(a) > '1', to_jsonb(t) - 's', to_jsonb(t) - array['id', 'a'],
 select (array[s, 'abc'])::varchar(2)[], array[a, 1.25]::numeric(3, 1)[], '{abc}'::varchar(1)[], array[s]::varchar(9)[] @> (array['ab'])::varchar(9)[] from t order by id
 select s operator(pg_catalog.=) 'a' || 'b', a operator(pg_catalog.<) 1 + 1 is null, id operator(pg_catalog.=) any (array[1, 2]), s ~~* any (array['b']), s !~~ all (array['a%']) from t order by id
 select id, a in (id, '1.0', 2.5), a not in (0, id, null) from t order by id
+-- Subqueries whose tables are hashed once, after the first few rows
+select g, (select count(*) from t join u on u.a = t.a and u.b <> g where t.a = g % 3), exists (select 1 from t left join u on u.b = t.a and u.a = g % 2 where t.id = g % 5 and u.id is null) from generate_series(1, 20) g order by g
+select t.id, u.id from t left join u on u.a = t.a where exists (select 1 from t x where x.a > t.a - 1 and x.id > t.id) and u.b is distinct from 1 order by 1

@@ -43,6 +43,14 @@ INSERT INTO carried (id, ip) VALUES
   (3, '::'), (4, '1:0:0:2:0:0:3:4/64'), (5, '1:0:2:3:4:5:6:7'), (6, '::1.2.3.4'), (7, '::2'), (8, '1::'),
   (9, '10.0.0.1'), (10, NULL), (11, '0:0:1::'), (12, '::1:0:0');
 
+CREATE TABLE posts (
+  id int PRIMARY KEY, kind int, title text, tags text[], labels varchar(5)[], scores int[], m mood,
+  moods mood[], meta jsonb, at timestamptz);
+INSERT INTO posts VALUES
+  (1, 1, 'Hello', '{a,"b c",H%}', '{x,y}', '{1,NULL}', 'ok', '{sad,"a b"}', '{"n": 2}', '2027-03-28 00:30+00'),
+  (2, 1, 'élan', '{}', '{}', '{7}', 'a b', '{}', '{"n": "x"}', '2027-01-31 23:30+00'),
+  (3, 2, 'hello', '{a,A,NULL}', NULL, NULL, NULL, '{NULL}', '[]', NULL);
+
 CREATE TABLE keyed (c char(3), m mood, b bytea, v int, PRIMARY KEY (c, m, b));
 INSERT INTO keyed VALUES ('a', 'ok', '\x01', 1), ('a', 'sad', '\x02', 2), ('abc', 'happy', '', 3);
 CREATE TABLE unique_only (a int NOT NULL UNIQUE, b int);

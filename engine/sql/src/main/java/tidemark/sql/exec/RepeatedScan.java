@@ -6,7 +6,7 @@ import tidemark.core.SqlException;
 import tidemark.sql.Limits;
 
 /**
- * The first table of a correlated subquery, where no index serves the correlation. It is scanned
+ * A table of a correlated subquery, where no index serves the correlation or the join. It is scanned
  * for the first few rows of the enclosing query, and then hashed once for all the others.
  *
  * @param scan its rows for the current row of the enclosing query
@@ -33,7 +33,9 @@ public record RepeatedScan(Source scan, HashedRows hashed, int slot) implements 
     return Objects.requireNonNullElse(state.table, scan).forEach(run, sink);
   }
 
-  private @Nullable Source hash(Run run) {
+  @Override public Source forRepeatedUse(Run.Memory memory) { return new RepeatedScan(scan.forRepeatedUse(memory), hashed, slot); }
+
+private @Nullable Source hash(Run run) {
     Run.Memory memory = run.memory(MAX_BYTES);
     try {
       return hashed.filled(run, memory);

@@ -81,8 +81,14 @@ final class Binder {
     return this;
   }
 
-  Expr bind(Node node) {
-    compilation.countExpression();
+  /** A value that is computed on. */
+Expr bind(Node node) {
+Expr value = bindAsCarried(node);
+return value.type() == SqlType.OPAQUE ? compilation.vetting.vet(carried().array(value), scope) : value;
+}
+
+/** A value that is only passed on or grouped by, and so may stay in PostgreSQL's own form. */
+Expr bindAsCarried(Node node) { compilation.countExpression();
     compilation.descend(1);
     Expr value = resolve(node);
     compilation.descend(-1);
@@ -117,16 +123,19 @@ final class Binder {
   /** Those of a call. A whole row is taken as JSON, where that is what the function makes of it. */
   List<Expr> arguments(Node.FunctionCall call) {
     boolean counts = call.name().equals("count") && !call.distinct();
+boolean makesJson = LibraryCalls.takesRows(call.name());
     List<Expr> arguments = new ArrayList<>();
     for (Node node : call.arguments()) {
-      RowJson row = counts || LibraryCalls.takesRows(call.name()) ? scope.wholeRow(node) : null;
-      arguments.add(
-          row == null
-              ? bind(node)
-              : counts
-                  ? row.operands().getFirst()
-                  : compilation.vetting.vet(new LibraryCalls(compilation).noted(row), scope));
-    }
+      RowJson row = counts || makesJson ? scope.wholeRow(node) : null;
+      if (row == null) {
+arguments.add(counts ? bindAsCarried(node) : makesJson ? carried().forJson(bind(node)) : bind(node));
+} else if (counts) {
+arguments.add(row.operands().getFirst());
+} else {
+RowJson opened = new RowJson(row.names(), row.operands().stream().map(carried()::forJson).toList());
+arguments.add(compilation.vetting.vet(new LibraryCalls(compilation).noted(opened), scope));
+}
+}
     return arguments;
   }
 
@@ -215,7 +224,7 @@ final class Binder {
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
       case Node.Not node -> new Condition.Not(condition(node.operand(), "NOT"));
-      case Node.IsNull node -> new Condition.Is(bind(node.operand()), null);
+      case Node.IsNull node -> new Condition.Is(bindAsCarried(node.operand()), null);
       case Node.IsTruth node -> new Condition.Is(condition(node.operand(), "IS"), node.truth());
       case Node.IsDistinct node -> {
         List<Expr> sides =
@@ -244,7 +253,9 @@ final class Binder {
     };
   }
 
-  private Operators operators() {
+  private CarriedColumns carried() { return new CarriedColumns(compilation, scope); }
+
+private Operators operators() {
     return new Operators(compilation);
   }
 
@@ -377,7 +388,8 @@ final class Binder {
   private Expr cast(Node.Cast node) {
     SqlType type = node.type().type();
     if (!(node.operand() instanceof Node.ArrayOf(List<Node> elements)) || !type.isArray()) {
-      return coercion.explicit(bind(node.operand()), node.type());
+      Expr operand = bind(node.operand());
+return coercion.explicit(type == SqlType.TEXT_ARRAY ? carried().labels(operand) : operand, node.type());
     }
     DeclaredType element = new DeclaredType(type.element(), node.type().modifier());
     return new Scalar.ArrayOf(
@@ -501,7 +513,8 @@ final class Binder {
     int chances = compilation.chances;
     Scope inner = new Scope(scope);
     SelectPlanner planner = new SelectPlanner(compilation, inner, node.select()).bind(List.of());
-    Selection selection =
+    boolean isCostly = !inner.outerReferences().isEmpty() && planner.estimate(List.of()).cost() >= JoinOrder.COST_OF_SCAN;
+Selection selection =
         node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet()) : planner.build();
     compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
@@ -514,7 +527,7 @@ final class Binder {
       SqlType column = selection.columns().getFirst().type();
       type = node.use() == Use.SCALAR ? column : column.array();
     }
-    Expr subquery = new Scalar.Subquery(selection, node.use(), type, inner.outerReferences());
+    Expr subquery = new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
     boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
     return repeats && node.use() != Use.ROWS
         ? new Remembered(compilation.newSlots(1), subquery)

@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.Scalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ final class JoinOrder {
 
   private static final double ROWS_PER_HASH_KEY = 10;
   private static final double KEPT_BY_CONDITION = 0.5;
+
+/** A query that costs more has a table that no index or hash key narrows to a few rows. */
+static final double COST_OF_SCAN = 10_000;
 
   /** The share of its rows that a scan is guessed to read, if its order lets a LIMIT stop it. */
   private static final double READ_BEFORE_LIMIT = 0.01;
@@ -75,9 +79,10 @@ final class JoinOrder {
    * How one relation is joined to those before it.
    *
    * @param conditions what its rows must meet to be joined
-   * @param afterNulls what is tested once a left join has supplied its nulls
+   * @param afterNulls what is tested once it is joined, and a left join has supplied its nulls
    * @param access null if it is not a table
    * @param hashed whether it is read once and hashed, because no index serves the join
+   * @param kept whether one hash table of it serves every row of an enclosing query
    * @param ordered whether, as the driver, it gives the order that is wanted
    */
   record Step(
@@ -85,8 +90,7 @@ final class JoinOrder {
       List<Expr> conditions,
       List<Expr> afterNulls,
       @Nullable Access access,
-      boolean hashed,
-      boolean ordered,
+      boolean hashed, boolean kept, boolean ordered,
       boolean descending,
       double cost,
       double rowsOut) {}
@@ -95,6 +99,7 @@ final class JoinOrder {
   private final List<Expr> where;
   private final List<Term> order;
   private final boolean stopsEarly;
+private final boolean isCorrelated;
   private final IdentityHashMap<Expr, Long> usedInputs = new IdentityHashMap<>();
   private final List<List<Restriction>> restrictions = new ArrayList<>();
 
@@ -109,6 +114,10 @@ final class JoinOrder {
     this.where = where;
     this.order = order;
     this.stopsEarly = stopsEarly;
+BitSet foreign = Expr.slotsOf(where);
+inputs.forEach(input -> foreign.or(Expr.slotsOf(Objects.requireNonNullElse(input.leftOn, List.of()))));
+inputs.forEach(input -> foreign.andNot(input.relation.slots()));
+isCorrelated = !foreign.isEmpty();
     for (Input input : inputs) {
       List<Restriction> found = new ArrayList<>();
       for (Expr condition :
@@ -180,7 +189,7 @@ final class JoinOrder {
   }
 
   /** The two sides of an equality with an enclosing query's row, the input's first; else none. */
-  List<Expr> correlatedSides(Expr condition, Input input) {
+  private List<Expr> correlatedSides(Expr condition, Input input) {
     if (condition instanceof Condition.Compare compare
         && compare.comparison() == Comparison.EQUAL
         && !condition.depends(Expr.ON_CHANCE | Expr.ON_TABLES)) {
@@ -196,7 +205,13 @@ final class JoinOrder {
     return List.of();
   }
 
-  /** Whether a condition can be tested on an input's row before it is joined. */
+  /** Those of either kind whose own side is the same for every row of an enclosing query. */
+List<Expr> keptSides(Expr condition, Input input) {
+List<Expr> sides = hashSides(condition, input);
+return !sides.isEmpty() && input.relation.covers(sides.getFirst()) ? sides : correlatedSides(condition, input);
+}
+
+/** Whether a condition can be tested on an input's row before it is joined. */
   boolean isLocal(Expr condition, Input input) {
     return (inputsOf(condition) & ~bit(input)) == 0;
   }
@@ -237,16 +252,21 @@ final class JoinOrder {
     return (inputsOf(expression) & ~available) == 0;
   }
 
-  private Step step(int position, long placed, double rowsIn) {
+  /** A subquery that scans a table for each row waits for all else that may discard the row. */
+private boolean comesLast(Expr condition) { return inputs.size() > 1 && scansForEachRow(condition); }
+
+static boolean scansForEachRow(Expr value) {
+return value instanceof Scalar.Subquery subquery ? subquery.isCostly() : !(value instanceof Expr.Once) && value.operands().stream().anyMatch(JoinOrder::scansForEachRow);
+}
+
+private Step step(int position, long placed, double rowsIn) {
     Input input = inputs.get(position);
     long now = placed | 1L << position;
-    List<Expr> newlyCovered =
-        where.stream()
-            .filter(each -> isCovered(each, now) && (placed == 0 || !isCovered(each, placed)))
-            .toList();
-    List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
-    List<Expr> afterNulls = input.leftOn == null ? List.of() : newlyCovered;
-    if (input.derivation != null) {
+    List<Expr> newlyCovered = where.stream().filter(each -> !comesLast(each) && isCovered(each, now) && (placed == 0 || !isCovered(each, placed))).toList();
+List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
+List<Expr> afterNulls = new ArrayList<>(input.leftOn == null ? List.of() : newlyCovered);
+if (Long.bitCount(now) == inputs.size()) { where.stream().filter(this::comesLast).forEach(afterNulls::add); }
+if (input.derivation != null) {
       return derivedStep(input, input.derivation, conditions, afterNulls, placed == 0, rowsIn);
     }
     List<ColumnOrder> wanted = placed == 0 ? columnOrder(input.relation) : List.of();
@@ -254,8 +274,9 @@ final class JoinOrder {
     double rows = access.rows();
     List<Restriction> used = access.restrictions();
     boolean hashed = placed != 0 && used.stream().allMatch(each -> inputsOf(each.value()) == 0);
-    double matches = hashed ? matches(input, conditions, rows) : rows;
-    double cost = (hashed ? rows : 0) + rowsIn * matches;
+    boolean isKept = isKept(input, access, conditions, placed == 0, hashed);
+double matches = hashed ? matches(input, conditions, rows) : isKept ? Math.min(rows, ROWS_PER_HASH_KEY) : rows;
+double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
     double kept = conditions.size() > used.size() ? KEPT_BY_CONDITION : 1;
     boolean forwards = gives(access, wanted, false);
     boolean backwards = !forwards && gives(access, wanted, true);
@@ -263,9 +284,7 @@ final class JoinOrder {
         input,
         conditions,
         afterNulls,
-        access,
-        hashed,
-        forwards || backwards,
+        access, hashed, isKept, forwards || backwards,
         backwards,
         cost,
         Math.max(1, rowsIn * matches * kept));
@@ -292,10 +311,7 @@ final class JoinOrder {
             input,
             conditions,
             afterNulls,
-            null,
-            true,
-            false,
-            false,
+            null, true, false, false, false,
             once.cost() + rowsOut,
             rowsOut);
       }
@@ -304,15 +320,17 @@ final class JoinOrder {
         input,
         conditions,
         afterNulls,
-        null,
-        false,
-        false,
-        false,
-        rowsIn * each.cost(),
+        null, false, false, false, false, rowsIn * each.cost(),
         Math.max(1, rowsIn * each.rows()));
   }
 
-  /** How many of so many hashed rows are joined to each row before them. */
+  /** Whether a subquery would read the same ranges of a table for every row of the enclosing query. */
+private boolean isKept(Input input, Access access, List<Expr> conditions, boolean drives, boolean hashed) {
+return isCorrelated && access.restrictions().stream().noneMatch(each -> each.value().depends(Expr.ON_ROW))
+&& (hashed || (drives && conditions.stream().anyMatch(each -> !correlatedSides(each, input).isEmpty())));
+}
+
+/** How many of so many hashed rows are joined to each row before them. */
   private double matches(Input input, List<Expr> conditions, double rows) {
     return conditions.stream().anyMatch(each -> !hashSides(each, input).isEmpty())
         ? Math.min(rows, ROWS_PER_HASH_KEY)

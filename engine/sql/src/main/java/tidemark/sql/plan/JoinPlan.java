@@ -53,7 +53,7 @@ final class JoinPlan {
     for (Step step : steps) {
       BitSet tested = Expr.slotsOf(step.conditions());
       used.or(tested);
-      if (!step.hashed() && !isRepeated(step)) {
+      if (!step.hashed() && !step.kept()) {
         tested.andNot(step.input().relation().slots());
       }
       needed.or(tested);
@@ -79,7 +79,7 @@ final class JoinPlan {
       if (step.input().relation().hasSlot(slot)
           && step.access() != null
           && !step.hashed()
-          && !isRepeated(step)
+          && !step.kept()
           && step.input().leftOn() == null) {
         return step.input().relation();
       }
@@ -129,28 +129,17 @@ final class JoinPlan {
                 each -> order.hashSides(each, step.input()),
                 each -> order.isLocal(each, step.input()))
             : read(step, step.conditions(), next);
-    if (isRepeated(step)) {
+    if (step.kept()) {
       HashedRows once =
           hashed(
               step,
-              each -> order.correlatedSides(each, step.input()),
-              each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
+              each -> order.keptSides(each, step.input()), each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
       source = new RepeatedScan(source, once, compilation.newSlots(1));
     }
     if (step.input().leftOn() != null) {
       source = source.orNulls(step.input().members());
     }
     return source.filtered(cheapFirst(step.afterNulls()));
-  }
-
-  /** Whether a subquery starts by reading the same ranges for every row of the enclosing query. */
-  private boolean isRepeated(Step step) {
-    return step.equals(steps.getFirst())
-        && step.access() != null
-        && step.access().restrictions().stream()
-            .noneMatch(each -> each.value().depends(Expr.ON_ROW))
-        && step.conditions().stream()
-            .anyMatch(each -> !order.correlatedSides(each, step.input()).isEmpty());
   }
 
   private HashedRows hashed(
@@ -208,7 +197,7 @@ final class JoinPlan {
 
   /** A subquery that runs for each row comes after the conditions that may spare it the run. */
   private static List<Expr> cheapFirst(List<Expr> conditions) {
-    return conditions.stream().sorted(Comparator.comparing(JoinPlan::runsSubquery)).toList();
+    return conditions.stream().sorted(Comparator.comparing(JoinPlan::runsSubquery).thenComparing(JoinOrder::scansForEachRow)).toList();
   }
 
   private static boolean runsSubquery(Expr value) {

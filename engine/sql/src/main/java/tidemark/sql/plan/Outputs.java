@@ -56,7 +56,7 @@ record Outputs(List<ResultColumn> columns, List<Expr> values) {
   }
 
   private static Scope.Field field(Command.Item item, Binder binder) {
-    Expr value = binder.bind(item.node());
+    Expr value = binder.bindAsCarried(item.node());
     return new Scope.Field(name(item, value), value);
   }
 

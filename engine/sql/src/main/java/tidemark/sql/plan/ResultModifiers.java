@@ -1,5 +1,7 @@
 package tidemark.sql.plan;
 
+import java.util.Objects;
+import tidemark.sql.exec.Opened;
 import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.SqlType;
@@ -22,7 +24,8 @@ record ResultModifiers(Scope scope) {
       case Remembered remembered -> of(remembered.subquery());
       case ServerText.Ordered _, ServerText.Uncollated _ -> of(value.operands().getFirst());
       case Expr.Slot slot -> scope.modifierOf(slot.index());
-      case Applied element when element.builtin().name().equals("[]") ->
+      case Opened array -> array.carried().oid() == array.type().oid() ? TypeModifier.fromTypmod(array.type(), Objects.requireNonNull(scope.columnOf(array.column().index())).typmod()) : TypeModifier.NONE;
+case Applied element when element.builtin().name().equals("[]") ->
           of(element.operands().getFirst());
       case Scalar.Cast cast -> cast.modifier();
       case Scalar.Case choice -> shared(results(choice), choice.type());

@@ -448,7 +448,7 @@ final class SelectPlanner {
       if (select.from().stream().anyMatch(from -> from.origin() instanceof Command.Combination)) {
         throw Errors.unsupported("sorting a set operation by anything but its columns");
       }
-      Expr value = coercion.resolved(binder.bind(node));
+      Expr value = coercion.resolved(binder.bindAsCarried(node));
       position = values.indexOf(value);
       if (position < 0) {
         if (select.distinct()) {
@@ -471,7 +471,7 @@ final class SelectPlanner {
     Expr key =
         position >= 0
             ? typed(position)
-            : coercion.resolved(new Binder(compilation, scope, "GROUP BY").bind(node));
+            : coercion.resolved(new Binder(compilation, scope, "GROUP BY").bindAsCarried(node));
     BitSet slots = Expr.slotsOf(List.of(key));
     if (aggregates.stream().anyMatch(aggregate -> slots.get(aggregate.result().index()))) {
       throw new SqlException("42803", "aggregate functions are not allowed in GROUP BY");

@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.Opened;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -148,7 +149,9 @@ final class Vetting {
         written instanceof Node.FunctionCall
             && value instanceof Expr.Slot read
             && scope.sourceOf(read.index()) != null;
-    if (isMirror && (isIdle || mayGainModifier(value, scope))) {
+    // So may a cast of an array to its own type.
+boolean keepsArray = cast instanceof Opened array && array.carried().oid() == value.type().oid();
+if (isMirror && (isIdle || keepsArray || mayGainModifier(value, scope))) {
       throw Refusal.because("sites cannot tell the type of its column " + column.name());
     }
     return value.type() == SqlType.ENUM || value.type() == SqlType.OPAQUE
@@ -306,8 +309,7 @@ final class Vetting {
   }
 
   private static boolean onlyPassesOn(Expr value) {
-    return value instanceof Condition.Is
-        || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
+    return value instanceof Condition.Is || value instanceof Opened || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
   }
 
   private static List<Expr> serverTyped(Expr value) {
