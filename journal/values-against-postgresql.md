@@ -95,3 +95,40 @@ A modifier is stored with a write's outcome under the high bit of the type's byt
 set. Table and column numbers stay 0, which the protocol allows. Given them, pgjdbc queries the
 catalogs behind `getColumnTypeName`, and a table that is dropped and made again would need its
 prepared statements' descriptions renewed.
+
+## Again, with the wider executor
+
+Windows, set operations, JSON and the library of functions called for a second run, with a new harness.
+It hid the added key from `*`, gave tables real `json`, `interval` and array columns, and copied in from
+PostgreSQL the rows of any insert that we lack, so that more queries met real data. It left out the
+system catalogs and `ADD PRIMARY KEY`, so its counts do not continue the table above.
+
+| of 49,550 statements | |
+|---|---|
+| Skipped | 11,546 |
+| `0A000` | 23,547 |
+| The same answer | 9,429 |
+| The same error, mostly for a table that was never made | 4,993 |
+| Other rows, or another order, where a tie or a window with no order leaves that open | 16 |
+| Refused, though valid | 8 |
+| Another error code, for a statement that both refuse | 10 |
+| Accepted, though invalid | 1 |
+
+Before those counts, it found four faults. `row_to_json` of a table took its columns' aliases, which
+PostgreSQL ignores there. A subscript on a subquery broke the naming of its column. Subtracting
+intervals negated one first, and overflowed. A series of timestamps was made whole before a `LIMIT`
+could stop it.
+
+Of the eight refusals, five are `SET f1 = f1 + 1` on a key, as before. Two are index keys of over 2,700
+bytes that PostgreSQL compresses to fit. The last was `normalize(b, nfd)`, whose keyword we took for a
+column; it is now `0A000`. The invalid statement is `CASE WHEN i > 100 THEN 1/0 END`,
+where PostgreSQL divides while it plans. In front of PostgreSQL, a site now computes every constant
+first and passes the query on if one fails. The built-in store has nobody to ask, and cannot tell which
+of them PostgreSQL would have folded away, so it still waits for a row.
+
+The suite turned out to be a weak test of functions, since it calls each with the few values and types
+that its authors chose. `LibraryTest` calls every signature with awkward values, some untyped or of a
+narrower type. It found six more faults at once: the name of a subscripted cast, the type of `varchar ||
+text[]`, `'{}' - text`, operators with no type on either side, `right` of the most negative integer,
+and an empty path into JSON with space around it. After those, 25 seeds on each of PostgreSQL 15 and 18
+found none. The spelling generator ran 400,000 more statements, on 15, with no different answer.

@@ -177,3 +177,8 @@ select id, a in (id, '1.0', 2.5), a not in (0, id, null) from t order by id
 -- Subqueries whose tables are hashed once, after the first few rows
 select g, (select count(*) from t join u on u.a = t.a and u.b <> g where t.a = g % 3), exists (select 1 from t left join u on u.b = t.a and u.a = g % 2 where t.id = g % 5 and u.id is null) from generate_series(1, 20) g order by g
 select t.id, u.id from t left join u on u.a = t.a where exists (select 1 from t x where x.a > t.a - 1 and x.id > t.id) and u.b is distinct from 1 order by 1
+select id, (select 1 in (t.a * 1.0, '1.5')) from t order by id
+-- More on intervals
+select make_interval(days => a, secs => 1.5), make_interval(1, 2), age(timestamp '2027-03-01', date '2027-01-31' - id), date_bin('7 hours', timestamp '2027-01-01' + id * interval '1 day', '2027-01-04'), power(a, 2), 2 ^ a from t order by id
+select sum(id * interval '1 mon 1 sec'), avg(a * interval '1 mon 1 day'), avg(distinct a * interval '1 hour'), sum(a * interval '1 day') filter (where false) from t
+select id, avg(id * interval '1 day') over (order by id rows 1 preceding) from t order by id

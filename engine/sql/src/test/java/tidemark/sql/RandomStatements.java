@@ -112,8 +112,9 @@ final class RandomStatements {
     String other = "(" + relation() + ") b";
     String where = " WHERE " + conditions("a");
     String body =
-        switch (random.nextInt(9)) { case 8 -> "SELECT a.k, unnest(ARRAY[a.x, a.n]), a.s FROM " + rows + where;
-case 0 -> "SELECT a.k, a.x, a.s FROM " + rows + where;
+        switch (random.nextInt(9)) {
+          case 8 -> "SELECT a.k, unnest(ARRAY[a.x, a.n]), a.s FROM " + rows + where;
+          case 0 -> "SELECT a.k, a.x, a.s FROM " + rows + where;
           case 1 ->
               "SELECT a.k, a.n, b.y FROM a %s %s ON %s%s"
                   .formatted(pick("JOIN", "LEFT JOIN", "RIGHT JOIN"), other, on(), where);
@@ -169,9 +170,19 @@ case 0 -> "SELECT a.k, a.x, a.s FROM " + rows + where;
         "a.%s %sIN (SELECT q.%s%s)".formatted(number(), pick("", "NOT "), number(), inner),
         "%sEXISTS (SELECT 1%s AND q.%s = a.%s)"
             .formatted(pick("", "NOT "), inner, number(), number()),
-        "EXISTS (SELECT 1 FROM b q %s a r ON r.%s = q.%s AND %s WHERE q.%s = a.%s AND r.%s %s a.%s)".formatted(pick("JOIN", "LEFT JOIN"), number(), number(), condition("r"), number(), number(), number(), pick("=", "<=", "IS DISTINCT FROM"), number()),
-"EXISTS (SELECT FROM b q WHERE q.%s > a.%s + 1)".formatted(number(), number()),
-"a.%s >= (SELECT %s(q.%s)%s)".formatted(number(), pick("min", "max"), number(), inner));
+        "EXISTS (SELECT 1 FROM b q %s a r ON r.%s = q.%s AND %s WHERE q.%s = a.%s AND r.%s %s a.%s)"
+            .formatted(
+                pick("JOIN", "LEFT JOIN"),
+                number(),
+                number(),
+                condition("r"),
+                number(),
+                number(),
+                number(),
+                pick("=", "<=", "IS DISTINCT FROM"),
+                number()),
+        "EXISTS (SELECT FROM b q WHERE q.%s > a.%s + 1)".formatted(number(), number()),
+        "a.%s >= (SELECT %s(q.%s)%s)".formatted(number(), pick("min", "max"), number(), inner));
   }
 
   private String conditions(String table) {
@@ -190,8 +201,14 @@ case 0 -> "SELECT a.k, a.x, a.s FROM " + rows + where;
           "(%s = %s OR %s)"
               .formatted(column, probe(name), pick(column + " = " + probe(name), table + ".n = 1"));
       case 4 -> table + ".s LIKE " + pick("'a%'", "'ab'", "'%b'", "'a_'", "''");
-      case 6 -> table + pick(".s ~ '^a.'", ".s LIKE ANY (ARRAY['a_', 'b'])", ".d + interval '1 day' > '2027-01-03'", ".x = ANY (ARRAY[1] || 2)");
-case 5 -> probe(name) + pick(" = ", " < ", " >= ") + column;
+      case 6 ->
+          table
+              + pick(
+                  ".s ~ '^a.'",
+                  ".s LIKE ANY (ARRAY['a_', 'b'])",
+                  ".d + interval '1 day' > '2027-01-03'",
+                  ".x = ANY (ARRAY[1] || 2)");
+      case 5 -> probe(name) + pick(" = ", " < ", " >= ") + column;
       default -> column + pick(" = ", " = ", " < ", " <= ", " > ", " >= ", " <> ") + probe(name);
     };
   }

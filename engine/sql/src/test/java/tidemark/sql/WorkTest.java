@@ -64,24 +64,35 @@ class WorkTest {
             SELECT 1 FROM n d WHERE a.thousand = d.thousand))""");
   }
 
-  @Test void aSubqueryThatScansWaitsForTheConditionsOfOtherTables() {
-fillNumbers();
-assertWork("1", 50_000, """
+  @Test
+  void aSubqueryThatScansWaitsForTheConditionsOfOtherTables() {
+    fillNumbers();
+    assertWork(
+        "1",
+        50_000,
+        """
         SELECT count(*) FROM n a JOIN n c ON c.id = a.id + 0
         WHERE EXISTS (SELECT 1 FROM n b WHERE b.id + a.id = 10001) AND c.id + 0 = 1""");
-}
+  }
 
-@Test void theJoinsOfASubqueryAreHashedOnceForAllRows() {
-fillNumbers();
-assertWork("999", 150_000, """
+  @Test
+  void theJoinsOfASubqueryAreHashedOnceForAllRows() {
+    fillNumbers();
+    assertWork(
+        "999",
+        150_000,
+        """
         SELECT count(*) FROM n a WHERE EXISTS (
           SELECT 1 FROM n c JOIN n b ON c.thousand = b.hundred WHERE b.thousand = a.id)""");
-assertWork("1000", 150_000, """
+    assertWork(
+        "1000",
+        150_000,
+        """
         SELECT count(*) FROM n a WHERE EXISTS (
           SELECT 1 FROM n b JOIN n c ON c.thousand + 1 = b.id WHERE b.id = a.id AND c.id + 1 >= b.id)""");
-}
+  }
 
-private void fillNumbers() {
+  private void fillNumbers() {
     database.run(
         "CREATE TABLE n (id int PRIMARY KEY, hundred int, thousand int); INSERT INTO n SELECT g, g % 100, g % 1000 FROM generate_series(1, 10000) g");
   }

@@ -51,6 +51,12 @@ INSERT INTO posts VALUES
   (2, 1, 'élan', '{}', '{}', '{7}', 'a b', '{}', '{"n": "x"}', '2027-01-31 23:30+00'),
   (3, 2, 'hello', '{a,A,NULL}', NULL, NULL, NULL, '{NULL}', '[]', NULL);
 
+CREATE TABLE unchecked (a int UNIQUE, b int);
+INSERT INTO unchecked VALUES (NULL, 1), (NULL, 2), (3, 3);
+DO $$BEGIN IF current_setting('server_version_num')::int >= 180000 THEN
+  EXECUTE 'ALTER TABLE unchecked ADD CONSTRAINT later NOT NULL a NOT VALID';
+END IF; END$$;
+
 CREATE TABLE keyed (c char(3), m mood, b bytea, v int, PRIMARY KEY (c, m, b));
 INSERT INTO keyed VALUES ('a', 'ok', '\x01', 1), ('a', 'sad', '\x02', 2), ('abc', 'happy', '', 3);
 CREATE TABLE unique_only (a int NOT NULL UNIQUE, b int);

@@ -5,7 +5,7 @@ parser grammar SqlGrammar;
 tokens {
   NAME, QUOTED_NAME, INTEGER, DECIMAL, STRING, PARAMETER,
   OPEN, CLOSE, OPEN_BRACKET, CLOSE_BRACKET, COMMA, DOT, COLONS,
-  PLUS, MINUS, STAR, SLASH, PERCENT, CARET, OPERATOR, EQUALS, COMPARISON,
+  PLUS, MINUS, STAR, SLASH, PERCENT, CARET, OPERATOR, EQUALS, COMPARISON, ARROW,
   // Tokens tells these from a plain parenthesis or name, which would take long lookahead here.
   OPEN_QUERY, VALUE_LIST, ROW_CALL, EXTRACT_CALL, POSITION_CALL, SUBSTRING_CALL, TRIM_CALL,
   // A function that is written without parentheses, such as current_date.
@@ -249,6 +249,7 @@ primary
   | EXISTS subselect                                                          # exists
   | qualifiedName OPEN (STAR | (DISTINCT | ALL)? expressions orderBy?)? CLOSE
     (FILTER OPEN where CLOSE)? (OVER (name | window))?                        # call
+  | qualifiedName OPEN namedArgument (COMMA namedArgument)* CLOSE             # namedCall
   | (LEFT | RIGHT) OPEN expressions CLOSE                                     # sideCall
   | EXTRACT_CALL OPEN (name | STRING | PARAMETER) FROM expression CLOSE       # extract
   | POSITION_CALL OPEN value IN value CLOSE                                   # position
@@ -266,6 +267,7 @@ primary
   | ROW_CALL? OPEN expressions CLOSE (DOT label)?                             # parenthesized
   ;
 
+namedArgument: name ARROW expression;
 when: WHEN expression THEN expression;
 
 intervalField: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;

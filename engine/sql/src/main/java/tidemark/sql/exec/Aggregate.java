@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Arithmetic;
 import tidemark.core.Comparisons;
+import tidemark.core.Interval;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 
@@ -37,7 +38,7 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       return switch (this) {
         case COUNT -> SqlType.BIGINT;
         case SUM, AVG -> {
-          if (argument == SqlType.DOUBLE) {
+          if (argument == SqlType.DOUBLE || argument == SqlType.INTERVAL) {
             yield argument;
           }
           boolean small = argument == SqlType.SMALLINT || argument == SqlType.INTEGER;
@@ -156,6 +157,8 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       }
       if (next instanceof Long integer) {
         addDigits(integer, 0);
+      } else if (next instanceof Interval span) {
+        value = value instanceof Interval sum ? sum.plus(span) : span.requireFinite();
       } else if (next instanceof Double real && aggregate.kind == Kind.AVG) {
         addToMean(real);
       } else {
@@ -186,6 +189,9 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       }
       if (count == 0 || aggregate.kind == Kind.MIN || aggregate.kind == Kind.MAX) {
         return value;
+      }
+      if (value instanceof Interval sum) {
+        return aggregate.kind == Kind.AVG ? sum.scaled(part -> part / (double) count) : sum;
       }
       if (value instanceof Double sum) {
         return aggregate.kind == Kind.AVG ? sum / (double) count : sum;

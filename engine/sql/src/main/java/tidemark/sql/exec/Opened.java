@@ -8,16 +8,26 @@ import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.core.opaque.OpaqueText;
 import tidemark.core.opaque.ServerType;
+
 /**
- * A value that sites carry in PostgreSQL's binary form, as one of a type that they compute on. An array that has several dimensions, or does not start at 1, is unsupported.
+ * A value that sites carry in PostgreSQL's binary form, as one of a type that they compute on. An
+ * array that has several dimensions, or does not start at 1, is unsupported.
  *
  * @param type the array's own type, or else that of the text which PostgreSQL prints for it
  */
 public record Opened(Expr.Slot column, ServerType carried, SqlType type) implements Expr {
-@Override public @Nullable Object eval(Run run) {
-if (!(column.eval(run) instanceof Opaque(byte[] bytes))) { return null; }
-return carried.oid() == type.oid() ? BinaryFormat.parse(type, bytes, 0, bytes.length) : TextFormat.parse(type, OpaqueText.format(carried, bytes, run.zone()), run.zone());
-}
+  @Override
+  public @Nullable Object eval(Run run) {
+    if (!(column.eval(run) instanceof Opaque(byte[] bytes))) {
+      return null;
+    }
+    return carried.oid() == type.oid()
+        ? BinaryFormat.parse(type, bytes, 0, bytes.length)
+        : TextFormat.parse(type, OpaqueText.format(carried, bytes, run.zone()), run.zone());
+  }
 
-@Override public List<Expr> operands() { return List.of(column); }
+  @Override
+  public List<Expr> operands() {
+    return List.of(column);
+  }
 }

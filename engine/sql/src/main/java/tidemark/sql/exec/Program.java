@@ -12,8 +12,10 @@ import tidemark.sql.ScanFilters;
  * What every plan has, whatever it does.
  *
  * @param scans what each table scan depends on, by its number
+ * @param constants values that must not fail, even if no row needs them
  */
-public record Program(List<SqlType> parameterTypes, int slotCount, List<Dependency> scans) {
+public record Program(
+    List<SqlType> parameterTypes, int slotCount, List<Dependency> scans, Expr[] constants) {
   /**
    * The rows and columns of its ranges that a scan depends on.
    *

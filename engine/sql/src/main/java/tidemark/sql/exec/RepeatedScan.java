@@ -6,8 +6,8 @@ import tidemark.core.SqlException;
 import tidemark.sql.Limits;
 
 /**
- * A table of a correlated subquery, where no index serves the correlation or the join. It is scanned
- * for the first few rows of the enclosing query, and then hashed once for all the others.
+ * A table of a correlated subquery, where no index serves the correlation or the join. It is
+ * scanned for the first few rows of the enclosing query, and then hashed once for all the others.
  *
  * @param scan its rows for the current row of the enclosing query
  * @param hashed the same, by a hash table that does not depend on that row
@@ -33,9 +33,12 @@ public record RepeatedScan(Source scan, HashedRows hashed, int slot) implements 
     return Objects.requireNonNullElse(state.table, scan).forEach(run, sink);
   }
 
-  @Override public Source forRepeatedUse(Run.Memory memory) { return new RepeatedScan(scan.forRepeatedUse(memory), hashed, slot); }
+  @Override
+  public Source forRepeatedUse(Run.Memory memory) {
+    return new RepeatedScan(scan.forRepeatedUse(memory), hashed, slot);
+  }
 
-private @Nullable Source hash(Run run) {
+  private @Nullable Source hash(Run run) {
     Run.Memory memory = run.memory(MAX_BYTES);
     try {
       return hashed.filled(run, memory);

@@ -71,6 +71,9 @@ public final class Run {
           program.parameterTypes().size(),
           arguments.length);
     }
+    for (int i = 0; i < program.constants().length && !NO_ROWS.equals(source); i++) {
+      program.constants()[i].eval(this);
+    }
   }
 
   /** A run that reads no table. */

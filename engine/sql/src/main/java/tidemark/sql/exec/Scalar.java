@@ -189,7 +189,16 @@ public interface Scalar extends Expr {
   }
 
   /** Its operands are the columns of enclosing queries that it uses. */
-  record Subquery(Selection selection, Node.Subquery.Use use, SqlType type, List<Expr> operands, boolean isCostly) implements Scalar { @Override public @Nullable Object eval(Run run) { if (use == Node.Subquery.Use.EXISTS) {
+  record Subquery(
+      Selection selection,
+      Node.Subquery.Use use,
+      SqlType type,
+      List<Expr> operands,
+      boolean isCostly)
+      implements Scalar {
+    @Override
+    public @Nullable Object eval(Run run) {
+      if (use == Node.Subquery.Use.EXISTS) {
         return !selection.forEach(run, row -> false);
       }
       List<@Nullable Object> values = new ArrayList<>();

@@ -31,6 +31,7 @@ public final class Library {
     NumberFunctions.addTo(this);
     ArrayFunctions.addTo(this);
     TimeFunctions.addTo(this);
+    IntervalFunctions.addTo(this);
     JsonFunctions.addTo(this);
   }
 

@@ -45,6 +45,10 @@ final class NumberFunctions {
     library.strict("trunc", NUMERIC, List.of(NUMERIC, INTEGER), a -> truncate(a, a.integer(1)));
     library.strict("sqrt", DOUBLE, List.of(DOUBLE), a -> squareRoot(a.real(0)));
     library.strict("sqrt", NUMERIC, List.of(NUMERIC), Library.LACKING);
+    for (String name : List.of("^", "power", "pow")) {
+      library.strict(name, DOUBLE, List.of(DOUBLE, DOUBLE), a -> exactPower(a.real(0), a.real(1)));
+      library.strict(name, NUMERIC, List.of(NUMERIC, NUMERIC), Library.LACKING);
+    }
   }
 
   private static BigDecimal truncate(Arguments a, long scale) {
@@ -53,6 +57,21 @@ final class NumberFunctions {
     }
     return Arithmetic.round(
         ((BigDecimal) a.get(0)).setScale((int) scale, RoundingMode.DOWN), (int) scale);
+  }
+
+  /** C libraries round the others in ways of their own. */
+  private static double exactPower(double base, double exponent) {
+    double power = Math.pow(base, exponent);
+    if (exponent < 0
+        || exponent > Long.SIZE
+        || exponent % 1 != 0
+        || !Double.isFinite(base)
+        || !Double.isFinite(power)
+        || (power == 0 && base != 0)
+        || new BigDecimal(base).pow((int) exponent).compareTo(new BigDecimal(power)) != 0) {
+      throw Errors.unsupported("a power that a double cannot hold exactly");
+    }
+    return power;
   }
 
   private static double squareRoot(double value) {

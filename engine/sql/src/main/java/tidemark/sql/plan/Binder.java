@@ -82,13 +82,16 @@ final class Binder {
   }
 
   /** A value that is computed on. */
-Expr bind(Node node) {
-Expr value = bindAsCarried(node);
-return value.type() == SqlType.OPAQUE ? compilation.vetting.vet(carried().array(value), scope) : value;
-}
+  Expr bind(Node node) {
+    Expr value = bindAsCarried(node);
+    return value.type() == SqlType.OPAQUE
+        ? compilation.vetting.vet(carried().array(value), scope)
+        : value;
+  }
 
-/** A value that is only passed on or grouped by, and so may stay in PostgreSQL's own form. */
-Expr bindAsCarried(Node node) { compilation.countExpression();
+  /** A value that is only passed on or grouped by, and so may stay in PostgreSQL's own form. */
+  Expr bindAsCarried(Node node) {
+    compilation.countExpression();
     compilation.descend(1);
     Expr value = resolve(node);
     compilation.descend(-1);
@@ -123,19 +126,21 @@ Expr bindAsCarried(Node node) { compilation.countExpression();
   /** Those of a call. A whole row is taken as JSON, where that is what the function makes of it. */
   List<Expr> arguments(Node.FunctionCall call) {
     boolean counts = call.name().equals("count") && !call.distinct();
-boolean makesJson = LibraryCalls.takesRows(call.name());
+    boolean makesJson = LibraryCalls.takesRows(call.name());
     List<Expr> arguments = new ArrayList<>();
     for (Node node : call.arguments()) {
       RowJson row = counts || makesJson ? scope.wholeRow(node) : null;
       if (row == null) {
-arguments.add(counts ? bindAsCarried(node) : makesJson ? carried().forJson(bind(node)) : bind(node));
-} else if (counts) {
-arguments.add(row.operands().getFirst());
-} else {
-RowJson opened = new RowJson(row.names(), row.operands().stream().map(carried()::forJson).toList());
-arguments.add(compilation.vetting.vet(new LibraryCalls(compilation).noted(opened), scope));
-}
-}
+        arguments.add(
+            counts ? bindAsCarried(node) : makesJson ? carried().forJson(bind(node)) : bind(node));
+      } else if (counts) {
+        arguments.add(row.operands().getFirst());
+      } else {
+        RowJson opened =
+            new RowJson(row.names(), row.operands().stream().map(carried()::forJson).toList());
+        arguments.add(compilation.vetting.vet(new LibraryCalls(compilation).noted(opened), scope));
+      }
+    }
     return arguments;
   }
 
@@ -253,9 +258,11 @@ arguments.add(compilation.vetting.vet(new LibraryCalls(compilation).noted(opened
     };
   }
 
-  private CarriedColumns carried() { return new CarriedColumns(compilation, scope); }
+  private CarriedColumns carried() {
+    return new CarriedColumns(compilation, scope);
+  }
 
-private Operators operators() {
+  private Operators operators() {
     return new Operators(compilation);
   }
 
@@ -295,7 +302,7 @@ private Operators operators() {
     Expr operand = bind(node.operand());
     List<Expr> items = bindAll(node.items());
     // As in PostgreSQL, several items that are the same for all rows share one type.
-    List<Expr> fixed = items.stream().filter(item -> !item.depends(Expr.ON_ROW)).toList();
+    List<Expr> fixed = items.stream().filter(this::isSameForAllRows).toList();
     SqlType type = operand.type();
     for (Expr item : fixed) {
       type = type == null ? null : Casts.commonType(type, item.type());
@@ -307,17 +314,24 @@ private Operators operators() {
       SqlType common = type == SqlType.UNKNOWN ? SqlType.TEXT : type;
       List<Expr> values = coercion.implicit(fixed, common);
       Expr typed = coercion.implicit(operand, common);
-      if (fixed.size() == items.size()) {
+      if (items.stream().noneMatch(item -> item.depends(Expr.ON_ROW))) {
         return new Condition.In(typed, set(new Scalar.ArrayOf(common.array(), values)));
       }
       // An index serves equalities that are joined by OR, but not a list among them.
       values.forEach(value -> options.add(compare(Comparison.EQUAL, typed, value)));
-      items.removeIf(item -> !item.depends(Expr.ON_ROW));
+      items.removeIf(this::isSameForAllRows);
     }
     for (Expr item : items) {
       options.add(compare(Comparison.EQUAL, bind(node.operand()), item));
     }
     return options.size() == 1 ? options.getFirst() : new Condition.Junction(false, options);
+  }
+
+  /** It may use the row of an enclosing query. */
+  private boolean isSameForAllRows(Expr value) {
+    return !value.depends(Expr.ON_ROW)
+        || Expr.slotsOf(List.of(value)).stream()
+            .allMatch(slot -> scope.ownerOf(slot) == null && scope.columnOf(slot) != null);
   }
 
   private Expr quantified(Node.Quantified node) {
@@ -389,7 +403,8 @@ private Operators operators() {
     SqlType type = node.type().type();
     if (!(node.operand() instanceof Node.ArrayOf(List<Node> elements)) || !type.isArray()) {
       Expr operand = bind(node.operand());
-return coercion.explicit(type == SqlType.TEXT_ARRAY ? carried().labels(operand) : operand, node.type());
+      return coercion.explicit(
+          type == SqlType.TEXT_ARRAY ? carried().labels(operand) : operand, node.type());
     }
     DeclaredType element = new DeclaredType(type.element(), node.type().modifier());
     return new Scalar.ArrayOf(
@@ -513,8 +528,10 @@ return coercion.explicit(type == SqlType.TEXT_ARRAY ? carried().labels(operand) 
     int chances = compilation.chances;
     Scope inner = new Scope(scope);
     SelectPlanner planner = new SelectPlanner(compilation, inner, node.select()).bind(List.of());
-    boolean isCostly = !inner.outerReferences().isEmpty() && planner.estimate(List.of()).cost() >= JoinOrder.COST_OF_SCAN;
-Selection selection =
+    boolean isCostly =
+        !inner.outerReferences().isEmpty()
+            && planner.estimate(List.of()).cost() >= JoinOrder.COST_OF_SCAN;
+    Selection selection =
         node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet()) : planner.build();
     compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
@@ -527,7 +544,8 @@ Selection selection =
       SqlType column = selection.columns().getFirst().type();
       type = node.use() == Use.SCALAR ? column : column.array();
     }
-    Expr subquery = new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
+    Expr subquery =
+        new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
     boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
     return repeats && node.use() != Use.ROWS
         ? new Remembered(compilation.newSlots(1), subquery)

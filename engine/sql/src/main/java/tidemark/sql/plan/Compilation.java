@@ -59,6 +59,7 @@ public final class Compilation {
   private final Map<Expr, Expr> hoisted = new HashMap<>();
   private final List<Program.Dependency> dependencies = new ArrayList<>();
   private final List<TableScan> scans = new ArrayList<>();
+  private final List<Expr> constants = new ArrayList<>();
   private int slotCount;
   private int expressionCount;
   private int depth;
@@ -167,7 +168,19 @@ public final class Compilation {
         || expression.depends(Expr.ON_ROW | Expr.ON_CHANCE)) {
       return expression;
     }
-    return hoisted.computeIfAbsent(expression, _ -> new Expr.Once(newSlots(1), expression));
+    return hoisted.computeIfAbsent(expression, this::once);
+  }
+
+  /**
+   * PostgreSQL computes a constant while it plans. A site leaves the query to it if that might
+   * fail.
+   */
+  private Expr once(Expr expression) {
+    Expr once = new Expr.Once(newSlots(1), expression);
+    if (catalog.origin() != null && !expression.depends(Expr.ON_TABLES)) {
+      constants.add(once);
+    }
+    return once;
   }
 
   Program finish() {
@@ -179,7 +192,11 @@ public final class Compilation {
         parameterTypes.set(i, SqlType.TEXT);
       }
     }
-    return new Program(List.copyOf(parameterTypes), slotCount, List.copyOf(dependencies));
+    return new Program(
+        List.copyOf(parameterTypes),
+        slotCount,
+        List.copyOf(dependencies),
+        constants.toArray(Expr[]::new));
   }
 
   /** A relation whose rows are computed. */

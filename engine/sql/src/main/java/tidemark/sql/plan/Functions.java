@@ -117,12 +117,10 @@ final class Functions {
     if (adds && type == UNKNOWN && arguments.size() == 1) {
       throw Errors.of("42725", "function %s(unknown) is not unique", name);
     }
-    if (adds && type == SqlType.INTERVAL) {
-      throw Errors.unsupported(name + " of intervals");
-    }
+
     boolean accepted =
         adds
-            ? type.isNumber()
+            ? type.isNumber() || type == SqlType.INTERVAL
             : kind == Aggregate.Kind.COUNT || (type != BOOLEAN && type != SqlType.UUID);
     if (!accepted) {
       throw noSuchFunction();

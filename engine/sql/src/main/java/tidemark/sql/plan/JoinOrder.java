@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.Scalar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Restriction;
+import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.SortKey;
 
 /**
@@ -31,8 +31,8 @@ final class JoinOrder {
   private static final double ROWS_PER_HASH_KEY = 10;
   private static final double KEPT_BY_CONDITION = 0.5;
 
-/** A query that costs more has a table that no index or hash key narrows to a few rows. */
-static final double COST_OF_SCAN = 10_000;
+  /** A query that costs more has a table that no index or hash key narrows to a few rows. */
+  static final double COST_OF_SCAN = 10_000;
 
   /** The share of its rows that a scan is guessed to read, if its order lets a LIMIT stop it. */
   private static final double READ_BEFORE_LIMIT = 0.01;
@@ -90,7 +90,9 @@ static final double COST_OF_SCAN = 10_000;
       List<Expr> conditions,
       List<Expr> afterNulls,
       @Nullable Access access,
-      boolean hashed, boolean kept, boolean ordered,
+      boolean hashed,
+      boolean kept,
+      boolean ordered,
       boolean descending,
       double cost,
       double rowsOut) {}
@@ -99,7 +101,7 @@ static final double COST_OF_SCAN = 10_000;
   private final List<Expr> where;
   private final List<Term> order;
   private final boolean stopsEarly;
-private final boolean isCorrelated;
+  private final boolean isCorrelated;
   private final IdentityHashMap<Expr, Long> usedInputs = new IdentityHashMap<>();
   private final List<List<Restriction>> restrictions = new ArrayList<>();
 
@@ -114,10 +116,11 @@ private final boolean isCorrelated;
     this.where = where;
     this.order = order;
     this.stopsEarly = stopsEarly;
-BitSet foreign = Expr.slotsOf(where);
-inputs.forEach(input -> foreign.or(Expr.slotsOf(Objects.requireNonNullElse(input.leftOn, List.of()))));
-inputs.forEach(input -> foreign.andNot(input.relation.slots()));
-isCorrelated = !foreign.isEmpty();
+    BitSet foreign = Expr.slotsOf(where);
+    inputs.forEach(
+        input -> foreign.or(Expr.slotsOf(Objects.requireNonNullElse(input.leftOn, List.of()))));
+    inputs.forEach(input -> foreign.andNot(input.relation.slots()));
+    isCorrelated = !foreign.isEmpty();
     for (Input input : inputs) {
       List<Restriction> found = new ArrayList<>();
       for (Expr condition :
@@ -206,12 +209,14 @@ isCorrelated = !foreign.isEmpty();
   }
 
   /** Those of either kind whose own side is the same for every row of an enclosing query. */
-List<Expr> keptSides(Expr condition, Input input) {
-List<Expr> sides = hashSides(condition, input);
-return !sides.isEmpty() && input.relation.covers(sides.getFirst()) ? sides : correlatedSides(condition, input);
-}
+  List<Expr> keptSides(Expr condition, Input input) {
+    List<Expr> sides = hashSides(condition, input);
+    return !sides.isEmpty() && input.relation.covers(sides.getFirst())
+        ? sides
+        : correlatedSides(condition, input);
+  }
 
-/** Whether a condition can be tested on an input's row before it is joined. */
+  /** Whether a condition can be tested on an input's row before it is joined. */
   boolean isLocal(Expr condition, Input input) {
     return (inputsOf(condition) & ~bit(input)) == 0;
   }
@@ -253,20 +258,34 @@ return !sides.isEmpty() && input.relation.covers(sides.getFirst()) ? sides : cor
   }
 
   /** A subquery that scans a table for each row waits for all else that may discard the row. */
-private boolean comesLast(Expr condition) { return inputs.size() > 1 && scansForEachRow(condition); }
+  private boolean comesLast(Expr condition) {
+    return inputs.size() > 1 && scansForEachRow(condition);
+  }
 
-static boolean scansForEachRow(Expr value) {
-return value instanceof Scalar.Subquery subquery ? subquery.isCostly() : !(value instanceof Expr.Once) && value.operands().stream().anyMatch(JoinOrder::scansForEachRow);
-}
+  static boolean scansForEachRow(Expr value) {
+    return value instanceof Scalar.Subquery subquery
+        ? subquery.isCostly()
+        : !(value instanceof Expr.Once)
+            && value.operands().stream().anyMatch(JoinOrder::scansForEachRow);
+  }
 
-private Step step(int position, long placed, double rowsIn) {
+  private Step step(int position, long placed, double rowsIn) {
     Input input = inputs.get(position);
     long now = placed | 1L << position;
-    List<Expr> newlyCovered = where.stream().filter(each -> !comesLast(each) && isCovered(each, now) && (placed == 0 || !isCovered(each, placed))).toList();
-List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
-List<Expr> afterNulls = new ArrayList<>(input.leftOn == null ? List.of() : newlyCovered);
-if (Long.bitCount(now) == inputs.size()) { where.stream().filter(this::comesLast).forEach(afterNulls::add); }
-if (input.derivation != null) {
+    List<Expr> newlyCovered =
+        where.stream()
+            .filter(
+                each ->
+                    !comesLast(each)
+                        && isCovered(each, now)
+                        && (placed == 0 || !isCovered(each, placed)))
+            .toList();
+    List<Expr> conditions = Objects.requireNonNullElse(input.leftOn, newlyCovered);
+    List<Expr> afterNulls = new ArrayList<>(input.leftOn == null ? List.of() : newlyCovered);
+    if (Long.bitCount(now) == inputs.size()) {
+      where.stream().filter(this::comesLast).forEach(afterNulls::add);
+    }
+    if (input.derivation != null) {
       return derivedStep(input, input.derivation, conditions, afterNulls, placed == 0, rowsIn);
     }
     List<ColumnOrder> wanted = placed == 0 ? columnOrder(input.relation) : List.of();
@@ -275,8 +294,11 @@ if (input.derivation != null) {
     List<Restriction> used = access.restrictions();
     boolean hashed = placed != 0 && used.stream().allMatch(each -> inputsOf(each.value()) == 0);
     boolean isKept = isKept(input, access, conditions, placed == 0, hashed);
-double matches = hashed ? matches(input, conditions, rows) : isKept ? Math.min(rows, ROWS_PER_HASH_KEY) : rows;
-double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
+    double matches =
+        hashed
+            ? matches(input, conditions, rows)
+            : isKept ? Math.min(rows, ROWS_PER_HASH_KEY) : rows;
+    double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
     double kept = conditions.size() > used.size() ? KEPT_BY_CONDITION : 1;
     boolean forwards = gives(access, wanted, false);
     boolean backwards = !forwards && gives(access, wanted, true);
@@ -284,7 +306,10 @@ double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
         input,
         conditions,
         afterNulls,
-        access, hashed, isKept, forwards || backwards,
+        access,
+        hashed,
+        isKept,
+        forwards || backwards,
         backwards,
         cost,
         Math.max(1, rowsIn * matches * kept));
@@ -311,7 +336,11 @@ double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
             input,
             conditions,
             afterNulls,
-            null, true, false, false, false,
+            null,
+            true,
+            false,
+            false,
+            false,
             once.cost() + rowsOut,
             rowsOut);
       }
@@ -320,17 +349,28 @@ double cost = (hashed && !isKept ? rows : 0) + rowsIn * matches;
         input,
         conditions,
         afterNulls,
-        null, false, false, false, false, rowsIn * each.cost(),
+        null,
+        false,
+        false,
+        false,
+        false,
+        rowsIn * each.cost(),
         Math.max(1, rowsIn * each.rows()));
   }
 
-  /** Whether a subquery would read the same ranges of a table for every row of the enclosing query. */
-private boolean isKept(Input input, Access access, List<Expr> conditions, boolean drives, boolean hashed) {
-return isCorrelated && access.restrictions().stream().noneMatch(each -> each.value().depends(Expr.ON_ROW))
-&& (hashed || (drives && conditions.stream().anyMatch(each -> !correlatedSides(each, input).isEmpty())));
-}
+  /**
+   * Whether a subquery would read the same ranges of a table for every row of the enclosing query.
+   */
+  private boolean isKept(
+      Input input, Access access, List<Expr> conditions, boolean drives, boolean hashed) {
+    return isCorrelated
+        && access.restrictions().stream().noneMatch(each -> each.value().depends(Expr.ON_ROW))
+        && (hashed
+            || (drives
+                && conditions.stream().anyMatch(each -> !correlatedSides(each, input).isEmpty())));
+  }
 
-/** How many of so many hashed rows are joined to each row before them. */
+  /** How many of so many hashed rows are joined to each row before them. */
   private double matches(Input input, List<Expr> conditions, double rows) {
     return conditions.stream().anyMatch(each -> !hashSides(each, input).isEmpty())
         ? Math.min(rows, ROWS_PER_HASH_KEY)

@@ -133,7 +133,8 @@ final class JoinPlan {
       HashedRows once =
           hashed(
               step,
-              each -> order.keptSides(each, step.input()), each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
+              each -> order.keptSides(each, step.input()),
+              each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
       source = new RepeatedScan(source, once, compilation.newSlots(1));
     }
     if (step.input().leftOn() != null) {
@@ -197,7 +198,10 @@ final class JoinPlan {
 
   /** A subquery that runs for each row comes after the conditions that may spare it the run. */
   private static List<Expr> cheapFirst(List<Expr> conditions) {
-    return conditions.stream().sorted(Comparator.comparing(JoinPlan::runsSubquery).thenComparing(JoinOrder::scansForEachRow)).toList();
+    return conditions.stream()
+        .sorted(
+            Comparator.comparing(JoinPlan::runsSubquery).thenComparing(JoinOrder::scansForEachRow))
+        .toList();
   }
 
   private static boolean runsSubquery(Expr value) {

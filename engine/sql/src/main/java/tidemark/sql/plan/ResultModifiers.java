@@ -1,13 +1,13 @@
 package tidemark.sql.plan;
 
-import java.util.Objects;
-import tidemark.sql.exec.Opened;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Opened;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.ServerText;
@@ -24,8 +24,13 @@ record ResultModifiers(Scope scope) {
       case Remembered remembered -> of(remembered.subquery());
       case ServerText.Ordered _, ServerText.Uncollated _ -> of(value.operands().getFirst());
       case Expr.Slot slot -> scope.modifierOf(slot.index());
-      case Opened array -> array.carried().oid() == array.type().oid() ? TypeModifier.fromTypmod(array.type(), Objects.requireNonNull(scope.columnOf(array.column().index())).typmod()) : TypeModifier.NONE;
-case Applied element when element.builtin().name().equals("[]") ->
+      case Opened array ->
+          array.carried().oid() == array.type().oid()
+              ? TypeModifier.fromTypmod(
+                  array.type(),
+                  Objects.requireNonNull(scope.columnOf(array.column().index())).typmod())
+              : TypeModifier.NONE;
+      case Applied element when element.builtin().name().equals("[]") ->
           of(element.operands().getFirst());
       case Scalar.Cast cast -> cast.modifier();
       case Scalar.Case choice -> shared(results(choice), choice.type());

@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.Opened;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -26,6 +25,7 @@ import tidemark.sql.exec.Addend;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Opened;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.ServerText;
@@ -150,8 +150,9 @@ final class Vetting {
             && value instanceof Expr.Slot read
             && scope.sourceOf(read.index()) != null;
     // So may a cast of an array to its own type.
-boolean keepsArray = cast instanceof Opened array && array.carried().oid() == value.type().oid();
-if (isMirror && (isIdle || keepsArray || mayGainModifier(value, scope))) {
+    boolean keepsArray =
+        cast instanceof Opened array && array.carried().oid() == value.type().oid();
+    if (isMirror && (isIdle || keepsArray || mayGainModifier(value, scope))) {
       throw Refusal.because("sites cannot tell the type of its column " + column.name());
     }
     return value.type() == SqlType.ENUM || value.type() == SqlType.OPAQUE
@@ -309,7 +310,9 @@ if (isMirror && (isIdle || keepsArray || mayGainModifier(value, scope))) {
   }
 
   private static boolean onlyPassesOn(Expr value) {
-    return value instanceof Condition.Is || value instanceof Opened || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
+    return value instanceof Condition.Is
+        || value instanceof Opened
+        || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
   }
 
   private static List<Expr> serverTyped(Expr value) {

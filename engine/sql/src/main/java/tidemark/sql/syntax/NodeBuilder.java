@@ -1,7 +1,9 @@
 package tidemark.sql.syntax;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
@@ -27,6 +29,8 @@ import tidemark.sql.grammar.SqlGrammar.ExtractContext;
 import tidemark.sql.grammar.SqlGrammar.IntervalContext;
 import tidemark.sql.grammar.SqlGrammar.LiteralContext;
 import tidemark.sql.grammar.SqlGrammar.MembershipContext;
+import tidemark.sql.grammar.SqlGrammar.NamedArgumentContext;
+import tidemark.sql.grammar.SqlGrammar.NamedCallContext;
 import tidemark.sql.grammar.SqlGrammar.NegationContext;
 import tidemark.sql.grammar.SqlGrammar.NiladicContext;
 import tidemark.sql.grammar.SqlGrammar.ParameterContext;
@@ -46,6 +50,9 @@ import tidemark.sql.syntax.Node.Subquery.Use;
 
 /** Turns the grammar's tree for an expression into a {@link Node}. */
 final class NodeBuilder {
+  private static final List<String> INTERVAL_PARTS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
   private final SelectBuilder selects = new SelectBuilder(this);
   private final boolean stored;
   private int depth;
@@ -346,6 +353,7 @@ final class NodeBuilder {
               Trees.type(typed.typeName(), typed.modifiers(), typed.zone(), false));
       case ExistsContext exists -> subquery(Trees.select(exists.subselect()), Use.EXISTS);
       case CallContext call -> call(call);
+      case NamedCallContext call -> namedCall(call);
       case SideCallContext call ->
           function(Literals.name(call.getStart().getText()), arguments(call.expressions()));
       case ExtractContext call -> {
@@ -413,6 +421,25 @@ final class NodeBuilder {
         selects.sorts(call.orderBy()),
         selects.where(call.where()),
         call.OVER() == null ? null : selects.over(call));
+  }
+
+  /** Of the functions here, only {@code make_interval} is commonly called so. */
+  private Node namedCall(NamedCallContext call) {
+    String function = Trees.builtInName(call.qualifiedName());
+    Map<String, Node> given = new HashMap<>();
+    for (NamedArgumentContext argument : call.namedArgument()) {
+      String name = Trees.name(argument.name());
+      if (!function.equals("make_interval")
+          || !INTERVAL_PARTS.contains(name)
+          || given.put(name, expression(argument.expression())) != null) {
+        throw Errors.unsupported("a named argument");
+      }
+    }
+    return function(
+        function,
+        INTERVAL_PARTS.stream()
+            .map(part -> given.getOrDefault(part, new Node.Literal(0L)))
+            .toList());
   }
 
   private Node subscript(ValueContext tree) {

@@ -262,8 +262,8 @@ public final class Spelling {
 
   private static void checkCall(CallContext call) {
     QualifiedNameContext name = call.qualifiedName();
-    // Their arguments can name output columns, which a function's cannot.
-    if (Set.of("rollup", "cube").contains(Trees.builtInName(name))) {
+    // Their arguments can be output columns or keywords, which a function's cannot.
+    if (Set.of("rollup", "cube", "normalize").contains(Trees.builtInName(name))) {
       throw Errors.unsupported(Comparisons.upper(name.getText()));
     }
     if (KEYWORD_FUNCTIONS.contains(Trees.builtInName(name))) {

@@ -122,6 +122,7 @@ final class Tokens {
           "|" ->
           SqlGrammar.OPERATOR;
       case "=" -> SqlGrammar.EQUALS;
+      case "=>" -> SqlGrammar.ARROW;
       case "<>", "!=", "<", "<=", ">", ">=" -> SqlGrammar.COMPARISON;
       default -> SqlGrammar.OTHER_SYMBOL;
     };

@@ -113,7 +113,7 @@ class StatementsTest {
           SELECT a IS NOT JSON FROM t | IS JSON
           SELECT ARRAY[[1], [2]] | an array of arrays
           SELECT 1 FROM t GROUP BY () | an empty grouping set
-          SELECT make_interval(days => 1) | a named argument
+          SELECT jsonb_set(target => 1) | a named argument
           SELECT make_interval(days := 1) | a named argument
           SELECT (t).* FROM t | a field of a composite value
           SELECT a && ANY (b) FROM t | operator && with ANY or ALL

@@ -214,8 +214,12 @@ public final class CatalogReader {
   private Map<Long, List<Attribute>> columns(String tableIds) throws SQLException {
     return grouped(
         """
-        SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attgenerated <> '',
-          attcollation, attndims
+        SELECT attrelid, attnum, attname, atttypid, atttypmod,
+          -- From version 18 a column may be marked NOT NULL before its rows have been checked.
+          attnotnull AND (attrelid, attnum) NOT IN (
+            SELECT conrelid, conkey[1] FROM pg_constraint
+            WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0),
+          attgenerated <> '', attcollation, attndims
         FROM pg_attribute
         WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
         """,

@@ -48,11 +48,7 @@ public final class ColumnTypes {
     ServerType own = describe(server, attribute);
     SqlType type = attribute.isGenerated() ? SqlType.OPAQUE : computedType(server, attribute, own);
     DeclaredType declared = new DeclaredType(type, TypeModifier.fromTypmod(type, typmod));
-    // From version 18 a column may be marked NOT NULL before its rows have been checked.
-    boolean notNull =
-        attribute.notNull()
-            && own.form() != Form.NONE
-            && server.database().serverVersion() < 18_0000;
+    boolean notNull = attribute.notNull() && own.form() != Form.NONE;
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
         decoder(type, own),

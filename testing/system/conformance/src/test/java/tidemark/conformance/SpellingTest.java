@@ -104,6 +104,7 @@ class SpellingTest {
         "select (select xmin from t limit 1) from (select 1 as xmin) s",
         "select (select public.t.a from u t limit 1) from t",
         "select (select t) from t",
+        "select normalize(s, nfd) from t",
         "select row_to_json(x) from t x (p, q)",
         "select t.count from t",
         "select * from pg_stat_activity",
