@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * One loop's calls of one shape since its last hand-over.
  *
- * <p>Reading the clock twice would add a tenth to a hit. So once a shape is busy, most calls that
- * did not wait are taken to have lasted as long as the last such call that was timed.
+ * <p>A hit is short enough for two readings of the clock to matter. So once a shape is busy, most
+ * calls that did not wait are taken to have lasted as long as the last such call that was timed.
  */
 public final class Tally {
   private static final int ALWAYS_TIMED = 16;

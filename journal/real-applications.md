@@ -1,0 +1,59 @@
+# What real applications showed
+
+Django 3.2's admin, Redmine 5.0, Gitea 1.25, Prisma 7, Sequelize 6 and Flyway 11 were run unpatched through a
+site 250 ms from a PostgreSQL 15 with an `en_US.UTF-8` database.
+
+## The guess, and what happened
+
+We expected failures in migrations, and a long list of SQL that the executor lacked. There was neither. Every
+migration ran at the first try, and every read of a table on 66 pages was already answered in the site. What was
+slow or wrong lay in the session, around the queries.
+
+| what | who | cost at first | now |
+|---|---|---|---|
+| Each choice list is a cursor: `DECLARE`, two `FETCH`es, `CLOSE` | Django | Five forms took 1.1 to 2.1 s, against 28 to 46 ms | In the site |
+| `Parse` and `Describe`, a wait, then `Bind` | Gitea's driver | Two trips for each write | One |
+| `SET TIME ZONE INTERVAL` on each new connection | Sequelize | One trip | In the site |
+| A write on one connection, a read on another | Any pool | 77 of 80 reads missed the write | [None](shared-token.md) |
+| The catalog is read a table at a time | Gitea (448 queries), Rails (77) | One or two trips each, at start | One each |
+
+## Cursors
+
+A cursor in the site is easy until the session does something that names it in PostgreSQL: a `FETCH` in one
+message with a write, a function that reads it, `CLOSE ALL`, `pg_cursors`.
+
+| option | against it |
+|---|---|
+| Refuse such statements | Nothing may fail that PostgreSQL would run. |
+| Look for the cursor's name in each text | A function's body is not in the text. |
+| Declare it again in PostgreSQL, with the same query | That is another snapshot, so rows could repeat or go missing. |
+| Hand it over with its rows, as `VALUES`, whenever anything is passed through | It pins the session, but it would have been pinned anyway. |
+
+The last was built. It is limited to `NO SCROLL ... WITH HOLD` outside a transaction, because PostgreSQL too reads
+all of such a cursor at once, and `WHERE CURRENT OF` cannot name it.
+
+Savepoints and `SET LOCAL` use the same idea. The site keeps the text that would bring PostgreSQL's transaction to
+where its own is, and sends it only if needed. One trap: a dotted setting takes any value only if no extension owns
+its prefix, so each login's profile lists the prefixes that are taken.
+
+## Descriptions
+
+The site cannot plan writes, so it keeps what PostgreSQL said of the same text under the same settings, until the log
+tells of a change to the catalog. It neither keeps nor uses one after a transaction has run anything that may alter a
+table or the search path. Keeping the *rows* of catalog queries was left out: the mirror's fingerprint does not cover
+comments, constraints or statistics, and covering them would slow every seal.
+
+## An application that nobody had looked at
+
+Medusa 2.10 is a shop with 130 tables that runs only on PostgreSQL. A script called some 90 of its admin and storefront
+endpoints. Nobody read its SQL before the first run, in which the second pass over them had 263 of 265 distinct reads
+and 476 of 482 calls answered in the site. The two others used the clock.
+
+Its first checkout had 108 of 140 distinct reads wholly in the site. Four used the clock, and 28 had a call that
+waited for home, for rows that the site had not held yet or for the log.
+
+## What could not be run
+
+Prisma's native engines are downloaded from its own servers, which were out of reach. Its client needs none. Its
+WebAssembly schema engine fails in `db push` even straight at PostgreSQL, so the schema came from
+`prisma migrate diff` and was applied with psql. `prisma migrate dev` is untried.
