@@ -51,4 +51,9 @@ public final class LoopbackNetwork implements Network {
   public boolean isFull(String site) {
     return network.isFull(site);
   }
+
+  @Override
+  public void hurryBulk(String site) {
+    network.hurryBulk(site);
+  }
 }

@@ -72,4 +72,7 @@ public interface Network {
   default boolean isFull(String site) {
     return false;
   }
+
+  /** For the next moments, that site needs its bulk sooner even if all else is a little delayed. */
+  default void hurryBulk(String site) {}
 }

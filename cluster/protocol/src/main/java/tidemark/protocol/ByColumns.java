@@ -66,7 +66,7 @@ final class ByColumns {
     ByteWriter[] streams = new ByteWriter[FIRST_COLUMN + 2 * MAX_COLUMNS];
     int used = 0;
     for (; used < FIRST_COLUMN; used++) {
-      streams[used] = new ByteWriter(1024);
+      streams[used] = new ByteWriter(entries.length / 8 + 16);
     }
     int lastKeyAt = 0;
     int lastKeySize = 0;
@@ -87,7 +87,7 @@ final class ByColumns {
       for (int column = 0; at < in.position(); column = Math.min(column + 1, MAX_COLUMNS - 1)) {
         int stream = FIRST_COLUMN + 2 * column;
         for (; used <= stream + 1; used++) {
-          streams[used] = new ByteWriter(1024);
+          streams[used] = new ByteWriter(entries.length / 16 + 16);
         }
         at += splitValue(entries, at, column, streams[stream], streams[stream + 1]);
       }

@@ -248,11 +248,11 @@ public final class HomeClient {
   }
 
   /** Gives a compressed {@link Fetched}. A replica that does not lead may use an older snapshot. */
-  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, Reply<byte[]> reply) {
+  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, boolean isCold, Reply<byte[]> reply) {
     submitTo(
         replica,
         HomeProtocol.FETCH,
-        out -> out.varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
+        out -> out.bool(isCold).varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
         in -> in.raw(in.remaining()),
         defaultDeadline(),
         reply);

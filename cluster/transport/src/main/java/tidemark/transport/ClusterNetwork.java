@@ -161,6 +161,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     return farSites.isFull(site);
   }
 
+  @Override
+  public void hurryBulk(String site) {
+    farSites.hurryBulk(site);
+  }
+
   /** Stops listening and tells other sites. Connections in the site end with the scheduler. */
   @Override
   public void close() {

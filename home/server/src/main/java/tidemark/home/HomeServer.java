@@ -168,7 +168,13 @@ public final class HomeServer {
             exchange.start().replyWith((catalog, out) -> out.bytes(catalog.encode()));
         reach(floor, history, reply, _ -> reply.succeed(database.catalog()));
       }
-      case HomeProtocol.FETCH -> fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
+      case HomeProtocol.FETCH -> {
+        boolean isCold = in.bool();
+        if (isCold) {
+          network.hurryBulk(from.site());
+        }
+        fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
+      }
       case HomeProtocol.TIME ->
           database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
       case HomeProtocol.BUSY_INDEXES -> {

@@ -201,6 +201,13 @@ public final class QuicEndpoint implements AutoCloseable {
     return path != null && path.isFull(System.nanoTime());
   }
 
+  public void hurryBulk(String site) {
+    SitePath path = paths.get(site);
+    if (path != null) {
+      path.hurry(System.nanoTime());
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -18,12 +18,18 @@ import tidemark.net.Network.Lane;
  * only down to its first pace. After that, delay alone never lowers the capacity that the overflow
  * showed, and the proof lapses unless another renews it. Otherwise each cut would measure the one
  * before it, and sending would shrink for as long as the machine was busy.
+ *
+ * <p>A cold site is busy at both ends and has little to lose from a late log, so while it is in a
+ * hurry an unproven queue counts only if it is long.
  */
 public final class SitePath {
   private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
 
   /** A shorter queue never costs redundancy. */
   private static final long LONG_QUEUE_NANOS = 20 * Scheduler.MILLIS;
+
+  private static final long HURRIED_QUEUE_NANOS = 100 * Scheduler.MILLIS;
+  private static final long HURRY_NANOS = 2 * Scheduler.SECONDS;
 
   /** A queue this long is as good a proof as an overflow. */
   private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
@@ -76,6 +82,7 @@ public final class SitePath {
   private long provenUntilNanos;
   private long overflowedNanos;
   private double provenCapacity;
+  private long hurriedUntilNanos;
   private long previousQueueNanos;
 
   // What was sent in the meter's current interval.
@@ -91,6 +98,7 @@ public final class SitePath {
     lastCutNanos = nowNanos;
     provenUntilNanos = nowNanos;
     overflowedNanos = nowNanos - FRESH_PROOF_NANOS;
+    hurriedUntilNanos = nowNanos;
   }
 
   /** About a millisecond's worth of bulk. */
@@ -132,9 +140,10 @@ public final class SitePath {
     long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
     boolean draining = interval.queueNanos() < previousQueueNanos - Scheduler.MILLIS;
     if (nowNanos - cutShowsNanos >= 0) {
+      long allowedNanos = isHurried(nowNanos) ? HURRIED_QUEUE_NANOS : QUEUE_NANOS;
       // Without a proof, only loss or a longer queue will show whether the old cuts are still due.
       boolean recovers = !isProven(nowNanos) && (bulkRate < FIRST_BULK_RATE || redundancyShare < 1);
-      if (recovers || (!interval.lossy() && interval.queueNanos() < QUEUE_NANOS)) {
+      if (recovers || (!interval.lossy() && interval.queueNanos() < allowedNanos)) {
         grow(nowNanos, interval);
       } else if (!draining) {
         cut(nowNanos, interval);
@@ -156,7 +165,7 @@ public final class SitePath {
     long roundNanos = Math.max(meter.roundTripNanos(), PathMeter.INTERVAL_NANOS);
     double rounds = Math.min(1, (double) interval.nanos() / roundNanos);
     double room = capacity * USE_OF_CAPACITY / rate - 1;
-    double step = Math.clamp(room / 3, probingGrowth, MAX_GROWTH) * rounds;
+    double step = Math.clamp(room / 3, isHurried(nowNanos) ? Math.max(probingGrowth, MAX_GROWTH / 2) : probingGrowth, MAX_GROWTH) * rounds;
     if (shareMayGrow) {
       double rise = step * rate / Math.max(interval.perSecond(redundantBytes), 1);
       redundancyShare = Math.min(1, redundancyShare * (1 + Math.min(rise, rounds)));
@@ -216,6 +225,14 @@ public final class SitePath {
   /** Whether the link has lately made this node send less, or holds the log back now. */
   synchronized boolean isFull(long nowNanos) {
     return fullUntilNanos - nowNanos > 0 || (pacedLive && isProven(nowNanos));
+  }
+
+  synchronized void hurry(long nowNanos) {
+    hurriedUntilNanos = nowNanos + HURRY_NANOS;
+  }
+
+  private boolean isHurried(long nowNanos) {
+    return hurriedUntilNanos - nowNanos > 0 && !isProven(nowNanos);
   }
 
   private boolean isProven(long nowNanos) {

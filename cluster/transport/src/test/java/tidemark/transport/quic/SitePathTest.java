@@ -200,6 +200,18 @@ class SitePathTest {
   }
 
   @Test
+  void aBusyMachineDoesNotHoldBackASiteInAHurry() {
+    connect(LinkConditions.of(250, 1));
+    run(1, 1, false);
+    for (int second = 0; second < 6; second++) {
+      hostDelayNanos = random.nextLong(10, 90) * Scheduler.MILLIS;
+      path.hurry(nowNanos);
+      run(1, 1, true);
+    }
+    assertWithin(100, 300, pacedMegabytesPerSecond);
+  }
+
+  @Test
   void burstsAreToldFromRandomLoss() {
     connect(LinkConditions.of(250, 1));
     run(20, 1, false);

@@ -76,6 +76,10 @@ public final class HoldingPlan {
       this.held = held;
     }
 
+    private boolean awaitsLayout() {
+      return blocks == null && !excluded && (pinned || uses >= MIN_USES);
+    }
+
     private long size() {
       return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.layout().bytes()) + 1024;
     }
@@ -95,6 +99,7 @@ public final class HoldingPlan {
   private final HeldRows rows;
   private final Map<Integer, IndexPlan> plans = new LinkedHashMap<>();
   private List<IndexPlan> planned = List.of();
+  private double measuredPart;
   private long updatedNanos;
   private int version;
   private boolean fitsInMemory = true;
@@ -152,7 +157,18 @@ public final class HoldingPlan {
         }
       }
     }
-    return wanted == 0 ? 0 : held / wanted;
+    // An index of unknown size may be most of what is needed.
+    return wanted == 0 || plans.values().stream().anyMatch(IndexPlan::awaitsLayout) ? 0 : held / wanted;
+  }
+
+  /** Samples again, unless nothing can be missing. */
+  void measure(boolean hasAll) {
+    measuredPart = hasAll && !planned.isEmpty() && plans.values().stream().noneMatch(IndexPlan::awaitsLayout) ? 1 : heldPart();
+  }
+
+  /** The same as at the last {@link #measure}. */
+  double measuredPart() {
+    return measuredPart;
   }
 
   boolean fitsInMemory() {

@@ -103,9 +103,9 @@ public final class Holdings {
     return warmth.defers();
   }
 
-  /** Whether it has yet to get its planned rows for the first time. */
+  /** Whether planned rows are still on their way. */
   public boolean isWarming() {
-    return !warmth.isWarm() && !plan.planned().isEmpty();
+    return !plan.planned().isEmpty() && plan.measuredPart() < WARM_PART;
   }
 
   /** The part of the planned rows that is where it belongs, in memory or on the disk. */
@@ -161,11 +161,11 @@ public final class Holdings {
   }
 
   private void watchWarmth() {
+    plan.measure(fetchAhead.isSettled() && !fetchAhead.isBusy());
     if (warmth.isWarm()) {
       return;
     }
-    boolean allFetched = fetchAhead.isSettled() && !fetchAhead.isBusy();
-    if (!plan.planned().isEmpty() && (allFetched || plan.heldPart() >= WARM_PART)) {
+    if (plan.measuredPart() >= WARM_PART) {
       warmth.onWarm();
     } else {
       warmth.step(rows.bytes() + (parts.disk() == null ? 0 : parts.disk().bytes()));
@@ -192,8 +192,8 @@ public final class Holdings {
     if (disk != null && disk.isCurrent()) {
       foundRowsOnDisk |= !hasSeenDisk && !disk.indexes().isEmpty();
       hasSeenDisk = true;
-      // A disk that is being filled for the first time has nothing that memory lacks.
-      boolean trailsMemory = !foundRowsOnDisk && !warmth.isWarm() && plan.fitsInMemory();
+      // A disk that started empty is filled from memory, and has nothing that memory lacks.
+      boolean trailsMemory = !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
       needsDisk = !trailsMemory && !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
       hotRanges.step(disk);
     }

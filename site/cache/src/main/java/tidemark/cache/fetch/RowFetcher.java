@@ -117,6 +117,7 @@ final class RowFetcher {
             replica,
             ranges,
             maxBytesEach,
+            stock.isCold(),
             window.track(ranges.size(), decompressing(installing(round, done))));
   }
 

@@ -20,6 +20,7 @@ final class Stock {
   /** Blocks on their way from the disk into memory. More would take the disk from the readers. */
   private static final int MAX_LOADS = 16;
 
+  private static final double COLD_PART = 0.9;
   private static final int MAX_COPY_BYTES = 512 << 10;
 
   private final CacheParts parts;
@@ -44,6 +45,11 @@ final class Stock {
         && (!disk.isCurrent()
             || loads >= MAX_LOADS
             || (disk.isBacklogged() && !plan.fitsInMemory()));
+  }
+
+  /** Whether it lacks so many rows that its reads go home, however prompt the log is. */
+  boolean isCold() {
+    return plan.measuredPart() < COLD_PART;
   }
 
   /** Whether there is no room for more of an index. */
