@@ -248,7 +248,8 @@ public final class HomeClient {
   }
 
   /** Gives a compressed {@link Fetched}. A replica that does not lead may use an older snapshot. */
-  public void fetch(Peer replica, List<KeyRange> ranges, int maxBytesEach, boolean isCold, Reply<byte[]> reply) {
+  public void fetch(
+      Peer replica, List<KeyRange> ranges, int maxBytesEach, boolean isCold, Reply<byte[]> reply) {
     submitTo(
         replica,
         HomeProtocol.FETCH,

@@ -1,11 +1,12 @@
 package tidemark.disk;
 
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
@@ -47,10 +48,31 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
     }
   }
 
+  private final class Expected {
+    final KeyRange range;
+    final int maxBytes;
+    final CompletableFuture<@Nullable Slice> result = new CompletableFuture<>();
+
+    Expected(KeyRange range, int maxBytes) {
+      this.range = range;
+      this.maxBytes = maxBytes;
+    }
+
+    void run(DiskReader with) {
+      result.complete(pace.time(with, range, false, maxBytes));
+    }
+  }
+
+  /** Waking a helper and opening its cursor cost about as much as a read from the page cache. */
+  private static final int READS_PER_HELPER = 2;
+
   private final DiskReader reader;
   private final Executor helpers;
   private final Pace pace;
-  private final Map<KeyRange, FutureTask<@Nullable Slice>> expected = new HashMap<>();
+  private final Map<KeyRange, Expected> expected = new HashMap<>();
+
+  /** Whoever takes one from here runs it. */
+  private final Deque<Expected> unread = new ConcurrentLinkedDeque<>();
 
   ReadAhead(DiskReader reader, Executor helpers, Pace pace) {
     this.reader = reader;
@@ -65,39 +87,48 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
 
   @Override
   public void expect(List<KeyRange> ranges, int maxBytes) {
+    int added = 0;
     for (KeyRange range : ranges) {
-      FutureTask<@Nullable Slice> task =
-          new FutureTask<>(
-              () -> {
-                try (DiskReader own = reader.another()) {
-                  return pace.time(own, range, false, maxBytes);
-                }
-              });
-      if (expected.putIfAbsent(range, task) == null) {
-        helpers.execute(task);
+      Expected read = new Expected(range, maxBytes);
+      if (expected.putIfAbsent(range, read) == null) {
+        unread.add(read);
+        added++;
+      }
+    }
+    // The query itself takes the first.
+    for (int i = Math.ceilDiv(added - 1, READS_PER_HELPER); i > 0; i--) {
+      helpers.execute(this::help);
+    }
+  }
+
+  /** Works from the end that the query will come to last. */
+  private void help() {
+    if (unread.isEmpty()) {
+      return;
+    }
+    try (DiskReader own = reader.another()) {
+      for (Expected read; (read = unread.pollLast()) != null; ) {
+        read.run(own);
       }
     }
   }
 
   @Override
   public @Nullable Slice read(KeyRange range, boolean descending, int maxBytes) {
-    FutureTask<@Nullable Slice> task =
-        descending || expected.isEmpty() ? null : expected.remove(range);
-    if (task == null) {
+    Expected read = descending || expected.isEmpty() ? null : expected.remove(range);
+    if (read == null) {
       return pace.time(reader, range, descending, maxBytes);
     }
-    // This does nothing if a helper has begun, so a query never waits for a helper to be free.
-    task.run();
-    try {
-      return task.get();
-    } catch (ExecutionException | InterruptedException e) {
-      throw new IllegalStateException(e);
+    // A query never waits for a helper to be free.
+    if (unread.remove(read)) {
+      read.run(reader);
     }
+    return read.result.join();
   }
 
   @Override
   public void close() {
-    expected.values().forEach(task -> task.cancel(false));
+    unread.clear();
     reader.close();
   }
 }

@@ -165,7 +165,12 @@ public final class SitePath {
     long roundNanos = Math.max(meter.roundTripNanos(), PathMeter.INTERVAL_NANOS);
     double rounds = Math.min(1, (double) interval.nanos() / roundNanos);
     double room = capacity * USE_OF_CAPACITY / rate - 1;
-    double step = Math.clamp(room / 3, isHurried(nowNanos) ? Math.max(probingGrowth, MAX_GROWTH / 2) : probingGrowth, MAX_GROWTH) * rounds;
+    double step =
+        Math.clamp(
+                room / 3,
+                isHurried(nowNanos) ? Math.max(probingGrowth, MAX_GROWTH / 2) : probingGrowth,
+                MAX_GROWTH)
+            * rounds;
     if (shareMayGrow) {
       double rise = step * rate / Math.max(interval.perSecond(redundantBytes), 1);
       redundancyShare = Math.min(1, redundancyShare * (1 + Math.min(rise, rounds)));

@@ -158,12 +158,17 @@ public final class HoldingPlan {
       }
     }
     // An index of unknown size may be most of what is needed.
-    return wanted == 0 || plans.values().stream().anyMatch(IndexPlan::awaitsLayout) ? 0 : held / wanted;
+    return wanted == 0 || plans.values().stream().anyMatch(IndexPlan::awaitsLayout)
+        ? 0
+        : held / wanted;
   }
 
   /** Samples again, unless nothing can be missing. */
   void measure(boolean hasAll) {
-    measuredPart = hasAll && !planned.isEmpty() && plans.values().stream().noneMatch(IndexPlan::awaitsLayout) ? 1 : heldPart();
+    measuredPart =
+        hasAll && !planned.isEmpty() && plans.values().stream().noneMatch(IndexPlan::awaitsLayout)
+            ? 1
+            : heldPart();
   }
 
   /** The same as at the last {@link #measure}. */

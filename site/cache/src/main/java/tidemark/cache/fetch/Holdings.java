@@ -193,7 +193,8 @@ public final class Holdings {
       foundRowsOnDisk |= !hasSeenDisk && !disk.indexes().isEmpty();
       hasSeenDisk = true;
       // A disk that started empty is filled from memory, and has nothing that memory lacks.
-      boolean trailsMemory = !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
+      boolean trailsMemory =
+          !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
       needsDisk = !trailsMemory && !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
       hotRanges.step(disk);
     }
