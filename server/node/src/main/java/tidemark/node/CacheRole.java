@@ -17,6 +17,9 @@ import tidemark.transport.loop.EventLoopScheduler;
 
 /** A cache and its share of the site's log. Made on the scheduler thread. */
 final class CacheRole implements Role {
+  /** Workers also pack and unpack fetched rows, and one alone would set the pace of warming. */
+  private static final int MIN_WORKERS = 3;
+
   /** They mostly wait, so there are more of them than cores. */
   private static final int MIN_DISK_READERS = 32;
 
@@ -43,7 +46,7 @@ final class CacheRole implements Role {
     cache =
         new CacheNode(
             scheduler,
-            scheduler.newWorkers("query", threads),
+            scheduler.newWorkers("query", Math.max(MIN_WORKERS, threads)),
             wiring.network(),
             feed,
             wiring.random(),

@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import tidemark.cache.read.Practice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +66,7 @@ public final class CacheNode implements Backend {
   private final LogWait logWait;
   private final Activity activity;
   private final Resolver resolver;
+  private final Practice practice;
   private final Entrance entrance;
   private volatile @Nullable Holdings holdings;
 
@@ -94,6 +96,7 @@ public final class CacheNode implements Backend {
         new CacheParts(
             scheduler, workers, feed, home, neighbours, placement, logWait, disk, settings);
     this.resolver = new Resolver(parts, activity, metrics);
+    this.practice = new Practice(parts, resolver::newLoopReads);
     this.entrance = new Entrance(feed, metrics);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
     gauge(
@@ -282,6 +285,7 @@ public final class CacheNode implements Backend {
   private final class Loop implements LoopReader {
     private final LoopReads reads;
     private final CatchUpGate gate = new CatchUpGate(feed);
+    private int count;
 
     Loop(LoopReads reads) {
       this.reads = reads;
@@ -293,6 +297,7 @@ public final class CacheNode implements Backend {
       if (held == null) {
         return false;
       }
+      practice.onRead(read.call(), ++count);
       long nowNanos = scheduler.nowNanos();
       LabellingSink sink = new LabellingSink(read, reply);
       Demand demand = entrance.admit(held, read, nowNanos, 0, sink);
@@ -389,7 +394,7 @@ public final class CacheNode implements Backend {
       if (holdings != null) {
         holdings.retire();
       }
-      holdings = new Holdings(parts, history, ts, catalog);
+      holdings = new Holdings(parts, history, ts, catalog, practice::run);
       resolver.onJoin(holdings);
       logWait.onLog(ts);
     }

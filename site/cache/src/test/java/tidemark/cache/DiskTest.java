@@ -191,6 +191,23 @@ class DiskTest {
   }
 
   @Test
+  void aNewNodePractisesItsNeighboursReadsBeforeItTakesClients() {
+    warm(1, AMPLE);
+    for (int i = 0; i < 100; i++) {
+      scene.read(0, cheapest(4, 44), 0);
+    }
+
+    scene.start(1);
+    assertTrue(
+        scene.world.runUntil(
+            () -> scene.cache(1).isReady() && !scene.cache(1).isCold(), 5 * Scheduler.SECONDS));
+
+    double recomputes = scene.metrics(1).value("tidemark_recomputes_total");
+    assertEquals(Source.NODE, scene.read(1, cheapest(4, 44), 0).source());
+    assertEquals(recomputes, scene.metrics(1).value("tidemark_recomputes_total"));
+  }
+
+  @Test
   void aNewSiteFetchesWhatSitesHaveHeldBeforeItsFirstRead() {
     warm(1, AMPLE);
     crash(0);

@@ -158,15 +158,19 @@ public final class HoldingPlan {
       }
     }
     // An index of unknown size may be most of what is needed.
-    return wanted == 0 || plans.values().stream().anyMatch(IndexPlan::awaitsLayout)
+    return wanted == 0 || awaitsLayouts()
         ? 0
         : held / wanted;
+  }
+
+  boolean awaitsLayouts() {
+    return plans.values().stream().anyMatch(IndexPlan::awaitsLayout);
   }
 
   /** Samples again, unless nothing can be missing. */
   void measure(boolean hasAll) {
     measuredPart =
-        hasAll && !planned.isEmpty() && plans.values().stream().noneMatch(IndexPlan::awaitsLayout)
+        hasAll && !planned.isEmpty() && !awaitsLayouts()
             ? 1
             : heldPart();
   }

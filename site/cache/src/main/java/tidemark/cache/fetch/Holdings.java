@@ -1,5 +1,6 @@
 package tidemark.cache.fetch;
 
+import tidemark.net.Peer;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
@@ -29,6 +30,11 @@ public final class Holdings {
   private static final int EVICTION_PAGES = 4_000;
   private static final int BUSY_PAGES_PER_STEP = 16;
 
+  /** What a node does once it has its rows, while a warm neighbour can still take the clients. */
+  public interface Preparation {
+    void run(Holdings held, Peer neighbour, Runnable done);
+  }
+
   public final History history;
 
   /** Where the node joined. It labels nothing lower. */
@@ -46,6 +52,7 @@ public final class Holdings {
   private final HoleRefresh holeRefresh;
   private final PlanGossip gossip;
   private final Warmth warmth;
+  private final Preparation preparation;
   private long stepDueNanos;
   private long plannedNanos;
   private long holesRefreshedNanos;
@@ -54,7 +61,8 @@ public final class Holdings {
   private boolean foundRowsOnDisk;
   private boolean retired;
 
-  public Holdings(CacheParts parts, History history, long ts, Catalog catalog) {
+  public Holdings(CacheParts parts, History history, long ts, Catalog catalog, Preparation preparation) {
+    this.preparation = preparation;
     CacheSettings settings = parts.settings();
     this.parts = parts;
     this.history = history;
@@ -105,7 +113,7 @@ public final class Holdings {
 
   /** Whether planned rows are still on their way. */
   public boolean isWarming() {
-    return !plan.planned().isEmpty() && plan.measuredPart() < WARM_PART;
+    return plan.measuredPart() < WARM_PART && (!plan.planned().isEmpty() || plan.awaitsLayouts());
   }
 
   /** The part of the planned rows that is where it belongs, in memory or on the disk. */
@@ -166,7 +174,7 @@ public final class Holdings {
       return;
     }
     if (plan.measuredPart() >= WARM_PART) {
-      warmth.onWarm();
+      warmth.onWarm((neighbour, done) -> preparation.run(this, neighbour, done));
     } else {
       warmth.step(rows.bytes() + (parts.disk() == null ? 0 : parts.disk().bytes()));
     }

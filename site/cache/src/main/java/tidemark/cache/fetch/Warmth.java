@@ -1,5 +1,7 @@
 package tidemark.cache.fetch;
 
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import tidemark.cache.placement.Neighbours;
 import tidemark.core.ByteReader;
@@ -27,6 +29,7 @@ final class Warmth {
   private long askDueNanos;
   private int repliesLeft;
   private boolean heardOfWarmth;
+  private @Nullable Peer warmNeighbour;
   private long progressBytes;
   private long progressNanos;
 
@@ -48,9 +51,14 @@ final class Warmth {
     return defers;
   }
 
-  void onWarm() {
+  /** If it can afford to, it first prepares with a warm neighbour's help. */
+  void onWarm(BiConsumer<Peer, Runnable> prepare) {
     warm = true;
-    defers = false;
+    if (defers && warmNeighbour != null) {
+      prepare.accept(warmNeighbour, () -> defers = false);
+    } else {
+      defers = false;
+    }
   }
 
   void step(long heldBytes) {
@@ -76,11 +84,12 @@ final class Warmth {
               _ -> {},
               PERIOD_NANOS,
               ByteReader::bool,
-              Reply.of(this::onReply, _ -> onReply(false)));
+              Reply.of(isWarm -> onReply(neighbour, isWarm), _ -> onReply(neighbour, false)));
     }
   }
 
-  private void onReply(boolean isWarm) {
+  private void onReply(Peer neighbour, boolean isWarm) {
+    warmNeighbour = isWarm ? neighbour : warmNeighbour;
     heardOfWarmth |= isWarm;
     if (--repliesLeft == 0 && !heardOfWarmth) {
       defers = false;

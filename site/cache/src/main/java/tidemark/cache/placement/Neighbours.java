@@ -34,7 +34,8 @@ public final class Neighbours implements Network.Receiver {
     ROWS,
     PLAN,
     WARMTH,
-    LAYOUT
+    LAYOUT,
+    CALLS
   }
 
   /** Answers one kind of request, at once or later. */
