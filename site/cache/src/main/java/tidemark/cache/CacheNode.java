@@ -1,6 +1,5 @@
 package tidemark.cache;
 
-import tidemark.cache.read.Practice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import tidemark.cache.read.Activity;
 import tidemark.cache.read.Demand;
 import tidemark.cache.read.LoopReads;
 import tidemark.cache.read.Patience;
+import tidemark.cache.read.Practice;
 import tidemark.cache.read.QueryActivity;
 import tidemark.cache.read.Resolver;
 import tidemark.core.KeyRange;

@@ -158,9 +158,7 @@ public final class HoldingPlan {
       }
     }
     // An index of unknown size may be most of what is needed.
-    return wanted == 0 || awaitsLayouts()
-        ? 0
-        : held / wanted;
+    return wanted == 0 || awaitsLayouts() ? 0 : held / wanted;
   }
 
   boolean awaitsLayouts() {
@@ -169,10 +167,7 @@ public final class HoldingPlan {
 
   /** Samples again, unless nothing can be missing. */
   void measure(boolean hasAll) {
-    measuredPart =
-        hasAll && !planned.isEmpty() && !awaitsLayouts()
-            ? 1
-            : heldPart();
+    measuredPart = hasAll && !planned.isEmpty() && !awaitsLayouts() ? 1 : heldPart();
   }
 
   /** The same as at the last {@link #measure}. */

@@ -1,6 +1,5 @@
 package tidemark.cache.fetch;
 
-import tidemark.net.Peer;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
@@ -11,6 +10,7 @@ import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.results.LogView;
 import tidemark.results.ResultStore;
@@ -61,7 +61,8 @@ public final class Holdings {
   private boolean foundRowsOnDisk;
   private boolean retired;
 
-  public Holdings(CacheParts parts, History history, long ts, Catalog catalog, Preparation preparation) {
+  public Holdings(
+      CacheParts parts, History history, long ts, Catalog catalog, Preparation preparation) {
     this.preparation = preparation;
     CacheSettings settings = parts.settings();
     this.parts = parts;

@@ -1,8 +1,8 @@
 package tidemark.cache.fetch;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
 import tidemark.cache.placement.Neighbours;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
