@@ -16,7 +16,7 @@ public record Snapshot(long xmax, Set<Long> running) {
     return link.one("SELECT pg_current_snapshot()::text", row -> parse(row.getString(1)));
   }
 
-  static Snapshot parse(String text) {
+  public static Snapshot parse(String text) {
     String[] parts = text.split(":", -1);
     Set<Long> running = new HashSet<>();
     for (String xid : parts[2].isEmpty() ? new String[0] : parts[2].split(",", -1)) {

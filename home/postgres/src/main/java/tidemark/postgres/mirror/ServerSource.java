@@ -31,7 +31,8 @@ final class ServerSource implements Source {
 
   private static final String HEARTBEAT =
       """
-      SELECT pg_logical_emit_message(true, '%s', int8send(?)), pg_current_xact_id()::text::int8
+      SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
+        pg_current_xact_id()::text::int8, pg_current_snapshot()::text
       WHERE NOT %s
       """
           .formatted(Commit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
@@ -68,6 +69,7 @@ final class ServerSource implements Source {
       if (!row.next()) {
         throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
       }
+      stream.onServer(row.getLong(1), Snapshot.parse(row.getString(3)));
       return heartbeat.getWarnings() == null ? new Heartbeat((int) row.getLong(2), mark) : null;
     }
   }

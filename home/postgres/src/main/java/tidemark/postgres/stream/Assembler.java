@@ -64,6 +64,17 @@ final class Assembler {
     return null;
   }
 
+  /** Sheds the tables in which a running transaction is leaving the stream too far behind. */
+  void onWindow(Backlog backlog) {
+    for (OpenTransaction transaction : open.values()) {
+      for (long table : transaction.endWindow()) {
+        if (backlog.nanos() > limits.backlogNanos() && backlog.isRunning(transaction.xid)) {
+          shed(transaction, table);
+        }
+      }
+    }
+  }
+
   private void enter(int xid, boolean isBlock) {
     OpenTransaction transaction = open.computeIfAbsent(xid, OpenTransaction::new);
     current = transaction;

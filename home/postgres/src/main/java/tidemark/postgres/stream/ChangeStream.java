@@ -1,4 +1,5 @@
 package tidemark.postgres.stream;
+import tidemark.postgres.catalog.Snapshot;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -37,6 +38,7 @@ public final class ChangeStream implements AutoCloseable {
   private final int serverProcess;
   private final CopyDual wire;
   private final Assembler assembler;
+  private final Backlog backlog = new Backlog();
   private final BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
@@ -106,6 +108,11 @@ public final class ChangeStream implements AutoCloseable {
     confirmedPosition = anchor.position();
   }
 
+  /** Says where the server's WAL ends just now, and what it shows. Any thread may call it. */
+  public void onServer(long position, Snapshot snapshot) {
+    backlog.onServer(position, snapshot);
+  }
+
   private void run() {
     try {
       long reportedNanos = System.nanoTime();
@@ -131,6 +138,9 @@ public final class ChangeStream implements AutoCloseable {
 
   private void take(ByteBuffer message) throws InterruptedException {
     Commit commit = assembler.accept(message);
+    if (backlog.onRead(message.getLong(1), System.nanoTime())) {
+      assembler.onWindow(backlog);
+    }
     if (commit != null) {
       room.acquire(weight(commit));
       commits.add(commit);

@@ -1,4 +1,5 @@
 package tidemark.postgres.stream;
+import java.util.List;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,12 @@ final class OpenTransaction {
   private static final class Share {
     int rows;
     long bytes;
+    int rowsBeforeWindow;
+    int busyWindows;
   }
+
+  /** A table that gains this many rows in a window is being changed in bulk. */
+  private static final int BUSY_ROWS = 2_000;
 
   final int xid;
 
@@ -79,6 +85,22 @@ final class OpenTransaction {
 
   Set<Long> shed() {
     return shed;
+  }
+
+  /**
+   * Gives the tables that were busy in this window and the one before, so throughout this one.
+   */
+  List<Long> endWindow() {
+    List<Long> busy = new ArrayList<>();
+    shares.forEach(
+        (table, share) -> {
+          share.busyWindows = share.rows - share.rowsBeforeWindow >= BUSY_ROWS ? share.busyWindows + 1 : 0;
+          share.rowsBeforeWindow = share.rows;
+          if (share.busyWindows > 1) {
+            busy.add(table);
+          }
+        });
+    return busy;
   }
 
   long largestTable() {

@@ -1,0 +1,47 @@
+package tidemark.postgres.stream;
+
+import java.util.Set;
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.Snapshot;
+
+/**
+ * Tells how long the stream would take to reach where the server is now. The server can write rows
+ * several times as fast as it sends them, and unpublishing a table spares only the rows written
+ * after it. So the lag that has been seen comes too late to act on.
+ */
+final class Backlog {
+  private static final long WINDOW_NANOS = 150 * Scheduler.MILLIS;
+
+  private record Server(long position, Snapshot snapshot) {}
+
+  private volatile Server server = new Server(0, new Snapshot(0, Set.of()));
+  private long readPosition;
+  private long windowPosition;
+  private long windowNanos;
+  private double nanosPerByte;
+
+  /** Any thread may call it. */
+  void onServer(long position, Snapshot snapshot) {
+    server = new Server(position, snapshot);
+  }
+
+  /** Whether this ends a window, over which the stream's speed was measured anew. */
+  boolean onRead(long position, long nowNanos) {
+    readPosition = Math.max(readPosition, position);
+    if (nowNanos - windowNanos < WINDOW_NANOS || readPosition == windowPosition) {
+      return false;
+    }
+    nanosPerByte = (double) (nowNanos - windowNanos) / (readPosition - windowPosition);
+    windowPosition = readPosition;
+    windowNanos = nowNanos;
+    return true;
+  }
+
+  long nanos() {
+    return (long) ((server.position - readPosition) * nanosPerByte);
+  }
+
+  boolean isRunning(int xid) {
+    return !server.snapshot.sees(xid);
+  }
+}
