@@ -67,6 +67,7 @@ final class Tables {
   /** By shape, so that a table that has been altered is tried again at once. */
   private final Map<UUID, Setback> setbacks = new ConcurrentHashMap<>();
 
+  private final BulkBudget bulkBudget = new BulkBudget();
   private ServerCatalog server;
   private volatile List<Verdict> verdicts;
   private boolean isRearranged = true;
@@ -135,11 +136,15 @@ final class Tables {
         drop(table, "one transaction has changed too much of it");
       }
     }
+    boolean isListed = bulkBudget.admits(commit);
     for (Change change : commit.changes()) {
       for (MirroredTable table : holdersOf(change.layout().table())) {
         try {
           changed.add(table);
           bytes += table.apply(commit.xid(), change);
+          if (!isListed) {
+            table.delta().countBulkRow();
+          }
         } catch (SqlException e) {
           setBack(table, e);
         }
@@ -310,7 +315,7 @@ final class Tables {
     }
     UUID shape = ((Followable) verdict).shape();
     if (shape == null) {
-      return new TableStatus(name, State.COPYING, "waiting to be published");
+      return new TableStatus(name, State.COPYING, "waiting to be published, or for a bulk change to end");
     }
     MirroredTable table = tables.get(shape);
     Setback setback = setbacks.get(shape);

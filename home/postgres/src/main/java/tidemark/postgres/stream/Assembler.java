@@ -1,4 +1,5 @@
 package tidemark.postgres.stream;
+import tidemark.postgres.catalog.Snapshot;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -28,11 +29,13 @@ final class Assembler {
   private final Consumer<Set<Long>> onShedding;
   private final Map<Long, Layout> layouts = new HashMap<>();
   private final Map<Integer, OpenTransaction> open = new HashMap<>();
+  private final Backlog backlog = new Backlog();
+  private final Floods floods = new Floods();
   private @Nullable OpenTransaction current;
   private boolean isInBlock;
   private long otherBytes;
 
-  /** The listener is told, at each change, which tables unfinished transactions are shedding. */
+  /** The listener is told, at each change, which tables the server had better not send. */
   Assembler(StreamLimits limits, Consumer<Set<Long>> onShedding) {
     this.limits = limits;
     this.onShedding = onShedding;
@@ -64,11 +67,24 @@ final class Assembler {
     return null;
   }
 
-  /** Sheds the tables in which a running transaction is leaving the stream too far behind. */
-  void onWindow(Backlog backlog) {
+  /** Any thread may call it. */
+  void onServer(long position, Snapshot snapshot) {
+    backlog.onServer(position, snapshot);
+  }
+
+  /** Follows each message. Gives up the tables whose changes leave the stream too far behind. */
+  void onRead(long position, long nowNanos) {
+    if (!backlog.onRead(position, nowNanos)) {
+      return;
+    }
+    boolean isBehind = backlog.nanos() > limits.backlogNanos();
+    // Unpublishing makes the seal wait for a new heartbeat, which doubles a lag that has lasted.
+    if (floods.endWindow(backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
+      reportShedding();
+    }
     for (OpenTransaction transaction : open.values()) {
       for (long table : transaction.endWindow()) {
-        if (backlog.nanos() > limits.backlogNanos() && backlog.isRunning(transaction.xid)) {
+        if (isBehind && backlog.isRunning(transaction.xid)) {
           shed(transaction, table);
         }
       }
@@ -123,6 +139,7 @@ final class Assembler {
     OpenTransaction transaction = finish(xid);
     layouts.putAll(transaction.layouts);
     in.get();
+    transaction.forEachTable(floods::onRows);
     return transaction.commit(in.getLong(), in.getLong(), in.getLong());
   }
 
@@ -150,8 +167,9 @@ final class Assembler {
   }
 
   private void reportShedding() {
-    onShedding.accept(
-        open.values().stream().flatMap(each -> each.shed().stream()).collect(Collectors.toSet()));
+    Set<Long> tables = new HashSet<>(floods.resting());
+    open.values().forEach(each -> tables.addAll(each.shed()));
+    onShedding.accept(tables);
   }
 
   private long heldBytes() {

@@ -10,6 +10,10 @@ import tidemark.postgres.catalog.Snapshot;
  * after it. So the lag that has been seen comes too late to act on.
  */
 final class Backlog {
+  /** A table that gains this many rows in a window is being changed in bulk. */
+  static final int BUSY_ROWS = 2_000;
+
+  private static final int PRESSED_WINDOWS = 3;
   private static final long WINDOW_NANOS = 150 * Scheduler.MILLIS;
 
   private record Server(long position, Snapshot snapshot) {}
@@ -19,6 +23,8 @@ final class Backlog {
   private long windowPosition;
   private long windowNanos;
   private double nanosPerByte;
+  private long windowServerPosition;
+  private int pressedWindows;
 
   /** Any thread may call it. */
   void onServer(long position, Snapshot snapshot) {
@@ -32,6 +38,10 @@ final class Backlog {
       return false;
     }
     nanosPerByte = (double) (nowNanos - windowNanos) / (readPosition - windowPosition);
+    long serverPosition = server.position;
+    boolean isPressed = serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
+    pressedWindows = isPressed ? pressedWindows + 1 : 0;
+    windowServerPosition = serverPosition;
     windowPosition = readPosition;
     windowNanos = nowNanos;
     return true;
@@ -39,6 +49,11 @@ final class Backlog {
 
   long nanos() {
     return (long) ((server.position - readPosition) * nanosPerByte);
+  }
+
+  /** Whether the server keeps writing nearly as fast as the stream reads, or faster. */
+  boolean isPressed() {
+    return pressedWindows >= PRESSED_WINDOWS;
   }
 
   boolean isRunning(int xid) {

@@ -38,7 +38,6 @@ public final class ChangeStream implements AutoCloseable {
   private final int serverProcess;
   private final CopyDual wire;
   private final Assembler assembler;
-  private final Backlog backlog = new Backlog();
   private final BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
@@ -64,8 +63,7 @@ public final class ChangeStream implements AutoCloseable {
   /**
    * Starts with the commit at a position, or wherever the slot stands if that is later.
    *
-   * @param onShedding is told on the stream's thread which tables are not being followed, because a
-   *     large transaction is changing them
+   * @param onShedding is told on the stream's thread which tables are not being followed, because they are being changed in bulk
    */
   public static ChangeStream open(
       PostgresUrl url,
@@ -110,7 +108,7 @@ public final class ChangeStream implements AutoCloseable {
 
   /** Says where the server's WAL ends just now, and what it shows. Any thread may call it. */
   public void onServer(long position, Snapshot snapshot) {
-    backlog.onServer(position, snapshot);
+    assembler.onServer(position, snapshot);
   }
 
   private void run() {
@@ -138,9 +136,7 @@ public final class ChangeStream implements AutoCloseable {
 
   private void take(ByteBuffer message) throws InterruptedException {
     Commit commit = assembler.accept(message);
-    if (backlog.onRead(message.getLong(1), System.nanoTime())) {
-      assembler.onWindow(backlog);
-    }
+    assembler.onRead(message.getLong(1), System.nanoTime());
     if (commit != null) {
       room.acquire(weight(commit));
       commits.add(commit);

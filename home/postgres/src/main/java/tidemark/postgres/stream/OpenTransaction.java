@@ -1,4 +1,5 @@
 package tidemark.postgres.stream;
+import java.util.function.ObjIntConsumer;
 import java.util.List;
 
 import java.util.ArrayList;
@@ -19,8 +20,6 @@ final class OpenTransaction {
     int busyWindows;
   }
 
-  /** A table that gains this many rows in a window is being changed in bulk. */
-  private static final int BUSY_ROWS = 2_000;
 
   final int xid;
 
@@ -94,13 +93,17 @@ final class OpenTransaction {
     List<Long> busy = new ArrayList<>();
     shares.forEach(
         (table, share) -> {
-          share.busyWindows = share.rows - share.rowsBeforeWindow >= BUSY_ROWS ? share.busyWindows + 1 : 0;
+          share.busyWindows = share.rows - share.rowsBeforeWindow >= Backlog.BUSY_ROWS ? share.busyWindows + 1 : 0;
           share.rowsBeforeWindow = share.rows;
           if (share.busyWindows > 1) {
             busy.add(table);
           }
         });
     return busy;
+  }
+
+  void forEachTable(ObjIntConsumer<Long> withRows) {
+    shares.forEach((table, share) -> withRows.accept(table, share.rows));
   }
 
   long largestTable() {

@@ -10,10 +10,12 @@ import tidemark.store.rows.Layer;
 /** The last state of some rows of one table. It must not change once an {@link Intake} has it. */
 public final class Delta {
   private static final int BYTES_PER_ENTRY = 110;
+  private static final int MIN_OUTLINED_ROWS = 1_000;
 
   private final Table table;
   private final Map<RowKey, byte[]> rows = new LinkedHashMap<>();
   private long bytes;
+  private int bulkRows;
 
   public Delta(Table table) {
     this.table = table;
@@ -25,6 +27,15 @@ public final class Delta {
     byte[] replaced = rows.put(key, stored);
     bytes += stored.length;
     bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
+  }
+
+  /** The last row came from a commit that is too large to be sent to the sites row by row. */
+  public void countBulkRow() {
+    bulkRows++;
+  }
+
+  boolean isMostlyBulk() {
+    return bulkRows >= MIN_OUTLINED_ROWS && bulkRows > rows.size() / 2;
   }
 
   /** Says nothing of the key any more. */

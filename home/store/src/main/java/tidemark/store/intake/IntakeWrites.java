@@ -82,7 +82,7 @@ final class IntakeWrites {
     }
     if (isLogged && changes.isEmpty()) {
       records.add(new Touch(commitTs, delta.primaryIndexId()));
-    } else if (isLogged && listedBytes + bytes <= MAX_LISTED_BYTES) {
+    } else if (isLogged && !delta.isMostlyBulk() && listedBytes + bytes <= MAX_LISTED_BYTES) {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {

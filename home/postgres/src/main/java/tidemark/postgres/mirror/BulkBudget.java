@@ -1,0 +1,30 @@
+package tidemark.postgres.mirror;
+
+import tidemark.core.Scheduler;
+import tidemark.postgres.stream.Commit;
+
+/**
+ * Limits the rows of bulk commits that go to the sites one by one. A backfill in batches would fill
+ * every link with them, so beyond the limit the log names only the ranges that changed. Small
+ * commits never count: they are scattered, and their ranges would cover the whole table.
+ */
+final class BulkBudget {
+  private static final int BULK_ROWS = 1_000;
+  private static final long BYTES_PER_SECOND = 2 << 20;
+  private static final long MAX_BYTES = 4 << 20;
+
+  private double bytes = MAX_BYTES;
+  private long lastNanos = System.nanoTime();
+
+  boolean admits(Commit commit) {
+    if (commit.changes().size() < BULK_ROWS) {
+      return true;
+    }
+    long nowNanos = System.nanoTime();
+    double earned = (double) (nowNanos - lastNanos) / Scheduler.SECONDS * BYTES_PER_SECOND;
+    lastNanos = nowNanos;
+    // One that does not fit takes what is left, so that a steady flood is never listed in part.
+    bytes = Math.max(0, Math.min(MAX_BYTES, bytes + earned) - commit.bytes());
+    return bytes > 0;
+  }
+}

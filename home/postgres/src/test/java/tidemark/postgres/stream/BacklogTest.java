@@ -1,0 +1,106 @@
+package tidemark.postgres.stream;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.Snapshot;
+
+/** A stream that delivers 100,000 rows a second, of one byte of WAL each, from table 7. */
+class BacklogTest {
+  private static final long TABLE = 7;
+  private static final int XID = 50;
+  private static final int ROWS_PER_TICK = 1_000;
+  private static final long TICK_NANOS = 10 * Scheduler.MILLIS;
+
+  private Set<Long> resting = Set.of();
+  private final Assembler assembler =
+      new Assembler(new StreamLimits(Integer.MAX_VALUE, Long.MAX_VALUE, 900 * Scheduler.MILLIS), tables -> resting = tables);
+  private long nanos;
+  private long read;
+  private long written;
+
+  @Test
+  void aTransactionThatOutrunsTheStreamRestsItsTableUntilItEnds() {
+    stream(1.2, 3_000, true);
+    assertEquals(Set.of(), resting);
+    stream(3, 400, true);
+    assertEquals(Set.of(TABLE), resting);
+    send(message('A').putInt(XID).putInt(XID));
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
+  void oneThatHasCommittedIsFollowedHoweverFarBehindTheStreamIs() {
+    written = 1_000_000;
+    stream(0, 3_000, false);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
+  void batchesThatOutrunTheStreamRestTheirTableForAWhile() {
+    batches(3, 1_000);
+    assertEquals(Set.of(TABLE), resting);
+    read = written;
+    nanos += 31 * Scheduler.SECONDS;
+    batches(1, 200);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
+  void catchingUpAfterAStopRestsNothing() {
+    written = 1_000_000;
+    batches(0.5, 3_000);
+    assertEquals(Set.of(), resting);
+  }
+
+  /** Blocks of one transaction, while the server writes so many times as fast as it sends. */
+  private void stream(double speed, int millis, boolean isRunning) {
+    for (int tick = 0; tick < millis / 10; tick++) {
+      tick(speed, isRunning ? XID : XID + 1);
+      send(message('S').putInt(XID));
+      send(describe(message('R').putInt(XID)));
+      rows(message('I').putInt(XID).putInt((int) TABLE));
+      send(message('E'));
+    }
+  }
+
+  private void batches(double speed, int millis) {
+    for (int tick = 0; tick < millis / 10; tick++) {
+      tick(speed, XID + 1);
+      send(message('B').putLong(0).putLong(0).putInt(XID));
+      send(describe(message('R')));
+      rows(message('I').putInt((int) TABLE));
+      send(message('C').put((byte) 0).putLong(0).putLong(0).putLong(0));
+    }
+  }
+
+  private void tick(double speed, long firstUnfinishedXid) {
+    nanos += TICK_NANOS;
+    written += (long) (speed * ROWS_PER_TICK);
+    assembler.onServer(written, new Snapshot(firstUnfinishedXid, Set.of()));
+  }
+
+  private static ByteBuffer message(char kind) {
+    return ByteBuffer.allocate(32).put((byte) kind);
+  }
+
+  /** A table with no name and no columns. */
+  private static ByteBuffer describe(ByteBuffer message) {
+    return message.putInt((int) TABLE).put((byte) 0).put((byte) 0).put((byte) 'd').put((byte) 0).put((byte) 0);
+  }
+
+  private void rows(ByteBuffer message) {
+    for (int i = 0; i < ROWS_PER_TICK; i++) {
+      read++;
+      send(message);
+    }
+  }
+
+  private void send(ByteBuffer message) {
+    var _ = assembler.accept(ByteBuffer.wrap(message.array()));
+    assembler.onRead(read, nanos);
+  }
+}
