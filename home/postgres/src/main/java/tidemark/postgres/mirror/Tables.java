@@ -315,7 +315,8 @@ final class Tables {
     }
     UUID shape = ((Followable) verdict).shape();
     if (shape == null) {
-      return new TableStatus(name, State.COPYING, "waiting to be published, or for a bulk change to end");
+      return new TableStatus(
+          name, State.COPYING, "waiting to be published, or for a bulk change to end");
     }
     MirroredTable table = tables.get(shape);
     Setback setback = setbacks.get(shape);

@@ -1,5 +1,4 @@
 package tidemark.postgres.stream;
-import tidemark.postgres.catalog.Snapshot;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -13,8 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.Snapshot;
 
 /**
  * Turns the messages of {@code pgoutput}, protocol 2, into commits.
@@ -79,7 +78,8 @@ final class Assembler {
     }
     boolean isBehind = backlog.nanos() > limits.backlogNanos();
     // Unpublishing makes the seal wait for a new heartbeat, which doubles a lag that has lasted.
-    if (floods.endWindow(backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
+    if (floods.endWindow(
+        backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
       reportShedding();
     }
     for (OpenTransaction transaction : open.values()) {

@@ -39,7 +39,8 @@ final class Backlog {
     }
     nanosPerByte = (double) (nowNanos - windowNanos) / (readPosition - windowPosition);
     long serverPosition = server.position;
-    boolean isPressed = serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
+    boolean isPressed =
+        serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
     pressedWindows = isPressed ? pressedWindows + 1 : 0;
     windowServerPosition = serverPosition;
     windowPosition = readPosition;

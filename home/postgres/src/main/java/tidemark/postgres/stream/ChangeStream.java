@@ -1,5 +1,4 @@
 package tidemark.postgres.stream;
-import tidemark.postgres.catalog.Snapshot;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import org.postgresql.copy.CopyDual;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.catalog.Origin;
@@ -63,7 +63,8 @@ public final class ChangeStream implements AutoCloseable {
   /**
    * Starts with the commit at a position, or wherever the slot stands if that is later.
    *
-   * @param onShedding is told on the stream's thread which tables are not being followed, because they are being changed in bulk
+   * @param onShedding is told on the stream's thread which tables are not being followed, because
+   *     they are being changed in bulk
    */
   public static ChangeStream open(
       PostgresUrl url,

@@ -1,15 +1,15 @@
 package tidemark.postgres.stream;
-import java.util.function.ObjIntConsumer;
-import java.util.List;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 
 /** The changes of a transaction whose commit has not come yet. */
 final class OpenTransaction {
@@ -19,7 +19,6 @@ final class OpenTransaction {
     int rowsBeforeWindow;
     int busyWindows;
   }
-
 
   final int xid;
 
@@ -86,14 +85,13 @@ final class OpenTransaction {
     return shed;
   }
 
-  /**
-   * Gives the tables that were busy in this window and the one before, so throughout this one.
-   */
+  /** Gives the tables that were busy in this window and the one before, so throughout this one. */
   List<Long> endWindow() {
     List<Long> busy = new ArrayList<>();
     shares.forEach(
         (table, share) -> {
-          share.busyWindows = share.rows - share.rowsBeforeWindow >= Backlog.BUSY_ROWS ? share.busyWindows + 1 : 0;
+          share.busyWindows =
+              share.rows - share.rowsBeforeWindow >= Backlog.BUSY_ROWS ? share.busyWindows + 1 : 0;
           share.rowsBeforeWindow = share.rows;
           if (share.busyWindows > 1) {
             busy.add(table);

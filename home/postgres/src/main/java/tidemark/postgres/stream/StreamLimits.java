@@ -1,4 +1,5 @@
 package tidemark.postgres.stream;
+
 import tidemark.core.Scheduler;
 
 /**

@@ -202,7 +202,8 @@ public final class MirrorBenchmark {
     StreamLimits limits =
         new StreamLimits(
             Integer.getInteger("tableRows", StreamLimits.DEFAULT.tableRows()),
-            StreamLimits.DEFAULT.heldBytes(), Long.getLong("backlogNanos", StreamLimits.DEFAULT.backlogNanos()));
+            StreamLimits.DEFAULT.heldBytes(),
+            Long.getLong("backlogNanos", StreamLimits.DEFAULT.backlogNanos()));
     home =
         new Home(
             Files.createTempDirectory(folder, "run"),

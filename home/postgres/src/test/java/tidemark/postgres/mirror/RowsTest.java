@@ -158,7 +158,10 @@ class RowsTest extends MirrorTest {
     makeSmallTable();
     app.run("CREATE TABLE big AS SELECT g id, 0 n FROM generate_series(1, 60000) g");
     app.run("ALTER TABLE big ADD PRIMARY KEY (id)");
-    startHome(1, new MirrorSettings(url(), TableFilter.ALL, new StreamLimits(5_000, 64 << 20, Long.MAX_VALUE)));
+    startHome(
+        1,
+        new MirrorSettings(
+            url(), TableFilter.ALL, new StreamLimits(5_000, 64 << 20, Long.MAX_VALUE)));
     assertMirrored("SELECT count(*) FROM big, t");
     int index = indexOf("t");
     Client large = connect("app");

@@ -17,7 +17,9 @@ class BacklogTest {
 
   private Set<Long> resting = Set.of();
   private final Assembler assembler =
-      new Assembler(new StreamLimits(Integer.MAX_VALUE, Long.MAX_VALUE, 900 * Scheduler.MILLIS), tables -> resting = tables);
+      new Assembler(
+          new StreamLimits(Integer.MAX_VALUE, Long.MAX_VALUE, 900 * Scheduler.MILLIS),
+          tables -> resting = tables);
   private long nanos;
   private long read;
   private long written;
@@ -89,7 +91,13 @@ class BacklogTest {
 
   /** A table with no name and no columns. */
   private static ByteBuffer describe(ByteBuffer message) {
-    return message.putInt((int) TABLE).put((byte) 0).put((byte) 0).put((byte) 'd').put((byte) 0).put((byte) 0);
+    return message
+        .putInt((int) TABLE)
+        .put((byte) 0)
+        .put((byte) 0)
+        .put((byte) 'd')
+        .put((byte) 0)
+        .put((byte) 0);
   }
 
   private void rows(ByteBuffer message) {

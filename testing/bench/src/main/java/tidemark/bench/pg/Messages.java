@@ -33,7 +33,16 @@ final class Messages {
     int start = out.writerIndex();
     out.writeInt(0).writeInt(PROTOCOL_3);
     for (String word :
-        List.of("user", login.user(), "database", login.database(), "DateStyle", "ISO", "tidemark.token", "0", "")) {
+        List.of(
+            "user",
+            login.user(),
+            "database",
+            login.database(),
+            "DateStyle",
+            "ISO",
+            "tidemark.token",
+            "0",
+            "")) {
       string(out, word);
     }
     end(out, start);
