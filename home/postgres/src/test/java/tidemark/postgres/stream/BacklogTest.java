@@ -108,7 +108,7 @@ class BacklogTest {
   }
 
   private void send(ByteBuffer message) {
-    var _ = assembler.accept(ByteBuffer.wrap(message.array()));
+    var _ = assembler.accept(message.duplicate().clear());
     assembler.onRead(read, nanos);
   }
 }

@@ -223,7 +223,9 @@ final class Outbound {
   }
 
   private Sent running(Text text, List<Namespace.Change> changes, Departure why) {
-    (text.kind() == Kind.READ ? routing.passedReads : routing.passedOthers).increment();
+    // A token that is handed in beside a write reads nothing in PostgreSQL.
+    boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
+    (isRead ? routing.passedReads : routing.passedOthers).increment();
     return new Sent(
         text.traits(), null, expectsTransaction, changes, () -> why.count(text, routing.tallies));
   }
