@@ -1,0 +1,69 @@
+# A cold site under full traffic
+
+## The problem
+
+From empty at the standard traffic, 24,000 to 59,000 reads failed, and four cold sites at 50,000 reads a second were
+still slow after 20 s. The aim was none refused, and 95% local in 5 s.
+
+A cold site is a race. Each second without rows costs home about 340 µs for each read, most of it for searches, and
+fills every client's pool. We found four things that made fetching lose it, one behind the other.
+
+## 1. The window
+
+At only 500 reads a second the fetch still took 12 s, at an even 600 ranges a second: 256 in flight, over a round trip
+and the repeat of a lost packet. A site may now have 1,024 at each replica, and a prompt reply opens the window by four.
+
+Under full traffic the window then collapsed, to about 100 ranges a second. It shrinks when replies are late, and they
+were late because of the very reads that rows would end. Home already says when the link is full, so otherwise the
+window now stays at 384 ranges a site or more.
+
+## 2. The link's pace
+
+With the window open, bulk stayed at its first pace of 8 MB/s for the whole start. A round trip 5 ms above its least
+counts as a queue, and both ends of a cold site's link are busier than that. The rule protects the log's latency, which
+is worth little to a site whose reads go home anyway. A node with under 90% of its rows now says so in each fetch. Until
+the link has really overflowed, home then tolerates 100 ms. The pace reached 43 to 63 MB/s within two seconds.
+
+## 3. Bytes
+
+Zstandard was over half of home's time for fetches, and only made 413 MB into 183. One run over the standard data:
+
+| | MB | to pack, s | to unpack, s |
+|---|---|---|---|
+| rows, level 3 | 183 | 3.0 | 0.8 |
+| rows, level 1 | 200 | 1.7 | 0.7 |
+| rows, level -1 | 229 | 1.3 | 0.4 |
+| **columns, level 3** | **126** | 2.6 | 1.1 |
+| columns, level 1 | 134 | 2.2 | 1.1 |
+| columns, level -1 | 150 | 1.9 | 1.0 |
+
+We expected columns to halve it. Nights only fell from 83 to 64 MB, which we put down to their random values. We took
+the fewest bytes, since sending them costs more than packing: about a core for each 45 MB/s at home.
+
+Packing for neighbours and unpacking moved from the log's thread to workers. A node with one worker then spent 4 to 6 s
+of it on this, so there are at least three.
+
+## 4. Giving up too soon
+
+A node shed reads once its thread had run 10 ms late for half a second. While rows are on their way that queue will soon
+go, so it now sheds at a second's lateness. The disk no longer competes either: see [runs](rows-on-disk.md). And each
+miss was first tried on a disk that had nothing which memory lacked.
+
+Nodes go round the blocks side by side, so a block's owner never had it when asked, and all copying waited for a second
+round. A node now asks again 1.2 s later.
+
+## Where it stands
+
+One run of each, 32 cores, with the generator, the links and home on the same machine.
+
+| | 95% local, s | reads that failed | worst second's p99, s |
+|---|---|---|---|
+| two sites, after 1, 3 and most of 4, on a host that was short of CPU | 17 and 18 | 270,000 | 7.2 |
+| two sites, after 2 | 9 and 9 | 1,833 | 5.5 |
+| one site beside a running home, after 2 | 8 | 0 | 2.0 |
+
+What is left is the work itself, in code that is being compiled as it runs: home spends 12 to 15 s of CPU on a site's rows,
+and as much again on its reads meanwhile.
+
+We did not build two things that would help most at full size, where no link brings 1.3 GB in 5 s. Blocks could be fetched
+in the order of their misses, not of their keys. And home could pack a block once for all the sites that are cold together.
