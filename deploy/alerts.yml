@@ -41,15 +41,22 @@ groups:
 
       - alert: TidemarkReadsGoingHome
         expr: |
-          sum by (site) (rate(tidemark_reads_total{source="home"}[1m]))
-            > 0.2 * sum by (site) (rate(tidemark_reads_total[1m]))
-          and sum by (site) (rate(tidemark_reads_total[1m])) > 100
+          sum by (site) (
+            rate(tidemark_reads_total{source="home"}[1m])
+            or rate(tidemark_passed_through_total{kind="read"}[1m])
+          ) > 0.2 * (
+            sum by (site) (
+              rate(tidemark_reads_total[1m])
+              or rate(tidemark_passed_through_total{kind="read"}[1m])
+              or rate(tidemark_kept_answer_reads_total[1m])
+            ) > 100
+          )
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: Over a fifth of the reads at {{ $labels.site }} wait for home.
-          description: The status page shows the busiest queries and what invalidates them.
+          summary: Over a fifth of the reads at {{ $labels.site }} wait for home or PostgreSQL.
+          description: The status page says why each statement is not local.
 
       - alert: TidemarkHomeOverloaded
         expr: >
@@ -142,13 +149,13 @@ groups:
           description: It has been cold for half an hour. Look at its link and its disk.
 
       - alert: TidemarkMirrorBehind
-        expr: max(tidemark_postgres_lag_seconds) > 2
+        expr: max(tidemark_postgres_lag_seconds) > 1
         for: 30s
         labels:
           severity: critical
         annotations:
           summary: Home is {{ $value | humanizeDuration }} behind PostgreSQL.
-          description: Sites cannot prove their answers fresh. `tidemark status` gives the cause.
+          description: From about 1.6 s, far sites pass every read through. `tidemark status` gives the cause.
 
       - alert: TidemarkSlotLagging
         expr: max(tidemark_postgres_slot_lag_bytes) > 2 ^ 30

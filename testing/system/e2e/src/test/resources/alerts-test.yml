@@ -74,6 +74,20 @@ tests:
           - { labels: '{alertname="TidemarkReadsGoingHome", site="ap"}', value: 1 }
           - { labels: '{alertname="TidemarkHomeOverloaded", site="ap"}', value: 1 }
 
+  - name: one site passes its reads through, and another has kept their answers
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_reads_total{site="ap", source="node"}', values: 0+10000x42 }
+      - { series: 'tidemark_passed_through_total{site="ap", kind="read"}', values: 0+5000x42 }
+      - { series: 'tidemark_kept_answer_reads_total{site="eu"}', values: 0+90000x42 }
+      - { series: 'tidemark_passed_through_total{site="eu", kind="read"}', values: 0+5000x42 }
+      - { series: 'tidemark_passed_through_total{site="eu", kind="other"}', values: 0+90000x42 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="TidemarkReadsGoingHome", site="ap"}', value: 1 }
+
   - name: a site keeps to its budget by refusing reads itself
     interval: 10s
     input_series:

@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import tidemark.cli.dev.ClusterFile;
-import tidemark.node.status.NodeProblems;
 import tidemark.node.status.NodeState;
 import tidemark.node.status.NodeState.State;
 import tidemark.node.status.Overview;
@@ -93,7 +92,7 @@ final class DevStatus {
     home.problems().stream()
         .filter(problem -> problem.nodes().isEmpty() || !stopped.containsAll(problem.nodes()))
         .forEach(problem -> byId.put(problem.id(), problem));
-    NodeProblems.of(states).forEach(problem -> byId.put(problem.id(), problem));
+    Problem.of(states, home.postgres()).forEach(problem -> byId.put(problem.id(), problem));
     List<Problem> problems = new ArrayList<>(byId.values());
     problems.sort(Comparator.comparing(Problem::severity));
     return problems;

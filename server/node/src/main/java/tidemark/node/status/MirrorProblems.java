@@ -14,8 +14,11 @@ import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
 
-/** Says what is wrong on PostgreSQL's side. The alerts in {@code deploy/} have the same limits. */
+/** Says what is wrong on PostgreSQL's side. */
 final class MirrorProblems {
+  /** Just short of the lag at which far sites can no longer prove an answer fresh. */
+  private static final long FAR_BEHIND_MILLIS = 1_500;
+
   private static final long FAR_BEHIND_BYTES = 1L << 30;
 
   /** For a slot that has no limit. */
@@ -35,14 +38,19 @@ final class MirrorProblems {
     return problems.found;
   }
 
+  static boolean isBehind(MirrorStatus mirror) {
+    return mirror.trouble() != null || mirror.lagMillis() >= FAR_BEHIND_MILLIS;
+  }
+
   private void findLag(MirrorStatus mirror) {
-    String advice = "Sites cannot prove their answers fresh, so reads go to PostgreSQL or fail.";
+    String advice =
+        "Sites cannot prove their answers fresh. Reads go to PostgreSQL, and fail if it is down.";
     if (mirror.trouble() != null) {
       String cause = mirror.trouble().replaceFirst("\\.$", "");
       add("mirror", CRITICAL, "Home is not following PostgreSQL: " + cause + ".", advice);
-    } else if (mirror.lagMillis() >= NodeState.Lag.FAR_MILLIS) {
+    } else if (isBehind(mirror)) {
       String lag = Words.duration(mirror.lagMillis());
-      add("mirror", WARNING, "Home is " + lag + " behind PostgreSQL.", advice);
+      add("mirror", CRITICAL, "Home is " + lag + " behind PostgreSQL.", advice);
     }
   }
 
@@ -81,7 +89,7 @@ final class MirrorProblems {
       String count = names.size() + agreeing(names, " table is ", " tables are ");
       add(
           words,
-          NOTICE,
+          state == State.COPYING ? WARNING : NOTICE,
           count + words + ": " + Words.list(names) + ".",
           agreeing(names, "Its reads ", "Their reads ") + effect);
     }

@@ -1,7 +1,6 @@
 package tidemark.node.status;
 
 import static tidemark.node.status.Problem.Severity.CRITICAL;
-import static tidemark.node.status.Problem.Severity.NOTICE;
 import static tidemark.node.status.Problem.Severity.WARNING;
 import static tidemark.node.status.Words.agreeing;
 import static tidemark.node.status.Words.duration;
@@ -21,7 +20,7 @@ import tidemark.node.status.NodeState.State;
 import tidemark.node.status.Problem.Severity;
 
 /** Says what is wrong with nodes. Those of a site that have the same trouble share a sentence. */
-public final class NodeProblems {
+final class NodeProblems {
   private static final int WARM_PERCENT = 90;
   private static final long LEAST_FREE_BYTES = 1L << 30;
 
@@ -38,7 +37,7 @@ public final class NodeProblems {
     areCaches = group.getFirst().servesASite();
   }
 
-  public static List<Problem> of(List<NodeState> nodes) {
+  static List<Problem> of(List<NodeState> nodes, boolean isMirrorBehind) {
     Collection<List<NodeState>> groups =
         nodes.stream()
             .collect(
@@ -47,7 +46,9 @@ public final class NodeProblems {
                     LinkedHashMap::new,
                     Collectors.toList()))
             .values();
-    return groups.stream().flatMap(group -> new NodeProblems(group).find().stream()).toList();
+    return groups.stream()
+        .flatMap(group -> new NodeProblems(group).find(isMirrorBehind).stream())
+        .toList();
   }
 
   static Problem noLeader(String node) {
@@ -59,13 +60,16 @@ public final class NodeProblems {
         List.of());
   }
 
-  private List<Problem> find() {
+  private List<Problem> find(boolean isMirrorBehind) {
     findStopped(State.DEAD);
     findStopped(State.PAUSED);
     findMissing();
-    findUnready();
     findRefusals();
-    findLag();
+    // Every node is then behind and unready, and passes its reads through. One cause says it all.
+    if (!isMirrorBehind) {
+      findUnready();
+      findLag();
+    }
     findFailedDisks();
     findFullDisks();
     findCold();
@@ -114,7 +118,7 @@ public final class NodeProblems {
   }
 
   private Severity severityOfLosing() {
-    return group.stream().anyMatch(node -> node.state().answersReads()) ? WARNING : CRITICAL;
+    return group.stream().anyMatch(node -> node.perSecond() != null) ? WARNING : CRITICAL;
   }
 
   private void findUnready() {
@@ -250,7 +254,7 @@ public final class NodeProblems {
     if (!cold.isEmpty()) {
       add(
           "cold",
-          NOTICE,
+          WARNING,
           cold,
           "%s %s cold, with %s%d%% of %s rows."
               .formatted(

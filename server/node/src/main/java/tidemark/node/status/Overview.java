@@ -61,12 +61,9 @@ public record Overview(
             .thenComparing(NodeState::name));
     MirrorStatus postgres =
         reports.stream().map(Report::postgres).filter(Objects::nonNull).findFirst().orElse(null);
-    List<Problem> problems = new ArrayList<>(NodeProblems.of(nodes));
+    List<Problem> problems = new ArrayList<>(Problem.of(nodes, postgres));
     if (!gathered.isWholeCluster()) {
       problems.add(NodeProblems.noLeader(gathered.servedBy()));
-    }
-    if (postgres != null) {
-      problems.addAll(MirrorProblems.of(postgres));
     }
     problems.sort(Comparator.comparing(Problem::severity));
     return new Overview(

@@ -106,8 +106,8 @@ final class Reporter {
   /** A series that this kind of node lacks is NaN, which becomes 0. */
   private Traffic traffic() {
     return new Traffic(
-        reads("node") + reads("site"),
-        reads("home"),
+        reads("node") + reads("site") + (long) meters.value("tidemark_kept_answer_reads_total"),
+        reads("home") + (long) meters.value("tidemark_passed_through_total", "kind", "read"),
         (long) meters.value("tidemark_reads_refused_total"),
         (long) meters.value("tidemark_db_commits_total"),
         (long) meters.value("tidemark_db_reads_total"));

@@ -8,7 +8,7 @@ import tidemark.core.ByteWriter;
  * Counts of a node's work, be that in all or in a second.
  *
  * @param local reads answered in the site
- * @param forwarded reads that waited for home
+ * @param forwarded reads that waited for home, or for PostgreSQL
  * @param databaseReads queries and range fetches that the database ran
  */
 public record Traffic(long local, long forwarded, long refused, long commits, long databaseReads) {

@@ -151,7 +151,7 @@ function state({ state, heard_millis_ago: silence }) {
   if (state === "missing" && silence !== null) {
     return `missing for ${duration(silence)}`;
   }
-  return state === "not ready" ? "refuses reads" : state;
+  return state;
 }
 
 /** @param {?Disk} disk */

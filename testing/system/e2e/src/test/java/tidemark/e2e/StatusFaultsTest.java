@@ -86,6 +86,29 @@ class StatusFaultsTest {
     }
   }
 
+  @Test
+  void aCacheThatWarmsOverAThinLinkIsCalledCold() throws Exception {
+    try (StatusPage page = new StatusPage();
+        DevCluster cluster =
+            DevCluster.start(
+                dir,
+                "--sites=eu=80",
+                "--nodes=1",
+                "--empty",
+                "--link-mbit=1",
+                "--cache-flag=--pin=note")) {
+      cluster.fault("kill", "eu-1");
+      try (Session home = cluster.session("home-1")) {
+        home.write("CREATE TABLE note (id uuid PRIMARY KEY)");
+        home.write("INSERT INTO note SELECT gen_random_uuid() FROM generate_series(1, 200000)");
+      }
+      Files.move(Path.of(cluster.node("eu-1").dataDir()), dir.resolve("replaced"));
+      page.visit(cluster, "db-1");
+      cluster.fault("start", "eu-1");
+      page.await("#problems", "eu-1 is cold, with \\d+% of its rows");
+    }
+  }
+
   private static void restartDatabase(DevCluster cluster) throws Exception {
     cluster.fault("kill", "db-1");
     cluster.fault("start", "db-1");

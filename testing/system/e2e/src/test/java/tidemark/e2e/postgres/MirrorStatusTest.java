@@ -40,7 +40,8 @@ class MirrorStatusTest {
             "a shape that is passed through",
             () ->
                 far.read("SELECT id FROM draft") != null
-                    && page.text("#queries").contains("draft"));
+                    && page.text("#queries").contains("draft")
+                    && page.text("#sites tbody tr").matches("(?s)eu.*\t0%\t.*"));
       }
       page.await("#queries", "FROM draft\\s+Why 100% are not local: [^\t]*draft.*postgres 100%");
       assertEquals(0, page.count("#injected"));
@@ -55,6 +56,14 @@ class MirrorStatusTest {
               .filter(name -> name.startsWith(AlertsTest.ABOUT_POSTGRES))
               .toList());
 
+      try (Session blocker = fronted.admin()) {
+        blocker.jdbc().setAutoCommit(false);
+        blocker.jdbc().createStatement().execute("LOCK pg_publication_rel IN SHARE MODE");
+        fronted.direct("SET ROLE app; CREATE TABLE late (id int PRIMARY KEY)");
+        page.await("#problems", "^1 table is being copied: public.late\\.");
+      }
+      page.await("#problems", "^Nothing is wrong");
+
       try (Session open = fronted.admin()) {
         open.jdbc().setAutoCommit(false);
         open.jdbc().createStatement().execute("INSERT INTO item VALUES (2, 'not committed')");
@@ -67,7 +76,9 @@ class MirrorStatusTest {
       fronted.direct("ALTER ROLE app NOLOGIN");
       fronted.direct(
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
-      page.await("#problems", "Home is not following PostgreSQL: [^\n]*not permitted to log in");
+      page.await("#problems", "^Home is not following PostgreSQL: [^\n]*not permitted to log in");
+      page.await("#nodes", "eu-1\teu\trelay\tnot ready");
+      assertEquals(1, page.count("#problems .critical"), page.text("#problems"));
       page.await("#mirror tbody", "^not following");
     }
   }
