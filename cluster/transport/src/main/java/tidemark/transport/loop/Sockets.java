@@ -1,5 +1,7 @@
 package tidemark.transport.loop;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -82,10 +84,15 @@ public final class Sockets {
   }
 
   public static EventLoopGroup newLoops(String threadName, int count) {
+    boolean ownsCores =
+        threadName.equals(ThreadPlacement.CLIENT_LOOPS)
+            && count == Runtime.getRuntime().availableProcessors();
+    SelectStrategyFactory waiting =
+        ownsCores ? () -> new BriefPolling(System::nanoTime) : DefaultSelectStrategyFactory.INSTANCE;
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(threadName),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EPOLL ? EpollIoHandler.newFactory(0, waiting) : NioIoHandler.newFactory());
   }
 
   /** Closes the loops and their channels, and waits unless called on one of them. */
