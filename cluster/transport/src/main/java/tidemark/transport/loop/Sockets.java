@@ -1,16 +1,16 @@
 package tidemark.transport.loop;
 
-import io.netty.channel.DefaultSelectStrategyFactory;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -88,7 +88,9 @@ public final class Sockets {
         threadName.equals(ThreadPlacement.CLIENT_LOOPS)
             && count == Runtime.getRuntime().availableProcessors();
     SelectStrategyFactory waiting =
-        ownsCores ? () -> new BriefPolling(System::nanoTime) : DefaultSelectStrategyFactory.INSTANCE;
+        ownsCores
+            ? () -> new BriefPolling(System::nanoTime)
+            : DefaultSelectStrategyFactory.INSTANCE;
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(threadName),
