@@ -34,6 +34,9 @@ Keys in a locale's order would make `ORDER BY name LIMIT 20` a short scan. But s
 depend on one machine's library, and home and every cache would have to agree on it for good. We left the
 keys alone, so equality and prefixes stay cheap everywhere, and order costs a sort.
 
+The first 20 of 40,000 names took 9.1 to 9.9 ms under `en_US` and 5.7 to 6.5 ms under `C`, where PostgreSQL
+without an index took 6.2 to 9.0 and 6.7 to 8.1 (medians of three runs, on a busy machine).
+
 On a large table that would be far slower than PostgreSQL's index, and right but slow is no gain. So from
 50,000 rows a site declines a query that reads the whole table where PostgreSQL may have a better index
 (`LackingIndexes`). PostgreSQL's answer to it is then [kept](kept-answers.md).

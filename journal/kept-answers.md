@@ -67,6 +67,28 @@ statement from other settings is therefore parsed again before its answer is rec
 
 The replies to Parse and Describe are kept as well, since several drivers spend a round trip on them.
 
+## What it gave
+
+The queries of some 40 files of PostgreSQL's own regression tests were run through a site, on PostgreSQL 15
+under `en_US`, with all their tables loaded. They are far more exotic than an application's.
+
+| of 5,090 queries | |
+|---|---|
+| Run by the site | 1,758 |
+| Kept, and answered by the site on the second call | 2,535 |
+| Passed through both times | 797 |
+
+No kept answer differed from PostgreSQL's. To test the words, each table in PostgreSQL's plan of a kept
+query was given an update that changed nothing. All 545 of them sent the next call to PostgreSQL.
+
+A hit costs what a cached result of the executor's does: medians of 24 to 27 µs against 23 to 44, in three
+runs of one client over loopback on a busy machine.
+
+The tests were checked by taking out each guard: the `Touch` of a table, that of the catalog, the stop at a
+write or a `SET`, and the second parse. Each was caught, the first only after the test was mended: the end
+of a passed-through read brings about a seal, so the test's quick query never had its row come and go
+within one. No test makes a crash take back a commit; one shows only that no answer outlasts a crash.
+
 ## Catalog queries are not kept
 
 Rails asks for `pg_type` on each new connection, and for each model's columns once in each process.

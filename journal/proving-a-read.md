@@ -69,6 +69,10 @@ One kind is left open. PostgreSQL describes a portal after planning, so an expre
 reduces to a column gains that column's length. We refuse the plain forms, such as `coalesce(NULL, n)`.
 All of them would take a copy of its constant folding, and no value depends on it.
 
+Of 1,758 queries from PostgreSQL's regression tests that a site ran, 15 differed. Twelve leave the order of
+their rows open. Two had `'+infinity'`, which version 15 refuses, and are now passed through there. One has
+`1/0` in a branch that no row takes, on which PostgreSQL fails as it plans; that one stays.
+
 A fault outside the proof was worse than any of these. When large results began to come from home in
 pages, this path sent the first page as the whole. The independent check found it. Such a result is now
 passed through, since a later page can fail when it is too late to do that.

@@ -1,4 +1,5 @@
 package tidemark.e2e.postgres;
+import tidemark.passthrough.wire.Message;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -30,7 +31,8 @@ class MixedTypesTest {
   private static final int FIRST_SEED = Integer.getInteger("seed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 2);
   private static final int MAX_PART_CHARS = 60;
-  private static final Pattern HOLE = Pattern.compile("\\{([abcfot])}");
+  private static final Pattern STRING = Pattern.compile("'([^']*)'");
+private static final Pattern HOLE = Pattern.compile("\\{([abcfot])}");
 
   /** By the form that they were made from, so that one fault is reported once. */
   private final Map<String, String> failures = new ConcurrentSkipListMap<>();
@@ -72,13 +74,14 @@ class MixedTypesTest {
         // What PostgreSQL's planner works out in advance can change a column's modifier.
         ours.showsModifiers = !forms.hasPart;
         theirs.showsModifiers = !forms.hasPart;
-        List<String> actual = ours.run(sql);
+        Message[] messages = random.nextBoolean() ? new Message[] {RawClient.query(sql)} : withParameters(sql, random.nextInt(2));
+List<String> actual = ours.exchange(messages);
         if (actual.stream().anyMatch(line -> line.startsWith("E "))
             || ours.parameters.get("tidemark.source").equals("postgres")) {
           continue;
         }
         compared.incrementAndGet();
-        List<String> expected = theirs.run(sql);
+        List<String> expected = theirs.exchange(messages);
         if (!expected.equals(actual)) {
           int at =
               IntStream.range(0, expected.size())
@@ -94,7 +97,7 @@ class MixedTypesTest {
               form.contains("{f}") || form.contains("{o}")
                   ? form + filled.replaceAll("(?s)\\(.*", "")
                   : form,
-              (sql + "\n  PostgreSQL: " + shown + "\n  Tidemark: " + actual.get(at))
+              (sql + (messages.length > 1 ? " (prepared)" : "") + "\n  PostgreSQL: " + shown + "\n  Tidemark: " + actual.get(at))
                   .replaceAll("[^ -~\n]", "?"),
               (one, other) -> one.indexOf('\n') <= other.indexOf('\n') ? one : other);
         } else if (!isQuery && filled.length() < MAX_PART_CHARS && !filled.contains(" OVER ")) {
@@ -106,7 +109,17 @@ class MixedTypesTest {
     }
   }
 
-  /** The sections of {@code forms.txt}, which says what fills each hole. */
+  /** Prepares the query with a parameter in the place of each string. */
+private static Message[] withParameters(String sql, int resultFormat) {
+List<String> values = new ArrayList<>();
+String text = STRING.matcher(sql).replaceAll(string -> {
+values.add(string.group(1));
+return "\\$" + values.size();
+});
+return ProofTest.prepared(text, values.toArray(String[]::new), resultFormat);
+}
+
+/** The sections of {@code forms.txt}, which says what fills each hole. */
   private static final class Forms {
     final Map<String, List<String>> sections = new ConcurrentSkipListMap<>();
     final List<String> parts = new ArrayList<>(List.of("id"));

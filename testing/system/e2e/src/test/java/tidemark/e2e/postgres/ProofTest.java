@@ -157,7 +157,7 @@ class ProofTest {
     }
   }
 
-  private static Message[] prepared(String sql, String[] values, int resultFormat) {
+  static Message[] prepared(String sql, String[] values, int resultFormat) {
     byte[] inText = RawClient.bind("", "", values).bytes();
     int formatsStart = inText.length - Short.BYTES;
     return new Message[] {
