@@ -63,6 +63,7 @@ first two runs tried 480,000 queries, of which Tidemark answered 127,985, and fo
 | A wrong value | `char(n)` lost its padding as `bytea`, and a default of `lag` did. |
 | An answer where PostgreSQL fails | Columns of two collations met in `IN`, `USING`, `INTERSECT` or `nullif`. Only `=` and `LIKE` had been checked. Now any query that reads two is refused. |
 | An answer where PostgreSQL fails | `'{}' ? 'a'` is ambiguous once `hstore` is installed. |
+| An answer where PostgreSQL fails | Found once half the queries were prepared: `$1 IS NULL` and `concat($1)` give the parameter no type. A lifted string looks the same to the planner, so the verdict says whether it may be prepared. |
 | A wrong description | `USING` over different lengths, `greatest` of collated text, `text \|\| varchar[]`. |
 
 One kind is left open. PostgreSQL describes a portal after planning, so an expression that its planner

@@ -38,9 +38,9 @@ record AggregateBinder(
     Aggregate.Kind kind = Aggregate.Kind.named(call.name());
     boolean countsRows =
         kind == Aggregate.Kind.COUNT && call.arguments().equals(List.of(new Node.Star(null)));
-    Functions functions =
-        new Functions(
-            compilation, call.name(), countsRows ? List.of(Binder.TRUE) : binder.arguments(call));
+    List<Expr> given = countsRows ? List.of(Binder.TRUE) : binder.arguments(call);
+    given.forEach(compilation.vetting::loose);
+    Functions functions = new Functions(compilation, call.name(), given);
     Expr argument =
         kind == null
             ? filtered(functions.only(SqlType.BOOLEAN))
@@ -88,7 +88,11 @@ record AggregateBinder(
                 || given.getFirst().type().isJson()) {
               throw Errors.unsupported(call.name() + " of these arguments");
             }
-            yield given.stream().map(compilation.coercion::resolved).map(this::json).toList();
+            yield given.stream()
+                .map(compilation.vetting::loose)
+                .map(compilation.coercion::resolved)
+                .map(this::json)
+                .toList();
           }
         };
     SqlType type =

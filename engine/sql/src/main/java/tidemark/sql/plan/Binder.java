@@ -229,11 +229,15 @@ final class Binder {
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
       case Node.Not node -> new Condition.Not(condition(node.operand(), "NOT"));
-      case Node.IsNull node -> new Condition.Is(bindAsCarried(node.operand()), null);
+      case Node.IsNull node ->
+          new Condition.Is(compilation.vetting.loose(bindAsCarried(node.operand())), null);
       case Node.IsTruth node -> new Condition.Is(condition(node.operand(), "IS"), node.truth());
       case Node.IsDistinct node -> {
-        List<Expr> sides =
-            compare(Comparison.EQUAL, bind(node.left()), bind(node.right())).operands();
+        List<Expr> given = List.of(bind(node.left()), bind(node.right()));
+        if (given.stream().anyMatch(Binder::isNull)) {
+          given.forEach(compilation.vetting::loose);
+        }
+        List<Expr> sides = compare(Comparison.EQUAL, given.getFirst(), given.getLast()).operands();
         yield new Condition.IsDistinct(sides.getFirst(), sides.getLast());
       }
       case Node.Match node -> match(node);
@@ -301,6 +305,9 @@ final class Binder {
   private Expr inList(Node.InList node) {
     Expr operand = bind(node.operand());
     List<Expr> items = bindAll(node.items());
+    if (items.stream().map(Expr::type).distinct().count() > 1) {
+      compilation.vetting.loose(operand);
+    }
     // As in PostgreSQL, several items that are the same for all rows share one type.
     List<Expr> fixed = items.stream().filter(this::isSameForAllRows).toList();
     SqlType type = operand.type();

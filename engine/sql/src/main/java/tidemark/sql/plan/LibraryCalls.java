@@ -61,7 +61,7 @@ record LibraryCalls(Compilation compilation) {
       SqlType wanted = builtin.parameter(typed.size());
       typed.add(
           wanted == SqlType.UNKNOWN
-              ? compilation.coercion.resolved(argument)
+              ? compilation.coercion.resolved(compilation.vetting.loose(argument))
               : compilation.coercion.implicit(argument, wanted));
     }
     return noted(new Applied(builtin, typed));

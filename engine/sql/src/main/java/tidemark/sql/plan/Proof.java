@@ -91,6 +91,7 @@ final class Proof {
         lookup.tableIds(),
         lookup.settings(),
         compilation.vetting.enumParameters(),
+        compilation.vetting.hasLooseParameter(),
         readsMonthFirst(),
         definitions.serverVersion() >= 16_0000);
   }

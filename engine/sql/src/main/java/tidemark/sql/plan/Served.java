@@ -34,12 +34,14 @@ public final class Served {
   private final List<String> settings;
   private final @Nullable ServerType[] enums;
   private final List<Integer> parameterOids;
+  private final boolean hasLooseParameter;
   private final boolean readsMonthFirst;
   private final boolean readsNewerForms;
 
   /** For a query that calls only the session's own functions, in which no catalog has a say. */
   public static Served ofSession(Shape shape, Query plan) {
-    return new Served(shape, plan, Latitude.NONE, List.of(), List.of(), Map.of(), true, true);
+    return new Served(
+        shape, plan, Latitude.NONE, List.of(), List.of(), Map.of(), false, true, true);
   }
 
   Served(
@@ -49,6 +51,7 @@ public final class Served {
       List<Integer> tables,
       List<String> settings,
       Map<Integer, ServerType> enumParameters,
+      boolean hasLooseParameter,
       boolean readsMonthFirst,
       boolean readsNewerForms) {
     this.shape = shape;
@@ -56,6 +59,7 @@ public final class Served {
     this.latitude = latitude;
     this.tables = tables;
     this.settings = List.copyOf(settings);
+    this.hasLooseParameter = hasLooseParameter;
     this.readsMonthFirst = readsMonthFirst;
     this.readsNewerForms = readsNewerForms;
     enums = new ServerType[plan.parameterTypes().size() - settings.size()];
@@ -93,6 +97,14 @@ public final class Served {
   /** The types of the parameters that the client gives. */
   public List<Integer> parameterOids() {
     return parameterOids;
+  }
+
+  /** Throws unless its parameters may be the client's own, rather than strings lifted out of it. */
+  public void requirePreparable() {
+    if (hasLooseParameter) {
+      throw Refusal.because(
+          "PostgreSQL may not find a type for one of its parameters; a cast would help");
+    }
   }
 
   /** Whether a call needs {@link #withSettings}. */

@@ -51,6 +51,7 @@ final class Vetting {
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
+  private boolean hasLooseParameter;
   private boolean readsNewerForms;
 
   Vetting(Compilation compilation) {
@@ -82,6 +83,17 @@ final class Vetting {
   /** Whether it has a string that PostgreSQL 15 would not take. */
   boolean readsNewerForms() {
     return readsNewerForms;
+  }
+
+  /** Whether it has a parameter where only a string could do without a type. */
+  boolean hasLooseParameter() {
+    return hasLooseParameter;
+  }
+
+  /** For a value in a place from which PostgreSQL takes no type, or several. */
+  Expr loose(Expr value) {
+    hasLooseParameter |= value instanceof Expr.Argument && value.type() == SqlType.UNKNOWN;
+    return value;
   }
 
   void noteLiteral(String text, SqlType type) {

@@ -92,6 +92,9 @@ final class LocalReads {
         || !verdict.view.equals(view)) {
       verdict = routing.verdicts.on(query.shape(), view, catalog);
     }
+    if (statement != null) {
+      verdict.served.requirePreparable();
+    }
     if (!routing.audits.trusts(verdict.shape)) {
       throw LocalRun.because("an audit found that PostgreSQL answers it differently");
     }

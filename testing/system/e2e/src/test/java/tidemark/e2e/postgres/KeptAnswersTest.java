@@ -77,16 +77,18 @@ class KeptAnswersTest {
   @Test
   void aPassingRowIsNotKept() throws Exception {
     for (int round = 0; round < 10; round++) {
-      String sql = "SELECT same(count(*)), (SELECT count(*) FROM generate_series(%d, 200000)) FROM job".formatted(round);
+      String sql =
+          "SELECT same(count(*)), (SELECT count(*) FROM generate_series(%d, 200000)) FROM job"
+              .formatted(round);
       try (RawClient far = far();
           RawClient direct = direct()) {
         List<String> empty = direct.run(sql);
         direct.run("INSERT INTO job VALUES (1)");
         // The query is slow, since its end would bring about a seal.
-far.send(RawClient.query(sql));
-Thread.sleep(2 + round);
-direct.run("DELETE FROM job");
-far.until("Z");
+        far.send(RawClient.query(sql));
+        Thread.sleep(2 + round);
+        direct.run("DELETE FROM job");
+        far.until("Z");
         catchUp(far);
         assertEquals(empty, far.run(sql));
       }

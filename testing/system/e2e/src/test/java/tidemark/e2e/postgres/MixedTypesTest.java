@@ -1,5 +1,4 @@
 package tidemark.e2e.postgres;
-import tidemark.passthrough.wire.Message;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.passthrough.wire.Message;
 import tidemark.sql.plan.SteadyFunctions;
 import tidemark.testkit.Postgres;
 
@@ -32,7 +32,7 @@ class MixedTypesTest {
   private static final int SEEDS = Integer.getInteger("seeds", 2);
   private static final int MAX_PART_CHARS = 60;
   private static final Pattern STRING = Pattern.compile("'([^']*)'");
-private static final Pattern HOLE = Pattern.compile("\\{([abcfot])}");
+  private static final Pattern HOLE = Pattern.compile("\\{([abcfot])}");
 
   /** By the form that they were made from, so that one fault is reported once. */
   private final Map<String, String> failures = new ConcurrentSkipListMap<>();
@@ -74,8 +74,11 @@ private static final Pattern HOLE = Pattern.compile("\\{([abcfot])}");
         // What PostgreSQL's planner works out in advance can change a column's modifier.
         ours.showsModifiers = !forms.hasPart;
         theirs.showsModifiers = !forms.hasPart;
-        Message[] messages = random.nextBoolean() ? new Message[] {RawClient.query(sql)} : withParameters(sql, random.nextInt(2));
-List<String> actual = ours.exchange(messages);
+        Message[] messages =
+            random.nextBoolean()
+                ? new Message[] {RawClient.query(sql)}
+                : withParameters(sql, random.nextInt(2));
+        List<String> actual = ours.exchange(messages);
         if (actual.stream().anyMatch(line -> line.startsWith("E "))
             || ours.parameters.get("tidemark.source").equals("postgres")) {
           continue;
@@ -97,7 +100,12 @@ List<String> actual = ours.exchange(messages);
               form.contains("{f}") || form.contains("{o}")
                   ? form + filled.replaceAll("(?s)\\(.*", "")
                   : form,
-              (sql + (messages.length > 1 ? " (prepared)" : "") + "\n  PostgreSQL: " + shown + "\n  Tidemark: " + actual.get(at))
+              (sql
+                      + (messages.length > 1 ? " (prepared)" : "")
+                      + "\n  PostgreSQL: "
+                      + shown
+                      + "\n  Tidemark: "
+                      + actual.get(at))
                   .replaceAll("[^ -~\n]", "?"),
               (one, other) -> one.indexOf('\n') <= other.indexOf('\n') ? one : other);
         } else if (!isQuery && filled.length() < MAX_PART_CHARS && !filled.contains(" OVER ")) {
@@ -110,16 +118,20 @@ List<String> actual = ours.exchange(messages);
   }
 
   /** Prepares the query with a parameter in the place of each string. */
-private static Message[] withParameters(String sql, int resultFormat) {
-List<String> values = new ArrayList<>();
-String text = STRING.matcher(sql).replaceAll(string -> {
-values.add(string.group(1));
-return "\\$" + values.size();
-});
-return ProofTest.prepared(text, values.toArray(String[]::new), resultFormat);
-}
+  private static Message[] withParameters(String sql, int resultFormat) {
+    List<String> values = new ArrayList<>();
+    String text =
+        STRING
+            .matcher(sql)
+            .replaceAll(
+                string -> {
+                  values.add(string.group(1));
+                  return "\\$" + values.size();
+                });
+    return ProofTest.prepared(text, values.toArray(String[]::new), resultFormat);
+  }
 
-/** The sections of {@code forms.txt}, which says what fills each hole. */
+  /** The sections of {@code forms.txt}, which says what fills each hole. */
   private static final class Forms {
     final Map<String, List<String>> sections = new ConcurrentSkipListMap<>();
     final List<String> parts = new ArrayList<>(List.of("id"));
