@@ -85,6 +85,10 @@ final class Explanation {
     if (low.equals(high)) {
       return low.isEmpty() ? "all keys" : low.toString();
     }
+    if (!high.isEmpty() && high.getLast().equals("null")) {
+      // Nulls sort last, so a range with no upper bound stops before them.
+      high.removeLast();
+    }
     return (low.isEmpty() ? "start" : low) + " to " + (high.isEmpty() ? "end" : high);
   }
 

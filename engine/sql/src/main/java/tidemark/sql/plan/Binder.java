@@ -6,9 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Casts;
 import tidemark.core.Interval;
@@ -22,22 +19,15 @@ import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
-import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Ordering;
-import tidemark.sql.exec.Remembered;
-import tidemark.sql.exec.RowIn;
 import tidemark.sql.exec.RowJson;
-import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
-import tidemark.sql.exec.Selection;
 import tidemark.sql.exec.SortKey;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.WindowCall;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Literals;
 import tidemark.sql.syntax.Node;
-import tidemark.sql.syntax.Node.Subquery.Use;
 
 /** Resolves the names and types of the expressions of one clause. */
 final class Binder {
@@ -240,12 +230,12 @@ final class Binder {
         List<Expr> sides = compare(Comparison.EQUAL, given.getFirst(), given.getLast()).operands();
         yield new Condition.IsDistinct(sides.getFirst(), sides.getLast());
       }
-      case Node.Match node -> match(node);
+      case Node.Match node -> new LikeBinder(compilation, scope, this).match(node);
       case Node.Cast node -> cast(node);
       case Node.NamedCast node -> NamedCasts.bind(node, bind(node.operand()), compilation, scope);
       case Node.FunctionCall node -> call(node);
       case Node.AggregateCall node -> aggregate(node);
-      case Node.RowIn node -> rowIn(node);
+      case Node.RowIn node -> new SubqueryBinder(compilation, scope, this).rowIn(node);
       case Node.Subscript node ->
           new LibraryCalls(compilation).call("[]", bind(node.array()), bind(node.index()));
       case Node.Field node ->
@@ -254,11 +244,11 @@ final class Binder {
               .field(bind(node.operand()), node.name());
       case Node.Collate node ->
           compilation.requireSystem("COLLATE").collated(bind(node.operand()), node.collation());
-      case Node.MatchAny node -> matchAny(node);
+      case Node.MatchAny node -> new LikeBinder(compilation, scope, this).matchAny(node);
       case Node.Case node -> choice(node);
       case Node.ArrayOf node -> array(bindAll(node.elements()));
       case Node.Interval node -> interval(node);
-      case Node.Subquery node -> subquery(node);
+      case Node.Subquery node -> new SubqueryBinder(compilation, scope, this).subquery(node);
     };
   }
 
@@ -363,49 +353,6 @@ final class Binder {
     return compilation.hoist(Unary.TO_SET.of(array.type(), array));
   }
 
-  private Expr match(Node.Match node) {
-    Expr text = bind(node.text());
-    Expr pattern = bind(node.pattern());
-    Expr escape = bind(Objects.requireNonNullElse(node.escape(), new Node.Literal("\\")));
-    for (Expr operand : List.of(text, pattern, escape)) {
-      if (!Casts.isImplicit(operand.type(), SqlType.TEXT)) {
-        throw Coercion.noOperator(text.type(), node.ignoreCase() ? "~~*" : "~~", pattern.type());
-      }
-    }
-    Function<Expr, Expr> prepare =
-        operand -> {
-          Expr typed = coercion.resolved(operand);
-          return node.ignoreCase()
-              ? compilation.collating.lower(typed, List.of(text, pattern), scope)
-              : typed;
-        };
-    Expr compiled =
-        Binary.COMPILE_LIKE.of(
-            SqlType.TEXT,
-            prepare.apply(coercion.implicit(pattern, SqlType.TEXT)),
-            prepare.apply(coercion.implicit(escape, SqlType.TEXT)));
-    return new Condition.Match(prepare.apply(text), compilation.hoist(compiled));
-  }
-
-  /** As in PostgreSQL, the patterns have the usual escape character. */
-  private Expr matchAny(Node.MatchAny node) {
-    Expr text = bind(node.text());
-    Expr patterns = bind(node.patterns());
-    if (!Casts.isImplicit(text.type(), SqlType.TEXT)
-        || !Casts.isImplicit(patterns.type(), SqlType.TEXT_ARRAY)
-        || patterns.type() == SqlType.NAME_ARRAY) {
-      throw Errors.unsupported("LIKE ANY or ALL of these types");
-    }
-    patterns = coercion.implicit(patterns, SqlType.TEXT_ARRAY);
-    Expr typed = coercion.resolved(text);
-    List<Expr> sides = List.of(typed, patterns);
-    UnaryOperator<Expr> prepare =
-        operand -> node.ignoreCase() ? compilation.collating.lower(operand, sides, scope) : operand;
-    Expr.Slot pattern = new Expr.Slot(compilation.newSlots(1), SqlType.TEXT);
-    return new Condition.MatchAny(
-        prepare.apply(typed), patterns, node.all(), pattern.index(), prepare.apply(pattern));
-  }
-
   private Expr cast(Node.Cast node) {
     SqlType type = node.type().type();
     if (!(node.operand() instanceof Node.ArrayOf(List<Node> elements)) || !type.isArray()) {
@@ -499,63 +446,5 @@ final class Binder {
     aggregates.add(new Aggregate(wanted.kind(), wanted.distinct(), wanted.argument(), result));
     Errors.checkListLength(aggregates.size());
     return compilation.collating.plain(result, wanted.argument());
-  }
-
-  private Expr rowIn(Node.RowIn node) {
-    int openRelations = compilation.openRelations;
-    Scope inner = new Scope(scope);
-    DerivedQuery query =
-        new DerivedQuery(
-            compilation, new SelectPlanner(compilation, inner, node.select()).bind(List.of()), "");
-    compilation.openRelations = openRelations;
-    if (query.width() != node.fields().size()) {
-      throw Errors.syntax("subquery has too many or too few columns");
-    }
-    List<Expr> fields = new ArrayList<>();
-    List<Expr> values = new ArrayList<>();
-    for (Node field : node.fields()) {
-      List<Expr> sides =
-          compare(Comparison.EQUAL, bind(field), query.value(fields.size())).operands();
-      if (sides.getFirst().type().standsForMany()) {
-        throw Errors.unsupported(
-            "a row with a field of type " + sides.getFirst().type().sqlName() + " in IN");
-      }
-      fields.add(sides.getFirst());
-      values.add(sides.getLast());
-    }
-    int first = compilation.newSlots(values.size());
-    Source rows = query.build(List.of(), Expr.slotsOf(values)).computing(values, first);
-    SavedSlots columns = new SavedSlots(IntStream.range(first, first + values.size()).toArray());
-    return new RowIn(
-        fields, compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences())));
-  }
-
-  private Expr subquery(Node.Subquery node) {
-    int openRelations = compilation.openRelations;
-    int chances = compilation.chances;
-    Scope inner = new Scope(scope);
-    SelectPlanner planner = new SelectPlanner(compilation, inner, node.select()).bind(List.of());
-    boolean isCostly =
-        !inner.outerReferences().isEmpty()
-            && planner.estimate(List.of()).cost() >= JoinOrder.COST_OF_SCAN;
-    Selection selection =
-        node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet()) : planner.build();
-    compilation.openRelations = openRelations;
-    SqlType type = SqlType.BOOLEAN;
-    if (node.use() == Use.EXISTS) {
-      selection = selection.forExistence();
-    } else {
-      if (selection.columns().size() > 1) {
-        throw Errors.syntax("subquery must return only one column");
-      }
-      SqlType column = selection.columns().getFirst().type();
-      type = node.use() == Use.SCALAR ? column : column.array();
-    }
-    Expr subquery =
-        new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
-    boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
-    return repeats && node.use() != Use.ROWS
-        ? new Remembered(compilation.newSlots(1), subquery)
-        : subquery;
   }
 }

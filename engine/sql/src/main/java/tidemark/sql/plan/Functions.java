@@ -59,6 +59,13 @@ final class Functions {
       case "floor" -> toWhole(Unary.FLOOR);
       case "ceil", "ceiling" -> toWhole(Unary.CEILING);
       case "now", "current_timestamp", "transaction_timestamp" -> now(SqlType.TIMESTAMPTZ);
+      case "statement_timestamp" -> {
+        // In front of PostgreSQL a site reads the clock only in a transaction's one statement.
+        if (compilation.catalog.origin() == null) {
+          throw Errors.unsupported("function " + name);
+        }
+        yield now(SqlType.TIMESTAMPTZ);
+      }
       case "localtimestamp" -> now(SqlType.TIMESTAMP);
       case "current_date" -> now(SqlType.DATE);
       case "gen_random_uuid" -> {

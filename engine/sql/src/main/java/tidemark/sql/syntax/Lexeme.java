@@ -8,7 +8,7 @@ import tidemark.sql.Errors;
 import tidemark.sql.Names;
 
 /**
- * A word or symbol of SQL text, for parsers outside this module.
+ * A word or symbol of SQL text, for those who look at a text without parsing it.
  *
  * @param value a name folded as SQL folds it, a string's contents, or else the text itself
  */

@@ -55,7 +55,7 @@ public record Answer(
     return Rows.decode(rows.array(), rows.skip(length), length);
   }
 
-  static ResultRows encode(List<@Nullable Object[]> rows) {
+  private static ResultRows encode(List<@Nullable Object[]> rows) {
     ByteWriter out = new ByteWriter();
     for (@Nullable Object[] row : rows) {
       out.bytes(Rows.encode(row));
