@@ -40,6 +40,10 @@ final class HeapClaim {
   /** From Linux 6.1. An older kernel refuses it. */
   private static final int MADV_COLLAPSE = 25;
 
+  /** The compiler drops a read whose value goes nowhere, even a volatile one. */
+  @SuppressWarnings("UnusedVariable")
+  private static volatile byte lastRead;
+
   private HeapClaim() {}
 
   static void begin() {
@@ -49,7 +53,7 @@ final class HeapClaim {
     }
   }
 
-  private static void claim(long bytes) {
+  static void claim(long bytes) {
     long room = SystemCall.MMAP.make(0, 2 * HUGE_PAGE_BYTES, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1);
     try {
       int file = heapFile();
@@ -96,9 +100,8 @@ final class HeapClaim {
     return false;
   }
 
-  /** A volatile read, which the compiler cannot drop. */
   private static void touch(MemorySegment page, long at) {
-    byte _ = (byte) JAVA_BYTE.varHandle().getVolatile(page, at);
+    lastRead = page.get(JAVA_BYTE, at);
   }
 
   /** An operator who has turned them off for programs that ask wants none here either. */
@@ -108,7 +111,7 @@ final class HeapClaim {
   }
 
   /** Its descriptor. */
-  private static int heapFile() throws IOException {
+  static int heapFile() throws IOException {
     try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
       for (Path file : open.toList()) {
         try {
