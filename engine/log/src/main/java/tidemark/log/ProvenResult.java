@@ -223,6 +223,10 @@ public final class ProvenResult {
     return query;
   }
 
+  public Call call() {
+    return call;
+  }
+
   /** About what its plan takes in memory. All results of one plan share that. */
   public int planWeight() {
     return Plans.bytesOf(call.shape(), query);

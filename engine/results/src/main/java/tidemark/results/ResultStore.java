@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Prefetch;
+import tidemark.log.LogCheck;
 import tidemark.log.LogPoint;
 import tidemark.log.ProvenResult;
 import tidemark.sql.Call;
@@ -29,6 +30,9 @@ public final class ResultStore {
 
   /** Each time that this many results in a row are spared, it takes one more turn to be spared. */
   private static final int SPARED_IN_A_ROW = 16;
+
+  /** Keeps one call of {@link #dropSomeClosed} to about a millisecond. */
+  private static final int MAX_CHECKED = 600;
 
   /** All that {@link #clear} drops. A thread that is still changing an old one does no harm. */
   private static final class Contents {
@@ -92,6 +96,7 @@ public final class ResultStore {
 
   private volatile Contents contents = new Contents();
   private volatile long budgetBytes;
+  private int nextCleaned;
 
   /** Threads may lose each other's steps. It is in the middle, away from what hits read. */
   private final int[] sweep = new int[32];
@@ -175,6 +180,23 @@ public final class ResultStore {
   public void setBudget(long newBudgetBytes) {
     budgetBytes = newBudgetBytes;
     evictDownTo(contents, newBudgetBytes);
+  }
+
+  /**
+   * Checks the results that no read has checked since a timestamp, and drops those that writes have
+   * closed. Each call looks at one of the {@value #TABLES} tables. One thread calls it.
+   */
+  public void dropSomeClosed(long idleSinceTs, LogPoint log) {
+    Contents all = contents;
+    int number = nextCleaned++ & (TABLES - 1);
+    for (ProvenResult result : all.tables.get(number).endedBefore(idleSinceTs, MAX_CHECKED)) {
+      result.extend(new LogCheck(log), log.closedTs());
+      if (result.isClosed()) {
+        synchronized (all.tallies[number]) {
+          all.settle(number, null, all.tables.get(number).removeExactly(result));
+        }
+      }
+    }
   }
 
   public void clear() {

@@ -2,6 +2,8 @@ package tidemark.results;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.ProvenResult;
@@ -112,6 +114,24 @@ final class ResultTable {
   @Nullable ProvenResult remove(ResultKey key) {
     int slot = slotOf(key);
     return results[slot] == null ? null : removeAt(slot);
+  }
+
+  /** Takes no lock, and so may miss some. */
+  List<ProvenResult> endedBefore(long ts, int most) {
+    List<ProvenResult> ended = new ArrayList<>();
+    for (int slot = 0; slot < tags.length && ended.size() < most; slot++) {
+      ProvenResult result = at(slot);
+      if (result != null && result.throughTs() < ts) {
+        ended.add(result);
+      }
+    }
+    return ended;
+  }
+
+  /** Null if another has taken its place. */
+  @Nullable ProvenResult removeExactly(ProvenResult result) {
+    int slot = slotOf(new ResultKey(result.query(), result.call()));
+    return result.equals(results[slot]) ? removeAt(slot) : null;
   }
 
   /** Moves the clock's hand, and tells whether it now points at a result. */

@@ -60,6 +60,21 @@ class KeptResultsTest {
   }
 
   @Test
+  void anIdleResultIsDroppedOnlyIfAWriteHasClosedIt() {
+    Scene site = Scene.withRows(1, 1 << 24);
+    site.loadHotels();
+    for (int i = 0; i < 5; i++) {
+      site.read(0, price(7, 3), 0);
+      site.read(0, price(8, 3), 0);
+    }
+    site.write("UPDATE nights SET price = 1 WHERE hotel = 7 AND night = 3");
+    site.pass(10_000);
+    assertEquals(2, site.metrics(0).value("tidemark_results"));
+    site.pass(60_000);
+    assertEquals(1, site.metrics(0).value("tidemark_results"));
+  }
+
+  @Test
   void aClosedResultServesThoseItSuitsWhileItIsRefilled() {
     scene.read(0, price(7, 3), 0);
     long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 7 AND night = 3");

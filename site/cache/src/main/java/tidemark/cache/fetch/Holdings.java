@@ -26,6 +26,7 @@ public final class Holdings {
   private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
   private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
   private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+  private static final long IDLE_RESULT_MICROS = 20_000_000;
   private static final double WARM_PART = 0.995;
   private static final int EVICTION_PAGES = 4_000;
   private static final int BUSY_PAGES_PER_STEP = 16;
@@ -191,6 +192,8 @@ public final class Holdings {
       plannedNanos = nowNanos;
       plan.update();
       watchWarmth();
+      // Left to fill the spare memory, dead results make the collector run three times as often.
+      results.dropSomeClosed(log.provenTs() - IDLE_RESULT_MICROS, log.frontier().point());
     }
     if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
       holesRefreshedNanos = nowNanos;
