@@ -22,6 +22,8 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Origin;
 import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Plan;
@@ -100,6 +102,11 @@ public final class FakeBackend implements Backend {
     Tables changed = tables.copy();
     changed.run(new Call(new Shape(sql, List.of()), new byte[0], "UTC", 0));
     install(changed);
+  }
+
+  /** The node finds out that it is in front of PostgreSQL. */
+  public void turnOutToBeAMirror() {
+    catalog = Catalog.mirroring(new Origin("shop", 0, Definitions.NONE), 1, List.of());
   }
 
   /** From now on the node's own catalog stays as it is. */

@@ -107,6 +107,21 @@ class TunnelTest {
 
   private static final Weather STORM = new Weather(0.05, 0.05, 0.2, 300 * MILLIS);
 
+  @Test
+  void anOverdueStreamEndsEarlyOnlyIfItsReplicaIsSilent() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End slow = rig.open(new byte[] {1});
+    rig.world.runFor(2 * SECONDS);
+    slow.stream().endIfSilent();
+    assertFalse(slow.hasEnded);
+
+    rig.world.links().cutSite("eu");
+    rig.world.runFor(SiteEnd.DOUBT_NANOS);
+    assertFalse(slow.hasEnded);
+    slow.stream().endIfSilent();
+    assertTrue(slow.hasEnded);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void bytesArriveOnceAndInOrderBothWays(long seed) {

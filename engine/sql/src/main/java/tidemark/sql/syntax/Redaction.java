@@ -41,6 +41,9 @@ public final class Redaction {
     StringBuilder shown = new StringBuilder();
     Lexer lexer = new Lexer(sql);
     int lastEnd = 0;
+    boolean isFirst = true;
+    boolean isInSet = false;
+    boolean isInSetValue = false;
     try {
       for (Lexer.Kind kind = lexer.next(); kind != Lexer.Kind.END; kind = lexer.next()) {
         if (lexer.start() > lastEnd && !shown.isEmpty()) {
@@ -48,8 +51,14 @@ public final class Redaction {
         }
         switch (kind) {
           case STRING, NUMBER, PARAMETER -> shown.append('?');
+          case WORD, QUOTED_NAME -> shown.append(isInSetValue ? "?" : lexer.source());
           default -> shown.append(sql, lexer.start(), lexer.end());
         }
+        // A setting takes a bare word as its value too.
+        isInSet = isFirst ? lexer.isWord("set") : isInSet;
+        isFirst = lexer.isSymbol(';');
+        isInSetValue =
+            !isFirst && (isInSetValue || (isInSet && (lexer.isWord("to") || lexer.isSymbol('='))));
         lastEnd = lexer.end();
       }
     } catch (SqlException _) {

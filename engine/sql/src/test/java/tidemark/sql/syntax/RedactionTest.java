@@ -19,6 +19,13 @@ class RedactionTest {
   }
 
   @Test
+  void aSettingsValueGoesEvenIfItIsAWord() {
+    assertEquals(
+        "SET app.who TO ?; SET LOCAL a.b = ?; UPDATE t SET a = b",
+        Redaction.shapeOf("SET app.who TO ann; SET LOCAL a.b = \"a;b\"; UPDATE t SET a = b"));
+  }
+
+  @Test
   void listsOfAnyLengthHaveOneShape() {
     assertEquals(
         "INSERT INTO t VALUES (?, ...), ...",

@@ -51,6 +51,13 @@ class LimitsTest extends WireTest {
   }
 
   @Test
+  void aSessionThatBeganBeforeItsNodeKnewItsDatabaseIsClosed() {
+    backend.turnOutToBeAMirror();
+    assertEquals("E(08006)", client.ask("SELECT name FROM hotels"));
+    assertFalse(client.channel.isOpen());
+  }
+
+  @Test
   void connectionsAreCounted() {
     SqlPort small = port(1, 1 << 20);
     Wire first = Wire.connect(small);
