@@ -52,6 +52,9 @@ and 476 of 482 calls answered in the site. The two others used the clock.
 Its first checkout had 108 of 140 distinct reads wholly in the site. Four used the clock, and 28 had a call that
 waited for home, for rows that the site had not held yet or for the log.
 
+Half an hour later, with `now()` answered in the site and after one earlier checkout, 345 of 346 distinct reads of
+both were local. Nothing had been changed for Medusa's sake.
+
 ## What could not be run
 
 Prisma's native engines are downloaded from its own servers, which were out of reach. Its client needs none. Its
