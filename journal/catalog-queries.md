@@ -73,7 +73,8 @@ unknown function still fails only when evaluated, but now only if its name start
 `pg_tablespace_`. Before, an unknown aggregate over an empty table gave no row instead of an error.
 
 Both designs were given 35 backslash commands from psql 15 and 18, nine queries in the style of ORMs,
-and every `get` method of pgjdbc's metadata. One answer was lost, `\dX`, until `format` was added. One was
+and every `get` method of pgjdbc's metadata. One answer was lost, `\dX`, until two
+functions that it names were added. One was
 gained, and the rest were the same. A wrong guess on the way: that `OPERATOR(pg_catalog.=)` could be
 read as `=`. It binds as tightly as `||`, and pgjdbc writes it in nearly every query.
 

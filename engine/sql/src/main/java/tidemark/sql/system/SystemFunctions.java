@@ -50,7 +50,12 @@ public final class SystemFunctions {
         1,
         List.of(INTEGER),
         a -> a.integer(0) == SystemTables.UTF8 ? "UTF8" : "");
-    define("pg_table_is_visible pg_type_is_visible", BOOLEAN, 1, List.of(INTEGER), _ -> true);
+    define(
+        "pg_table_is_visible pg_type_is_visible pg_statistics_obj_is_visible",
+        BOOLEAN,
+        1,
+        List.of(INTEGER),
+        _ -> true);
     define(
         "pg_is_other_temp_schema pg_relation_is_publishable",
         BOOLEAN,

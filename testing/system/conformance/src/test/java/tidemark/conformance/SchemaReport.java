@@ -35,6 +35,7 @@ final class SchemaReport {
           "\\d+ \"Order Lines\"",
           "\\d plain_day_note_idx",
           "\\d nosuch",
+          "\\dX",
           """
           select table_name, column_name, ordinal_position, column_default, is_nullable, data_type,
             character_maximum_length, numeric_precision, numeric_scale, udt_name, is_identity
