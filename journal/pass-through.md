@@ -47,7 +47,8 @@ have ended, and drops segments of any epoch that it does not know. A lost stream
   The checker saw 5.5 to 6.2 s. A stream that opens late now ends at its statement's deadline if home is silent.
 - **Large results starved.** Anything over 256 KB used the link's bulk lane, to give way to the log. With 1% loss
   and a busy link, 20 of 21 results of 1.7 MB got nothing for 10 s. They now use the awaited lane, in its queue
-  for long messages, so that a `pg_dump` does not stand in front of cache fills.
+  for long messages, so that a `pg_dump` does not stand in front of cache fills. In the same check, the slowest
+  such read at that site then took 0.9 s.
 
 ## Measured
 

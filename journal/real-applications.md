@@ -55,6 +55,12 @@ waited for home, for rows that the site had not held yet or for the log.
 Half an hour later, with `now()` answered in the site and after one earlier checkout, 345 of 346 distinct reads of
 both were local. Nothing had been changed for Medusa's sake.
 
+## One false alarm
+
+A repeat of the Prisma run had no local read at all. Redmine's migration, in another database of the same server, had a
+transaction open for a minute, and PostgreSQL makes a new slot wait for every open write. Answers were right meanwhile.
+`why_not_local` said only that the site did not know the role yet, and the cause had to be worked out from home's log.
+
 ## What could not be run
 
 Prisma's native engines are downloaded from its own servers, which were out of reach. Its client needs none. Its
