@@ -110,3 +110,7 @@ CREATE TABLE large (id int PRIMARY KEY, w text UNIQUE);
 INSERT INTO large SELECT n, 'W' || n FROM generate_series(60000, 1, -1) n;
 CREATE INDEX ON large (lower(w));
 ANALYZE large;
+
+CREATE TABLE twins (a int, b text);
+CREATE INDEX ON twins (a);
+INSERT INTO twins VALUES (1, 'x'), (1, 'x'), (2, NULL), (NULL, NULL);
