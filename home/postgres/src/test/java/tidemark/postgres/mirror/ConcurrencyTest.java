@@ -52,7 +52,7 @@ class ConcurrencyTest extends MirrorTest {
 
   @Test
   void aNewLeaderGoesOnWithoutACopy() throws Exception {
-    startHome(3, new MirrorSettings(url(), TableFilter.ALL, StreamLimits.DEFAULT));
+    startHome(3, new MirrorSettings(url(), TableFilter.ALL, LIMITS));
     assertBalancedForAWhile();
     int index = indexOf("a");
     startWriters();

@@ -74,7 +74,7 @@ class InstallationTest extends MirrorTest {
     configure("ssl", "on");
     assertThrows(SQLException.class, () -> Link.open(at.apply("127.0.0.1")));
     makeSmallTable();
-    startHome(1, new MirrorSettings(at.apply("localhost"), TableFilter.ALL, StreamLimits.DEFAULT));
+    startHome(1, new MirrorSettings(at.apply("localhost"), TableFilter.ALL, LIMITS));
     assertMirrored("SELECT count(*) FROM t");
     app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 50000) g");
     assertStillMirrored(indexOf("t"), "SELECT sum(n) FROM t");

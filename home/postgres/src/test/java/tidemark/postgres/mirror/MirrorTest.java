@@ -37,6 +37,10 @@ import tidemark.testkit.Postgres;
 abstract class MirrorTest {
   static final String PASSWORD = "p@ss/w%rd";
 
+  /** With no limit on the backlog, so that no test depends on the machine's speed. */
+  static final StreamLimits LIMITS =
+      new StreamLimits(StreamLimits.DEFAULT.tableRows(), StreamLimits.DEFAULT.heldBytes(), Long.MAX_VALUE);
+
   @Parameter Path programs;
 
   Postgres server;
@@ -126,7 +130,7 @@ abstract class MirrorTest {
   }
 
   void startHome() throws IOException {
-    startHome(1, new MirrorSettings(url(), TableFilter.ALL, StreamLimits.DEFAULT));
+    startHome(1, new MirrorSettings(url(), TableFilter.ALL, LIMITS));
   }
 
   void startHome(int size, MirrorSettings settings) throws IOException {

@@ -182,7 +182,7 @@ class RowsTest extends MirrorTest {
         "CREATE TABLE other (id int PRIMARY KEY)",
         "INSERT INTO \"Sa les\".t VALUES (5)");
     TableFilter filter = new TableFilter(List.of("t", "Sa les.*"), List.of("aud*"));
-    startHome(1, new MirrorSettings(url(), filter, StreamLimits.DEFAULT));
+    startHome(1, new MirrorSettings(url(), filter, LIMITS));
     Wait.until("both tables", () -> home.status().count(MirrorStatus.State.SERVED) == 2);
     assertMirrored("SELECT * FROM t ORDER BY id");
     awaitPassedThrough("other", "excluded");

@@ -160,7 +160,7 @@ class ServerFaultsTest extends MirrorTest {
     discardServerAfterwards();
     makeSmallTable();
     Postgres standby = closing(server.startStandby());
-    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, StreamLimits.DEFAULT));
+    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, LIMITS));
     assertMirrored(ALL);
     standby.stop();
     app.run("DELETE FROM t");
@@ -191,7 +191,7 @@ class ServerFaultsTest extends MirrorTest {
         "SELECT pg_reload_conf()");
     configure("synchronous_standby_names", "standby");
     configure("synchronized_standby_slots", "standby");
-    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, StreamLimits.DEFAULT));
+    startHome(1, new MirrorSettings(url(standby), TableFilter.ALL, LIMITS));
     assertMirrored(ALL);
     int index = indexOf("t");
     Wait.until(
@@ -307,7 +307,7 @@ class ServerFaultsTest extends MirrorTest {
     Home second =
         closing(
             new Home(
-                elsewhere, 1, new MirrorSettings(url(), TableFilter.ALL, StreamLimits.DEFAULT)));
+                elsewhere, 1, new MirrorSettings(url(), TableFilter.ALL, LIMITS)));
     Wait.until(
         "it to say why", () -> second.status().trouble().contains("only one Tidemark cluster"));
     app.run("UPDATE t SET n = 0");

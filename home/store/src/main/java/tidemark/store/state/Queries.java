@@ -1,4 +1,6 @@
 package tidemark.store.state;
+import tidemark.log.Touch;
+import tidemark.log.Clock;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,7 @@ public final class Queries {
     long fromTs = older.progress().lastCommitTs();
     for (Frame frame : frames) {
       for (LogRecord record : frame.records()) {
-        if (record.commitTs() <= ts) {
+        if (record.commitTs() <= ts && !(record instanceof Clock || record instanceof Touch)) {
           redo((RowChange) record, later);
           fromTs = record.commitTs();
         }
