@@ -41,7 +41,8 @@ unpublishing spares only rows that are written after it. The lag reached 4 s.
 The lag that has been seen is too late a signal for the same reason. What counts is the WAL still to be
 read, divided by the speed at which it is being read. Each heartbeat now reports where the WAL ends, and
 a table is unpublished once that backlog passes 0.9 s while the transaction is still running. The same
-update then peaked at 1.2 s. A lower limit would give up tables for a 300,000-row update, and a busy
+update then peaked at 1.2 s, and one of 3M rows refused no read. That was at a fifth of the first
+run's load, and has not been repeated at the full one. A lower limit would give up tables for a 300,000-row update, and a busy
 table that is passed through for ten seconds costs more than a second of lag.
 
 ## Backfills in batches

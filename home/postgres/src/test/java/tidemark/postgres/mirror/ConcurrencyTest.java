@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.stream.StreamLimits;
 
 /** Transfers between two tables, while they are copied and while leaders change. */
 class ConcurrencyTest extends MirrorTest {

@@ -19,7 +19,6 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.stream.StreamLimits;
 
 class InstallationTest extends MirrorTest {
   @Test

@@ -39,7 +39,8 @@ abstract class MirrorTest {
 
   /** With no limit on the backlog, so that no test depends on the machine's speed. */
   static final StreamLimits LIMITS =
-      new StreamLimits(StreamLimits.DEFAULT.tableRows(), StreamLimits.DEFAULT.heldBytes(), Long.MAX_VALUE);
+      new StreamLimits(
+          StreamLimits.DEFAULT.tableRows(), StreamLimits.DEFAULT.heldBytes(), Long.MAX_VALUE);
 
   @Parameter Path programs;
 

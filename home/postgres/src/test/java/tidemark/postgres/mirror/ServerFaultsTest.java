@@ -18,7 +18,6 @@ import tidemark.core.SqlState;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.stream.StreamLimits;
 import tidemark.sql.catalog.Origin;
 import tidemark.testkit.Postgres;
 
@@ -305,9 +304,7 @@ class ServerFaultsTest extends MirrorTest {
     serveSmallTable();
     int index = indexOf("t");
     Home second =
-        closing(
-            new Home(
-                elsewhere, 1, new MirrorSettings(url(), TableFilter.ALL, LIMITS)));
+        closing(new Home(elsewhere, 1, new MirrorSettings(url(), TableFilter.ALL, LIMITS)));
     Wait.until(
         "it to say why", () -> second.status().trouble().contains("only one Tidemark cluster"));
     app.run("UPDATE t SET n = 0");

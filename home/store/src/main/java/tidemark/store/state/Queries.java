@@ -1,6 +1,4 @@
 package tidemark.store.state;
-import tidemark.log.Touch;
-import tidemark.log.Clock;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +8,11 @@ import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.Touch;
 import tidemark.origin.Slice;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
