@@ -4,10 +4,18 @@
   <id>image</id>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib</outputDirectory>
+      <!-- Unpacked over another release, this one must not run on a mix of their jars. -->
+      <outputDirectory>lib/${project.version}</outputDirectory>
       <scope>runtime</scope>
     </dependencySet>
   </dependencySets>
+  <files>
+    <file>
+      <source>src/main/assembly/current</source>
+      <outputDirectory>lib</outputDirectory>
+      <filtered>true</filtered>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${project.parent.basedir}</directory>
