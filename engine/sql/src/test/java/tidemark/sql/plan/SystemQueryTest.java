@@ -69,6 +69,19 @@ class SystemQueryTest {
   }
 
   @Test
+  void anOffsetSkipsRows() {
+    assertEquals(
+        "[t_pkey]", run("select relname from pg_class where relname ~ '^t' order by 1 offset 1"));
+  }
+
+  @Test
+  void aFieldOfATablesRowIsRefused() {
+    assertEquals(
+        "0A000",
+        assertThrows(SqlException.class, () -> tables.execute("select (t).a from t")).state());
+  }
+
+  @Test
   void everyTableOfPgCatalogListsItselfAndItsColumns() {
     SystemTables.names()
         .forEach(
