@@ -3,6 +3,7 @@ package tidemark.transport;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.transport.TestCluster.randomBytes;
 
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.core.ByteReader;
+import tidemark.core.SqlException;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
@@ -71,6 +73,15 @@ class InSiteTest {
     a.send(moved, Lane.REQUEST, new byte[] {1});
     assertEquals(moved, TestNode.next(a.unreachable));
     assertTrue(b.received.isEmpty());
+  }
+
+  @Test
+  void aNodeOfAnotherReleaseIsRefusedInWords() {
+    Envelope hello = new Envelope(Envelope.HELLO, new byte[] {1});
+    String reason =
+        assertThrows(SqlException.class, () -> Hello.read(hello, new Peer("a", "eu", "a:1")))
+            .getMessage();
+    assertTrue(reason.startsWith("it runs an older release of Tidemark"), reason);
   }
 
   @Test

@@ -29,7 +29,10 @@ public final class Hello {
     ByteReader in = new ByteReader(hello.body());
     int version = in.varInt();
     if (version != PROTOCOL_VERSION) {
-      throw refusal("it speaks protocol " + version + " and this node " + PROTOCOL_VERSION);
+      throw refusal(
+          "it runs %s release of Tidemark (protocol %d, not %d), and all nodes must run the same"
+              .formatted(
+                  version < PROTOCOL_VERSION ? "an older" : "a newer", version, PROTOCOL_VERSION));
     }
     String wanted = in.string();
     Peer caller = Peer.readFrom(in);
