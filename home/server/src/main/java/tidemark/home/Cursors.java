@@ -120,6 +120,11 @@ final class Cursors {
 
     private void sweep() {
       long nowNanos = scheduler.nowNanos();
+      if (leaving.has(peer, id.requestId())) {
+        // Its node cannot ask for more until the first page has come.
+        heardNanos = nowNanos;
+        movedNanos = nowNanos;
+      }
       if (rest != null && (nowNanos - heardNanos > SILENCE_NANOS || hasIdled(MAX_IDLE_NANOS))) {
         close();
       } else if (!unconfirmed.isEmpty() && nowNanos - movedNanos > resendAfterNanos) {
@@ -135,11 +140,13 @@ final class Cursors {
 
   private final Scheduler scheduler;
   private final Network network;
+  private final LeavingReplies leaving;
   private final Map<CursorId, Cursor> open = new LinkedHashMap<>();
   private final Sweeper sweeper;
   private long lastOpenedNanos;
 
-  Cursors(Scheduler scheduler, Network network, Metrics metrics) {
+  Cursors(Scheduler scheduler, Network network, LeavingReplies leaving, Metrics metrics) {
+    this.leaving = leaving;
     this.scheduler = scheduler;
     this.network = network;
     this.sweeper =

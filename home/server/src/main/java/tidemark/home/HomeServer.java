@@ -123,7 +123,7 @@ public final class HomeServer {
         "tidemark_home_site_read_limit",
         "Reads a second that each site may now forward",
         siteRate::perSecond);
-    this.cursors = new Cursors(scheduler, this.network, metrics);
+    this.cursors = new Cursors(scheduler, this.network, leaving, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
   }

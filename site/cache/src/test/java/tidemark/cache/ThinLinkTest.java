@@ -21,6 +21,8 @@ import tidemark.cache.Scene.Pending;
 import tidemark.core.Scheduler;
 import tidemark.net.Network.Service;
 import tidemark.origin.ReadResult;
+import tidemark.origin.RowStream;
+import tidemark.protocol.HomeClient;
 import tidemark.results.Source;
 
 /** A site behind a link that carries 200 KB a second. All times are simulated. */
@@ -34,7 +36,11 @@ class ThinLinkTest {
 
   @BeforeEach
   void countWhatHomeSends() {
-    scene
+    countWhatHomeSends(scene);
+  }
+
+  private void countWhatHomeSends(Scene watched) {
+    watched
         .world
         .links()
         .setTap(
@@ -139,10 +145,36 @@ class ThinLinkTest {
     far.pass(2_500);
     far.world.links().setCapacity(Scene.SITE, CAPACITY / 2);
     Pending<ReadResult> read = far.ask(0, "SELECT * FROM doc", 0, 0);
-    far.pass(12_000);
+    far.pass(HomeClient.PATIENCE_NANOS / Scheduler.MILLIS);
+    assertNull(read.value, "the reply was not slow");
+    far.pass(8_000);
     assertNull(read.error);
+    assertNull(read.value.rest());
     assertTrue(read.value.rows().bytes().length > 900_000);
     assertEquals(1, far.forwardedReads());
+  }
+
+  @Test
+  void soDoesOneThatComesInPages() {
+    Scene far = Scene.resultsOnly(1);
+    far.write("CREATE TABLE doc (id int PRIMARY KEY, body text)");
+    String body = text(1_500_000);
+    far.write("INSERT INTO doc VALUES (1, '%s')".formatted(body));
+    far.pass(2_500);
+    far.world.links().setCapacity(Scene.SITE, CAPACITY);
+    countWhatHomeSends(far);
+    Pending<ReadResult> read = far.ask(0, "SELECT body FROM doc", 0, 0);
+    far.pass(HomeClient.PATIENCE_NANOS / Scheduler.MILLIS);
+    assertNull(read.value, "the reply was not slow");
+    far.pass(6_000);
+    assertNull(read.error);
+    assertEquals(List.of(List.of(body)), read.value.rows().decode());
+    Pending<RowStream.Page> last = new Pending<>();
+    read.value.rest().next(last);
+    far.pass(1_000);
+    assertNull(last.error);
+    assertTrue(last.value.isLast());
+    assertTrue(sentBytes < 1.1 * body.length(), "sent " + sentBytes);
   }
 
   @Test
@@ -163,9 +195,10 @@ class ThinLinkTest {
     scene.pass(500);
     assertEquals(reads.size(), local(reads));
     assertTrue(logBytes < 1_200 * 100, "the log took " + logBytes);
-    for (int first = 0; first < 20; first += 5) {
+    for (int first = 0; first < 15; first += 5) {
       assertSiteAgrees("SELECT * FROM doc WHERE id >= %d AND id < %d".formatted(first, first + 5));
     }
+    assertSiteAgrees("SELECT * FROM doc WHERE id >= 15");
   }
 
   /** Rows at twice and ten times the link's capacity, and then keys alone at twice. */
