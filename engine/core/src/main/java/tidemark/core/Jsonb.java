@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /**
  * A {@code jsonb} value, held as the text that PostgreSQL writes for it. So is each part of that
@@ -41,10 +42,13 @@ public record Jsonb(String text) {
     return out.toString();
   }
 
-  /** The operator {@code @>}. */
-  public boolean contains(Jsonb other) {
+  /**
+   * The operator {@code @>}. It may compare every pair of parts, and tells {@code work} their
+   * lengths.
+   */
+  public boolean contains(Jsonb other, LongConsumer work) {
     boolean findsScalar = text.startsWith("[") && !isContainer(other.text);
-    return contains(text, findsScalar ? "[" + other.text + "]" : other.text);
+    return contains(text, findsScalar ? "[" + other.text + "]" : other.text, work);
   }
 
   /** The operator {@code ?}: whether a key, an element or the whole is this string. */
@@ -66,7 +70,8 @@ public record Jsonb(String text) {
         : Casts.cast(NumberText.parseNumeric(text), SqlType.NUMERIC, type, ZoneOffset.UTC);
   }
 
-  private static boolean contains(String whole, String part) {
+  private static boolean contains(String whole, String part, LongConsumer work) {
+    work.accept((long) whole.length() + part.length());
     if (!isContainer(whole) || whole.charAt(0) != part.charAt(0)) {
       return !isContainer(part)
           && !isContainer(whole)
@@ -79,7 +84,7 @@ public record Jsonb(String text) {
         throw ValueErrors.unsupported("containment between such long arrays");
       }
       return wanted.stream()
-          .allMatch(each -> elements.stream().anyMatch(element -> contains(element, each)));
+          .allMatch(each -> elements.stream().anyMatch(element -> contains(element, each, work)));
     }
     Map<String, String> values = new HashMap<>();
     Json.members(whole).forEach(member -> values.put(member.key(), member.value()));
@@ -87,7 +92,7 @@ public record Jsonb(String text) {
         .allMatch(
             member ->
                 values.containsKey(member.key())
-                    && contains(values.getOrDefault(member.key(), ""), member.value()));
+                    && contains(values.getOrDefault(member.key(), ""), member.value(), work));
   }
 
   private static boolean isContainer(String json) {

@@ -1,6 +1,7 @@
 package tidemark.core;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A compiled {@code LIKE} pattern. Matching takes at most the product of the two lengths. */
 public final class Like {
@@ -10,8 +11,7 @@ public final class Like {
   /** An escape with nothing after it. As in PostgreSQL, it fails only once text is held to it. */
   private static final int DANGLING_ESCAPE = -3;
 
-  /** A match cannot be stopped, and may take the text's length times the pattern's. */
-  private static final long MAX_RETRACED_CHARS = 100_000_000;
+  private static final int STEPS_PER_REPORT = 4_096;
 
   /** Code points and wildcards. */
   private final int[] pattern;
@@ -66,13 +66,21 @@ public final class Like {
   }
 
   public boolean matches(String text) {
+    return matches(text, _ -> {});
+  }
+
+  /** Tells {@code work} of its steps now and then, so that a long match can be stopped. */
+  public boolean matches(String text, LongConsumer work) {
     int step = 0;
     int position = 0;
     // After a mismatch, only the latest % needs to take one more character.
     int stepAfterRun = -1;
     int runEnd = 0;
-    long retraced = 0;
+    int steps = 0;
     while (position < text.length()) {
+      if (++steps % STEPS_PER_REPORT == 0) {
+        work.accept(STEPS_PER_REPORT);
+      }
       int next = text.codePointAt(position);
       if (step < pattern.length && pattern[step] == DANGLING_ESCAPE) {
         throw new SqlException("22025", "LIKE pattern must not end with escape character");
@@ -87,11 +95,7 @@ public final class Like {
         step++;
         position += Character.charCount(next);
       } else if (stepAfterRun >= 0) {
-        retraced += position - runEnd;
-        if (retraced > MAX_RETRACED_CHARS) {
-          throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED, "LIKE pattern is too complex for so long a text");
-        }
+
         runEnd += Character.charCount(text.codePointAt(runEnd));
         position = runEnd;
         step = stepAfterRun;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.function.LongConsumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -32,11 +33,16 @@ class LikeTest {
   }
 
   @Test
-  void aMatchThatWouldTakeMinutesFails() {
+  void aMatchThatWouldTakeMinutesCanBeStopped() {
     String text = "a".repeat(1_000_000);
     assertFalse(Like.compile("%aaaaaaaaaz%", "").matches(text));
     Like endless = Like.compile("%" + "a_".repeat(100_000) + "z%", "");
-    assertEquals("54000", assertThrows(SqlException.class, () -> endless.matches(text)).state());
+    LongConsumer cancel =
+        _ -> {
+          throw SqlException.cancelled();
+        };
+    assertEquals(
+        "57014", assertThrows(SqlException.class, () -> endless.matches(text, cancel)).state());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package tidemark.results;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
 import tidemark.core.SqlException;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
@@ -12,6 +13,9 @@ final class QueryPlans {
   private static final int RECENT_SHAPES = 64;
   private static final int MAX_RECENT_WEIGHT = 4_096;
 
+  /** Parsing and planning so much takes about a tenth of a second. */
+  private static final int HEAVY_WEIGHT_PER_SECOND = 128 << 10;
+
   private record Planned(Shape shape, Query query) {}
 
   final Plans all;
@@ -19,11 +23,17 @@ final class QueryPlans {
   /** Spares a hit the hashing of its shape, and the bookkeeping of the plans' own cache. */
   private final @Nullable Planned[] recent = new Planned[RECENT_SHAPES];
 
+  /** Guarded by this. */
+  private final Allowance heavyPlanning = new Allowance(4);
+
   QueryPlans(Catalog catalog) {
     all = new Plans(catalog);
   }
 
-  /** Null if the shape is no query under this catalog, or so long that only home is to plan it. */
+  /**
+   * Null if the shape is no query under this catalog, or is left for home's workers to plan: it is
+   * very long, or one of too many new long ones.
+   */
   @SuppressWarnings("ReferenceEquality") // Sessions share their shapes.
   @Nullable Query of(Shape shape) {
     int slot = shape.sql().hashCode() & (RECENT_SHAPES - 1);
@@ -37,9 +47,20 @@ final class QueryPlans {
     return query;
   }
 
+  private boolean mayPlan(Shape shape) {
+    return shape.weight() <= MAX_RECENT_WEIGHT
+        || (!shape.isLong() && (all.has(shape) || hasTimeFor(shape)));
+  }
+
+  private synchronized boolean hasTimeFor(Shape shape) {
+    boolean isOpen = heavyPlanning.isOpen(HEAVY_WEIGHT_PER_SECOND, System.nanoTime());
+    heavyPlanning.take(isOpen ? shape.weight() : 0);
+    return isOpen;
+  }
+
   private @Nullable Query plan(Shape shape) {
     try {
-      return !shape.isLong() && all.plan(shape) instanceof Query query ? query : null;
+      return mayPlan(shape) && all.plan(shape) instanceof Query query ? query : null;
     } catch (SqlException e) {
       return null;
     }

@@ -112,14 +112,14 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
         case COUNT -> {}
         case COLLECT -> collect((Collected.Input) next, memory);
         case SUM, AVG -> addToSum(next);
-        case MIN -> value = value == null || Comparisons.compare(next, value) <= 0 ? next : value;
-        case MAX -> value = value == null || Comparisons.compare(next, value) >= 0 ? next : value;
+        case MIN -> keepIf(value == null || Comparisons.compare(next, value) <= 0, next, memory);
+        case MAX -> keepIf(value == null || Comparisons.compare(next, value) >= 0, next, memory);
       }
     }
 
     /** Puts the result in its slot, and starts afresh. */
     void finish(Run run) {
-      run.slots[aggregate.result.index()] = result();
+      run.slots[aggregate.result.index()] = result(run);
       count = 0;
       digits = 0;
       scale = 0;
@@ -140,6 +140,13 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       }
       digits = sum;
       scale = theirScale;
+    }
+
+    private void keepIf(boolean isBest, Object next, Run.Memory memory) {
+      if (isBest) {
+        memory.hold(LargeValues.weigh(next) - LargeValues.weigh(value));
+        value = next;
+      }
     }
 
     private void collect(Collected.Input input, Run.Memory memory) {
@@ -180,9 +187,9 @@ public record Aggregate(Kind kind, boolean distinct, Expr argument, Expr.Slot re
       value = after;
     }
 
-    @Nullable Object result() {
+    @Nullable Object result(Run run) {
       if (inputs != null) {
-        return ((Collected) aggregate.argument).finish(inputs);
+        return ((Collected) aggregate.argument).finish(inputs, run);
       }
       if (aggregate.kind == Kind.COUNT) {
         return count;

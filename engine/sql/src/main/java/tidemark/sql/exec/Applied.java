@@ -24,8 +24,12 @@ public record Applied(Builtin builtin, List<Expr> operands, List<SqlType> types)
     for (Expr operand : operands) {
       values.add(operand.eval(run));
     }
-    return builtin.strict() && values.contains(null)
-        ? null
-        : builtin.body().apply(new Arguments(values, types, run.zone(), run.source));
+    if (builtin.strict() && values.contains(null)) {
+      return null;
+    }
+    run.beginOn(this, builtin.takesConstantTime() ? 0 : LargeValues.weigh(values));
+    return run.made(
+        this,
+        builtin.body().apply(new Arguments(values, types, run.zone(), run.source, run::spend)));
   }
 }

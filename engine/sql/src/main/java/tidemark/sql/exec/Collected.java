@@ -40,8 +40,10 @@ public record Collected(
   }
 
   /** With {@code DISTINCT} the order covers all the arguments, so that equal rows meet. */
-  @Nullable Object finish(List<Input> inputs) {
-    inputs.sort((a, b) -> order.compare(a.sortValues, b.sortValues));
+  @Nullable Object finish(List<Input> inputs, Run run) {
+    run.beginOn(
+        this, inputs.stream().mapToLong(input -> LargeValues.weigh(input.arguments[0])).sum());
+    inputs.sort(run.counting((a, b) -> order.compare(a.sortValues, b.sortValues)));
     List<@Nullable Object[]> rows = new ArrayList<>(inputs.size());
     for (int i = 0; i < inputs.size(); i++) {
       if (!distinct
@@ -50,6 +52,6 @@ public record Collected(
         rows.add(inputs.get(i).arguments);
       }
     }
-    return collector.finish(rows);
+    return run.made(this, collector.finish(rows));
   }
 }

@@ -120,7 +120,7 @@ public interface Condition extends Expr {
     @Override
     public @Nullable Object eval(Run run) {
       return text.eval(run) instanceof String value && pattern.eval(run) instanceof Like like
-          ? like.matches(value)
+          ? run.made(this, like.matches(value, run::spend))
           : null;
     }
 
@@ -150,7 +150,7 @@ public interface Condition extends Expr {
         run.slots[slot] = element;
         if (!(value instanceof String own && pattern.eval(run) instanceof String like)) {
           unknown = true;
-        } else if (Like.compile(like, "\\").matches(own) != all) {
+        } else if (Like.compile(like, "\\").matches(own, run::spend) != all) {
           return !all;
         }
       }

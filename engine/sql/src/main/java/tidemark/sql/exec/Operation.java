@@ -53,6 +53,14 @@ public final class Operation {
       if (value == null) {
         return null;
       }
+      if (!(value instanceof String text)) {
+        return apply(value);
+      }
+      run.beginOn(this, text.length());
+      return run.made(this, apply(text));
+    }
+
+    private Object apply(Object value) {
       return switch (function) {
         case NEGATE -> Arithmetic.negate(type, value);
         case ABS -> Arithmetic.abs(type, value);
@@ -87,6 +95,14 @@ public final class Operation {
       if (a == null || b == null) {
         return null;
       }
+      if (!(a instanceof String text)) {
+        return apply(a, b);
+      }
+      run.beginOn(this, text.length() + LargeValues.weigh(b));
+      return run.made(this, apply(a, b));
+    }
+
+    private Object apply(Object a, Object b) {
       return switch (function) {
         case ADD -> Arithmetic.add(type, a, b);
         case SUBTRACT -> Arithmetic.subtract(type, a, b);

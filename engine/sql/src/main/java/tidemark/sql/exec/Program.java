@@ -29,6 +29,7 @@ public record Program(
 
   public ScanFilters filters(Call call) {
     return new ScanFilters() {
+      private final BriefWork work = new BriefWork();
       private @Nullable Run run;
 
       @Override
@@ -44,12 +45,14 @@ public record Program(
         }
         try {
           if (run == null) {
-            run = new Run(Program.this, call);
+            run = new Run(Program.this, call, work, List.of());
           }
+          work.startAfresh();
           dependency.loader.load(row, offset, length, run.slots);
           return Expr.allHold(dependency.conditions, run);
         } catch (SqlException _) {
-          // The row would make the statement fail, which is a change in its result.
+          // The row would make the statement fail, which is a change in its result. Or it is too
+          // costly to test.
           return true;
         }
       }

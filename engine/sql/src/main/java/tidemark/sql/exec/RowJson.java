@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Json;
 import tidemark.core.SqlType;
+import tidemark.sql.Errors;
 import tidemark.sql.function.JsonWriter;
 
 /**
@@ -24,11 +25,14 @@ public record RowJson(List<String> names, List<Expr> operands) implements Expr {
       return null;
     }
     List<String> members = new ArrayList<>(names.size());
+    long bytes = 0;
     for (String name : names) {
       Expr column = operands.get(members.size() + 1);
-      members.add(
-          Json.quote(name) + ":" + JsonWriter.of(column.type(), column.eval(run), run.zone()));
+      Object value = column.eval(run);
+      bytes += LargeValues.weigh(value);
+      members.add(Json.quote(name) + ":" + JsonWriter.of(column.type(), value, run.zone()));
+      Errors.checkTextLength(bytes);
     }
-    return JsonWriter.enclosed("{", members, ",", "}");
+    return run.made(this, JsonWriter.enclosed("{", members, ",", "}"));
   }
 }

@@ -3,6 +3,7 @@ package tidemark.sql.exec;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -27,7 +28,13 @@ import tidemark.sql.SessionFunctions;
 public final class Run {
   private static final int ROWS_PER_CHECKPOINT = 4096;
   private static final int ROWS_PER_PULSE = 32;
+  private static final int BYTES_PER_COMPARISON = 2;
   private static final int BYTES_PER_REPORT = 256 << 10;
+
+  /** Going through so much of a value counts as visiting a row. */
+  private static final int BYTES_PER_ROW = 64;
+
+  static final int BYTES_PER_CHECKPOINT = BYTES_PER_ROW * ROWS_PER_CHECKPOINT;
 
   /** For what reads no table: defaults, filters and rewrites. */
   static final RowSource NO_ROWS =
@@ -56,6 +63,8 @@ public final class Run {
   private long workingBytes;
   private long reportedBytes;
   private long rowsVisited;
+  private long spentBytes;
+  private @Nullable LargeValues largeValues;
 
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
     this.call = call;
@@ -115,6 +124,49 @@ public final class Run {
         throw Errors.limit("statement visits more than " + Limits.ROWS_VISITED + " rows");
       }
     }
+  }
+
+  /** Counts work on so many bytes of values, which within one row may be without end. */
+  public void spend(long bytes) {
+    long before = spentBytes;
+    spentBytes += bytes;
+    for (long n = before / BYTES_PER_CHECKPOINT; n < spentBytes / BYTES_PER_CHECKPOINT; n++) {
+      source.checkpoint();
+    }
+    long bytesPerPulse = BYTES_PER_ROW * ROWS_PER_PULSE;
+    if (before / bytesPerPulse != spentBytes / bytesPerPulse) {
+      source.pulse();
+    }
+  }
+
+  /** Lets the source stop an expression before it starts on operands of this weight. */
+  void beginOn(Expr maker, long bytes) {
+    if (bytes >= LargeValues.LEAST_BYTES) {
+      if (largeValues == null) {
+        largeValues = new LargeValues(memory());
+      }
+      largeValues.set(maker, bytes);
+      spend(bytes);
+    }
+  }
+
+  /** Counts and gives back the value that an expression has made of its operands. */
+  <T extends @Nullable Object> T made(Expr maker, T value) {
+    long bytes = LargeValues.weigh(value);
+    if (largeValues != null) {
+      largeValues.dropOperandsOf(maker);
+      largeValues.set(maker, 0);
+    }
+    beginOn(maker, bytes);
+    return value;
+  }
+
+  /** An order in which a long sort can be stopped. */
+  <T> Comparator<T> counting(Comparator<T> order) {
+    return (a, b) -> {
+      spend(BYTES_PER_COMPARISON);
+      return order.compare(a, b);
+    };
   }
 
   /**

@@ -25,7 +25,10 @@ public interface Scalar extends Expr {
       if (value == null) {
         return null;
       }
-      return modifier.apply(Casts.cast(value, operand.type(), type, run.zone()), type, explicit);
+      run.beginOn(this, LargeValues.weigh(value));
+      return run.made(
+          this,
+          modifier.apply(Casts.cast(value, operand.type(), type, run.zone()), type, explicit));
     }
 
     @Override
@@ -131,7 +134,7 @@ public interface Scalar extends Expr {
   record ArrayOf(SqlType type, List<Expr> operands) implements Scalar {
     @Override
     public Object eval(Run run) {
-      return evalAll(operands, run);
+      return run.made(this, evalAll(operands, run));
     }
   }
 
@@ -215,9 +218,9 @@ public interface Scalar extends Expr {
           });
       memory.release();
       if (use != Node.Subquery.Use.SCALAR) {
-        return values;
+        return run.made(this, values);
       }
-      return values.isEmpty() ? null : values.getFirst();
+      return values.isEmpty() ? null : run.made(this, values.getFirst());
     }
 
     @Override

@@ -35,12 +35,14 @@ public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots 
           memory.hold(2 * Run.Memory.sizeOf(row.saved) + Run.Memory.sizeOf(row.results));
           return all.add(row);
         });
+    Run.Memory sortMemory = run.memory();
     Ordering sortedBy = null;
     int number = 0;
     for (WindowCall call : calls.keySet()) {
       if (!call.order().equals(sortedBy)) {
         sortedBy = call.order();
-        sort(all, sortedBy, run);
+        sortMemory.release();
+        sort(all, sortedBy, run, sortMemory);
       }
       for (int from = 0, to; from < all.size(); from = to) {
         to = endOfTies(all, from, call.order(), call.partitionBy().size());
@@ -56,17 +58,19 @@ public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots 
       results.restore(all.get(i).results, run);
       wanted = sink.accept();
     }
+    sortMemory.release();
     memory.release();
     return wanted;
   }
 
-  private void sort(List<Row> all, Ordering order, Run run) {
+  private void sort(List<Row> all, Ordering order, Run run, Run.Memory memory) {
     for (Row row : all) {
       run.visitRow();
       carried.restore(row.saved, run);
       row.sortValues = order.evaluate(run);
+      memory.hold(row.sortValues);
     }
-    all.sort((a, b) -> order.compare(a.sortValues, b.sortValues));
+    all.sort(run.counting((a, b) -> order.compare(a.sortValues, b.sortValues)));
   }
 
   private static int endOfTies(List<Row> rows, int first, Ordering order, int keys) {
@@ -110,6 +114,7 @@ public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots 
     }
 
     void compute(int number) {
+      Object last = null;
       for (current = 0; current < members.size(); current++) {
         run.visitRow();
         if (current == endOfPeers) {
@@ -117,7 +122,13 @@ public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots 
           endOfPeers = endOfTies(members, current, call.order(), call.order().keys().size());
           peerGroups++;
         }
-        members.get(current).results[number] = value();
+        Object value = value();
+        members.get(current).results[number] = value;
+        // Neighbours often share one value, and an aggregate's has been counted.
+        if (call.aggregate() == null && !Objects.equals(value, last)) {
+          resultMemory.hold(LargeValues.weigh(value));
+        }
+        last = value;
       }
       frameMemory.release();
     }
@@ -178,7 +189,7 @@ public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots 
         carried.restore(members.get(addedTo).saved, run);
         accumulator.add(run, frameMemory);
       }
-      aggregated = accumulator.result();
+      aggregated = accumulator.result(run);
       resultMemory.hold(Run.Memory.sizeOfValue(aggregated));
       return aggregated;
     }

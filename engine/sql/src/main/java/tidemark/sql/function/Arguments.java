@@ -3,6 +3,7 @@ package tidemark.sql.function;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Interval;
 import tidemark.core.Jsonb;
@@ -12,9 +13,16 @@ import tidemark.sql.RowSource;
 
 /**
  * The values of one call, with their types, the session's time zone and what the statement reads.
+ *
+ * @param work told of the bytes that a function goes through beyond one pass over its values. It
+ *     may throw, or let other statements have a turn.
  */
 public record Arguments(
-    List<@Nullable Object> values, List<SqlType> types, ZoneId zone, RowSource source) {
+    List<@Nullable Object> values,
+    List<SqlType> types,
+    ZoneId zone,
+    RowSource source,
+    LongConsumer work) {
   public int size() {
     return values.size();
   }

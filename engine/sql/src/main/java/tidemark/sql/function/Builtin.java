@@ -25,6 +25,14 @@ public record Builtin(
     @Nullable Object apply(Arguments arguments);
   }
 
+  /** Whether it costs the same however long its array is. */
+  public boolean takesConstantTime() {
+    return switch (name) {
+      case "[]", "cardinality", "array_length", "array_lower", "array_upper" -> true;
+      default -> false;
+    };
+  }
+
   public boolean takes(int count) {
     return variadic ? count >= parameters.size() - 1 : count == parameters.size();
   }

@@ -52,19 +52,19 @@ final class JsonFunctions {
           a -> (long) Json.elements(required("array", a)).size());
     }
     List<SqlType> two = List.of(JSONB, JSONB);
-    library.strict("@>", BOOLEAN, two, a -> jsonb(a, 0).contains(jsonb(a, 1)));
-    library.strict("<@", BOOLEAN, two, a -> jsonb(a, 1).contains(jsonb(a, 0)));
+    library.strict("@>", BOOLEAN, two, a -> jsonb(a, 0).contains(jsonb(a, 1), a.work()));
+    library.strict("<@", BOOLEAN, two, a -> jsonb(a, 1).contains(jsonb(a, 0), a.work()));
     library.strict("?", BOOLEAN, List.of(JSONB, TEXT), a -> jsonb(a, 0).has(a.text(1)));
     library.strict(
         "?|",
         BOOLEAN,
         List.of(JSONB, TEXT_ARRAY),
-        a -> strings(a.list(1)).anyMatch(jsonb(a, 0)::has));
+        a -> strings(a.list(1)).anyMatch(key -> has(a, key)));
     library.strict(
         "?&",
         BOOLEAN,
         List.of(JSONB, TEXT_ARRAY),
-        a -> strings(a.list(1)).allMatch(jsonb(a, 0)::has));
+        a -> strings(a.list(1)).allMatch(key -> has(a, key)));
     library.strict("||", JSONB, two, a -> concatenate(a.json(0), a.json(1)));
     library.strict("jsonb_exists", BOOLEAN, List.of(JSONB, TEXT), a -> jsonb(a, 0).has(a.text(1)));
     library.strict("-", JSONB, List.of(JSONB, TEXT), a -> without(a.json(0), List.of(a.text(1))));
@@ -314,6 +314,11 @@ final class JsonFunctions {
 
   private static String written(Arguments a, int position) {
     return JsonWriter.of(a.types().get(position), a.orNull(position), a.zone());
+  }
+
+  private static boolean has(Arguments a, String key) {
+    a.work().accept(a.json(0).length());
+    return jsonb(a, 0).has(key);
   }
 
   private static Jsonb jsonb(Arguments a, int position) {

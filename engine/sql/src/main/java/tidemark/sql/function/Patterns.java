@@ -11,6 +11,7 @@ import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import tidemark.sql.Errors;
 
 /**
@@ -44,7 +45,7 @@ public final class Patterns {
 
   /** Which characters a class has, beyond the plain ones of ASCII, is up to the locale. */
   private record Compiled(Pattern pattern, boolean ignoresCase, boolean namesClass) {
-    Matcher matcher(String text) {
+    Matcher matcher(String text, LongConsumer work) {
       // RE2 also takes the Kelvin sign for a K, and the long s for an S.
       if (namesClass
           ? !isPlain(text)
@@ -52,6 +53,7 @@ public final class Patterns {
         throw Errors.unsupported("this regular expression on text that is not plain ASCII");
       }
       charge(text.length());
+      work.accept((long) text.length() * pattern.programSize());
       return pattern.matcher(text);
     }
 
@@ -78,7 +80,7 @@ public final class Patterns {
           BOOLEAN,
           List.of(TEXT, TEXT),
           a ->
-              compiled(a.text(1), operator.endsWith("*")).matcher(a.text(0)).find()
+              compiled(a.text(1), operator.endsWith("*")).matcher(a.text(0), a.work()).find()
                   != operator.startsWith("!"));
     }
     library.strict("regexp_replace", TEXT, List.of(TEXT, TEXT, TEXT), a -> replace(a, ""));
@@ -94,7 +96,7 @@ public final class Patterns {
     }
     String text = a.text(0);
     Compiled compiled = compiled(a.text(1), flags.contains("i"));
-    Matcher match = compiled.matcher(text);
+    Matcher match = compiled.matcher(text, a.work());
     List<String> kept = new ArrayList<>();
     int copied = 0;
     long searched = 0;

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +26,8 @@ import tidemark.sql.Errors;
 /** The functions on text that no collation affects. They count in code points. */
 final class TextFunctions {
   private static final Pattern FORMAT_PART = Pattern.compile("%.?|[^%]+");
+
+  private static final int SHORT_CHARS = 32;
 
   private TextFunctions() {}
 
@@ -49,7 +52,7 @@ final class TextFunctions {
         a -> slice(a.text(0), 0, a.integer(1) + (a.integer(1) < 0 ? length(a.text(0)) : 0)));
     library.strict("right", TEXT, counted, TextFunctions::right);
     for (String name : List.of("position", "strpos")) {
-      library.strict(name, INTEGER, two, a -> position(a.text(0), a.text(1)));
+      library.strict(name, INTEGER, two, a -> position(a));
     }
     for (List<SqlType> parameters : List.of(one, two)) {
       library.strict("btrim", TEXT, parameters, a -> trim(a, true, true));
@@ -62,7 +65,7 @@ final class TextFunctions {
     }
     library.strict("repeat", TEXT, counted, a -> repeat(a.text(0), a.integer(1)));
     library.strict("reverse", TEXT, one, a -> new StringBuilder(a.text(0)).reverse().toString());
-    library.strict("replace", TEXT, three, a -> join(split(a.text(0), a.text(1)), a.text(2)));
+    library.strict("replace", TEXT, three, a -> join(split(a), a.text(2)));
     library.strict("split_part", TEXT, List.of(TEXT, TEXT, INTEGER), TextFunctions::splitPart);
     library.strict("starts_with", BOOLEAN, two, a -> a.text(0).startsWith(a.text(1)));
     library.strict(
@@ -121,20 +124,37 @@ final class TextFunctions {
     return slice(a.text(0), a.integer(1) - 1, a.integer(1) - 1 + a.integer(2));
   }
 
-  private static long position(String text, String part) {
-    int at = text.indexOf(part);
-    return at < 0 ? 0 : text.codePointCount(0, at) + 1L;
+  private static long position(Arguments a) {
+    int at = search(a, 0);
+    return at < 0 ? 0 : a.text(0).codePointCount(0, at) + 1L;
+  }
+
+  /** Finds the second argument in the first, which may take the product of their lengths. */
+  private static int search(Arguments a, int from) {
+    String text = a.text(0);
+    String part = a.text(1);
+    if (part.length() <= SHORT_CHARS) {
+      return text.indexOf(part, from);
+    }
+    String head = part.substring(0, SHORT_CHARS);
+    int at = text.indexOf(head, from);
+    while (at >= 0 && !text.startsWith(part, at)) {
+      a.work().accept(part.length());
+      at = text.indexOf(head, at + 1);
+    }
+    return at;
   }
 
   private static String trim(Arguments a, boolean leading, boolean trailing) {
     String text = a.text(0);
-    String unwanted = a.size() > 1 ? a.text(1) : " ";
+    BitSet unwanted = new BitSet();
+    (a.size() > 1 ? a.text(1) : " ").codePoints().forEach(unwanted::set);
     int start = 0;
     int end = text.length();
-    while (leading && start < end && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+    while (leading && start < end && unwanted.get(text.codePointAt(start))) {
       start = text.offsetByCodePoints(start, 1);
     }
-    while (trailing && start < end && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+    while (trailing && start < end && unwanted.get(text.codePointBefore(end))) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
@@ -153,11 +173,13 @@ final class TextFunctions {
     return text.repeat((int) Math.max(0, times));
   }
 
-  private static List<String> split(String text, String separator) {
+  private static List<String> split(Arguments a) {
+    String text = a.text(0);
+    String separator = a.text(1);
     List<String> parts = new ArrayList<>();
     int start = 0;
     for (int at;
-        !separator.isEmpty() && (at = text.indexOf(separator, start)) >= 0;
+        !separator.isEmpty() && (at = search(a, start)) >= 0;
         start = at + separator.length()) {
       parts.add(text.substring(start, at));
       Errors.checkArrayLength(parts.size());
@@ -170,7 +192,7 @@ final class TextFunctions {
     if (a.integer(2) == 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
-    List<String> parts = split(a.text(0), a.text(1));
+    List<String> parts = split(a);
     long index = a.integer(2) + (a.integer(2) < 0 ? parts.size() : -1);
     return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
   }
@@ -179,8 +201,8 @@ final class TextFunctions {
     if (!(a.orNull(0) instanceof String text)) {
       return null;
     }
-    if (a.orNull(1) instanceof String separator) {
-      return text.isEmpty() ? List.of() : split(text, separator);
+    if (a.orNull(1) != null) {
+      return text.isEmpty() ? List.of() : split(a);
     }
     Errors.checkArrayLength(length(text));
     return text.codePoints().mapToObj(Character::toString).toList();

@@ -27,7 +27,12 @@ public final class Compilation {
   /** A construct such as {@code BETWEEN} repeats its operand, so nesting can multiply the work. */
   private static final int MAX_EXPRESSIONS = 2 * Limits.STATEMENT_TOKENS;
 
-  private static final int MAX_QUERIES = 20_000;
+  private static final int EXPRESSIONS_PER_QUERY = 50;
+
+  /** A short text is planned on an event loop, so the work must follow from its length. */
+  private static final int EXPRESSIONS_OF_ANY_TEXT = 50_000;
+
+  private static final int EXPRESSIONS_PER_CHAR = 32;
 
   final Catalog catalog;
   final WithQueries withQueries = new WithQueries(this);
@@ -61,6 +66,7 @@ public final class Compilation {
   private final List<TableScan> scans = new ArrayList<>();
   private final List<Expr> constants = new ArrayList<>();
   private int slotCount;
+  private final long maxExpressions;
   private int expressionCount;
   private int depth;
 
@@ -71,6 +77,10 @@ public final class Compilation {
   Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
     parameterTypes = new ArrayList<>(shape.parameterTypes());
+    maxExpressions =
+        Math.min(
+            MAX_EXPRESSIONS,
+            EXPRESSIONS_OF_ANY_TEXT + (long) EXPRESSIONS_PER_CHAR * shape.sql().length());
     lookup = new Lookup(this, shape);
     collating = new Collating(this);
     vetting = new Vetting(this);
@@ -142,7 +152,7 @@ public final class Compilation {
    * A query of {@code WITH} is planned for each use, and a subquery's cost guessed for each place.
    */
   void countQuery() {
-    count(MAX_EXPRESSIONS / MAX_QUERIES);
+    count(EXPRESSIONS_PER_QUERY);
   }
 
   /** Enters a part of the statement. {@code WITH} nests parts more deeply than the text shows. */
@@ -153,9 +163,13 @@ public final class Compilation {
     }
   }
 
+  int expressionCount() {
+    return expressionCount;
+  }
+
   private void count(int expressions) {
     expressionCount += expressions;
-    if (expressionCount > MAX_EXPRESSIONS) {
+    if (expressionCount > maxExpressions) {
       throw new SqlException("54001", "statement is too complex");
     }
   }

@@ -47,6 +47,7 @@ final class InsertPlan implements Mutation {
   private final @Nullable Upsert upsert;
   private final Outputs returning;
   private final Program program;
+  private final int expressions;
 
   /** {@code DO UPDATE}, over the existing row and the one that was {@code excluded}. */
   private record Upsert(Relation excluded, Expr[] values, Expr[] conditions) {}
@@ -76,6 +77,12 @@ final class InsertPlan implements Mutation {
             : bindUpsert(compilation, onConflict);
     returning = target.bindReturning(compilation, insert.returning());
     program = compilation.finish();
+    expressions = compilation.expressionCount();
+  }
+
+  @Override
+  public int expressions() {
+    return expressions;
   }
 
   @Override

@@ -42,6 +42,7 @@ final class ModifyPlan implements Mutation {
   private final Outputs returning;
   private final @Nullable Replay replay;
   private final Program program;
+  private final int expressions;
 
   /**
    * What it takes to repeat the statement on a row alone.
@@ -74,6 +75,12 @@ final class ModifyPlan implements Mutation {
             ? replay(where, compilation.scans().getLast().access())
             : null;
     program = compilation.finish();
+    expressions = compilation.expressionCount();
+  }
+
+  @Override
+  public int expressions() {
+    return expressions;
   }
 
   @Override

@@ -12,6 +12,13 @@ public sealed interface Plan permits Query, Mutation, Definition {
   /** The parameter types, with the undeclared ones inferred. */
   List<SqlType> parameterTypes();
 
+  /**
+   * How much the planner made, in expressions. {@code WITH} can make far more than its text shows.
+   */
+  default int expressions() {
+    return 0;
+  }
+
   /** Empty if the statement returns no rows. */
   List<ResultColumn> columns();
 }

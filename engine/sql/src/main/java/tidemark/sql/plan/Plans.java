@@ -22,23 +22,29 @@ public final class Plans {
 
   private static final int BYTES_PER_CHAR = 64;
   private static final int BYTES_PER_COLUMN = 192;
+  private static final int BYTES_PER_EXPRESSION = 40;
 
   private final Catalog catalog;
   private final LoadingCache<Shape, Plan> cache;
 
   public Plans(Catalog catalog) {
+    this(catalog, CACHED_BYTES);
+  }
+
+  public Plans(Catalog catalog, long maxBytes) {
     this.catalog = catalog;
     this.cache =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(CACHED_BYTES)
+            .maximumWeight(maxBytes)
             .weigher((Shape shape, Plan plan) -> bytesOf(shape, plan, catalog))
             .build(shape -> compileAsSigned(shape, catalog));
   }
 
   /** About the memory that a query's plan takes. A short text may select very many columns. */
   public static int bytesOf(Shape shape, Plan plan) {
-    return BYTES_PER_CHAR * shape.weight() + BYTES_PER_COLUMN * plan.columns().size();
+    return Math.max(BYTES_PER_CHAR * shape.weight(), BYTES_PER_EXPRESSION * plan.expressions())
+        + BYTES_PER_COLUMN * plan.columns().size();
   }
 
   /** A plan that writes has a part for each column of its table, whichever that is. */
@@ -57,6 +63,11 @@ public final class Plans {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Whether {@link #plan} would cost nothing. */
+  public boolean has(Shape shape) {
+    return cache.asMap().containsKey(shape);
   }
 
   /**

@@ -25,7 +25,10 @@ public non-sealed interface Query extends Plan {
    */
   ResultRows executeInPages(Call call, RowSource source, int pageBytes, Consumer<ResultRows> pages);
 
-  /** Runs a query that reads no table, which alone may call the session's functions. */
+  /**
+   * Runs a query that reads no table, which alone may call the session's functions. It fails with
+   * 54000 if it would take long, and may then be run like any other unless it {@link #usesSession}.
+   */
   ResultRows executeInSession(Call call, SessionFunctions session);
 
   /** Another way to run it, whose results can be patched. Null unless that is possible and pays. */
@@ -33,8 +36,11 @@ public non-sealed interface Query extends Plan {
 
   ScanFilters filters(Call call);
 
-  /** The range that the call reads first, or null if it reads none. */
+  /** The range that the call reads first, or null if it reads none or that is costly to tell. */
   @Nullable KeyRange firstRange(Call call);
+
+  /** Whether it calls the session's functions. */
+  boolean usesSession();
 
   /** Whether it reads any table. */
   boolean readsTables();

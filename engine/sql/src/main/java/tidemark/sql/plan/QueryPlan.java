@@ -14,6 +14,7 @@ import tidemark.sql.RowSource;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.sql.SessionFunctions;
+import tidemark.sql.exec.BriefWork;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.ResultWriter;
@@ -26,8 +27,13 @@ import tidemark.sql.syntax.Statement;
 
 /** A planned {@code SELECT} statement. */
 final class QueryPlan implements Query {
+  /** What a query may compute on that can run nowhere but in its session. */
+  private static final int SESSION_BYTES = 4 << 20;
+
   private final Selection selection;
+  private final boolean usesSession;
   private final Program program;
+  private final int expressions;
   private final Statement.Kind kind;
   private final boolean isVolatile;
   private final boolean dependsOnTimeOrChance;
@@ -43,15 +49,22 @@ final class QueryPlan implements Query {
     SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
     selection = planner.plan(List.of());
     program = compilation.finish();
+    expressions = compilation.expressionCount();
     isVolatile = compilation.isVolatile;
     dependsOnTimeOrChance = compilation.dependsOnTimeOrChance;
     usesTimeZone = compilation.usesTimeZone;
+    usesSession = compilation.usesSession;
     compilation.writesIntervals |=
         selection.columns().stream().anyMatch(column -> column.type().scalar() == SqlType.INTERVAL);
     writesIntervals = compilation.writesIntervals;
     ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
+  }
+
+  @Override
+  public int expressions() {
+    return expressions;
   }
 
   @Override
@@ -87,7 +100,9 @@ final class QueryPlan implements Query {
 
   @Override
   public ResultRows executeInSession(Call call, SessionFunctions session) {
-    Run run = new Run(program, call);
+    Run run =
+        new Run(
+            program, call, usesSession ? new BriefWork(SESSION_BYTES) : new BriefWork(), List.of());
     run.useSession(session);
     return selection.isLoneRow() ? selection.loneRow(run) : execute(run);
   }
@@ -105,9 +120,12 @@ final class QueryPlan implements Query {
   @Override
   public @Nullable KeyRange firstRange(Call call) {
     try {
-      return leadingScan == null ? null : leadingScan.firstRange(new Run(program, call));
+      return leadingScan == null
+          ? null
+          : leadingScan.firstRange(new Run(program, call, new BriefWork(), List.of()));
     } catch (SqlException _) {
-      // Running the query raises the same error, before it reads anything.
+      // Running the query raises the same error, before it reads anything. Or the range is too
+      // costly to find.
       return null;
     }
   }
@@ -125,6 +143,11 @@ final class QueryPlan implements Query {
   @Override
   public boolean dependsOnTimeOrChance() {
     return dependsOnTimeOrChance;
+  }
+
+  @Override
+  public boolean usesSession() {
+    return usesSession;
   }
 
   @Override

@@ -2,6 +2,7 @@ package tidemark.sql.plan;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -37,10 +38,13 @@ public final class SystemQuery {
   /** These tables lack some of PostgreSQL's columns, and give others a plainer type. */
   private static final Set<String> MAY_BE_OURS = Set.of("42703", "42804", "42846", "42883");
 
+  private static final Pattern CHANGE = Pattern.compile("(?i)set_config|use_token");
+
   private final Shape shape;
   private final Selection selection;
   private final Program program;
   private final List<Expr> names;
+  private final boolean changesSession;
   private final List<ResultColumn> columns;
 
   private SystemQuery(Shape shape) {
@@ -60,6 +64,7 @@ public final class SystemQuery {
     }
     program = compilation.finish();
     names = List.copyOf(system.names);
+    changesSession = CHANGE.matcher(shape.sql()).find();
     columns =
         selection.columns().stream()
             .map(
@@ -97,6 +102,11 @@ public final class SystemQuery {
 
   public List<ResultColumn> columns() {
     return columns;
+  }
+
+  /** Whether it may set a parameter. It errs towards yes. */
+  public boolean changesSession() {
+    return changesSession;
   }
 
   /** What goes in a {@code Call}. */

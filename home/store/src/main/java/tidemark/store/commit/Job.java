@@ -356,7 +356,10 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     try {
       return work.get();
     } catch (RuntimeException | StackOverflowError e) {
-      SqlException error = StoreErrors.of(e);
+      SqlException error =
+          e instanceof Execution.Interrupted && isOver
+              ? SqlException.cancelled()
+              : StoreErrors.of(e);
       return () -> ledger.abort(part, List.of(), error);
     }
   }

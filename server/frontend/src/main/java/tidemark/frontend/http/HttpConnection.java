@@ -38,6 +38,7 @@ import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
+import tidemark.frontend.session.Courtesy;
 import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Parsers;
@@ -286,7 +287,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   }
 
   private void startQuery(Identity identity, byte[] body) {
-    Session session = port.sessions.open(identity, () -> later(this::continueQuery));
+    Session session =
+        port.sessions.open(
+            identity,
+            () -> later(this::continueQuery),
+            new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop()));
     if (body.length < Parsers.LEAST_BYTES) {
       startQuery(session, QueryRun.Asked.read(body, null));
       return;
@@ -356,17 +361,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
   }
 
+  /** Unlike a plain task, a timer lets the loop poll its sockets first. */
+  private void yieldTurn() {
+    var _ =
+        channel.eventLoop().schedule(() -> resume(this::continueQuery), 0, TimeUnit.NANOSECONDS);
+  }
+
   /** Goes on with the current request, on the event loop, once the caller has returned. */
   private void later(Runnable work) {
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              if (!closing) {
-                guarded(work);
-                advance();
-              }
-            });
+    channel.eventLoop().execute(() -> resume(work));
+  }
+
+  private void resume(Runnable work) {
+    if (!closing) {
+      guarded(work);
+      advance();
+    }
   }
 
   private void respond(Response response) {

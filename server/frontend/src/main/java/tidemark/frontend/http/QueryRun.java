@@ -18,6 +18,8 @@ import tidemark.frontend.session.LaterRows;
 import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
+import tidemark.frontend.session.Turn;
+import tidemark.frontend.session.Values;
 import tidemark.sql.Limits;
 import tidemark.sql.ResultRows;
 import tidemark.sql.syntax.Statement;
@@ -29,6 +31,7 @@ final class QueryRun implements Script, HttpConnection.Query {
   private final List<Command> commands;
   private final @Nullable Groundwork groundwork;
   private final @Nullable Execution[] executions;
+  private final Values parameters;
   private int position;
   private @Nullable SqlException failure;
   private int failingIndex;
@@ -46,7 +49,11 @@ final class QueryRun implements Script, HttpConnection.Query {
    *
    * @param groundwork null unless the request is long
    */
-  record Asked(Json.QueryRequest request, List<Command> commands, @Nullable Groundwork groundwork) {
+  record Asked(
+      Json.QueryRequest request,
+      List<Command> commands,
+      @Nullable Groundwork groundwork,
+      int bodyBytes) {
     static Asked read(byte[] body, @Nullable Groundwork groundwork) {
       Json.QueryRequest request = Json.readRequest(body);
       Function<String, List<Command>> parser =
@@ -55,7 +62,7 @@ final class QueryRun implements Script, HttpConnection.Query {
           groundwork == null
               ? parser.apply(request.sql())
               : groundwork.prepare(request.sql(), parser);
-      return new Asked(request, commands, groundwork);
+      return new Asked(request, commands, groundwork, body.length);
     }
   }
 
@@ -64,6 +71,10 @@ final class QueryRun implements Script, HttpConnection.Query {
     request = asked.request;
     session.parameters().startWith(request.settings());
     commands = asked.commands;
+    parameters =
+        Values.of(
+            asked.bodyBytes,
+            (prepared, in) -> Json.arguments(asked.request, prepared.parameterTypes(), in));
     groundwork = asked.groundwork;
     executions = new Execution[commands.size()];
     requireSelfContained(commands);
@@ -96,7 +107,12 @@ final class QueryRun implements Script, HttpConnection.Query {
   @Override
   public @Nullable Response proceed() {
     try {
+      Turn turn = new Turn(session::nowNanos);
       for (; position < executions.length; position++) {
+        if (!turn.mayGoOn()) {
+          session.yieldTurn();
+          return null;
+        }
         Execution execution = bound(position, session.scope());
         Answer next = execution == null ? null : wholeAnswer(execution);
         if (execution == null || next == null) {
@@ -187,8 +203,7 @@ final class QueryRun implements Script, HttpConnection.Query {
     if (request.params().isEmpty()) {
       return scope.bindLiterals(command);
     }
-    return scope.bind(
-        command, (prepared, in) -> Json.arguments(request, prepared.parameterTypes(), in));
+    return scope.bind(command, parameters);
   }
 
   @Override

@@ -17,9 +17,11 @@ import tidemark.core.SqlState;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.session.Courtesy;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Session;
+import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 
 /** Joins a logged-in client's {@link Conversation} to its socket, with back-pressure both ways. */
@@ -64,7 +66,9 @@ final class Connection extends ByteToMessageDecoder implements Client {
     out = port.output;
     sender = port.sender;
     plainSocket = DirectSender.plainSocketOf(channel);
-    session = port.sessions.open(identity, this::wake);
+    session =
+        port.sessions.open(
+            identity, this::wake, new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop()));
     inbox = new Inbox(session::nowNanos);
     longTexts = new LongTexts(port.parsers, channel.eventLoop(), session, inbox, this::onParsed);
     turn = new Turn(session::nowNanos);

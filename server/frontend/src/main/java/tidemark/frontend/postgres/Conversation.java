@@ -111,7 +111,7 @@ final class Conversation implements Script {
 
   /** Whether a statement is under way, so that there is something to cancel. */
   boolean isBusy() {
-    return query != null || execute != null || session.scope().awaitsCatalog();
+    return query != null || execute != null || session.scope().isWaiting();
   }
 
   /** Whether what has been written can leave with the answer that an Execute is waiting for. */

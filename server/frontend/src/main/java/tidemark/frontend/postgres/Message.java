@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -254,7 +255,25 @@ abstract sealed class Message {
     }
 
     Values valuesFor(ClientStatement statement) {
-      return (prepared, zone) -> arguments(statement, prepared, zone);
+      return new Bound(this, statement);
+    }
+
+    private record Bound(Bind bind, ClientStatement statement) implements Values {
+      @Override
+      public byte[] encode(Prepared prepared, ZoneId zone) {
+        return bind.arguments(statement, prepared, zone);
+      }
+
+      @Override
+      public int sentBytes() {
+        return bind.heldBytes();
+      }
+
+      @Override
+      public Supplier<byte[]> encoder(Prepared prepared, ZoneId zone) {
+        Fields values = bind.checkedValues(statement, prepared);
+        return () -> Arguments.read(values, bind.parameterFormats, prepared.parameterTypes(), zone);
+      }
     }
 
     /** Copies the values out of a buffer that is about to be reused. */
@@ -266,6 +285,11 @@ abstract sealed class Message {
 
     /** The values as one row. Throws if the message does not fit the statement. */
     byte[] arguments(ClientStatement statement, Prepared prepared, ZoneId zone) {
+      return Arguments.read(
+          checkedValues(statement, prepared), parameterFormats, prepared.parameterTypes(), zone);
+    }
+
+    private Fields checkedValues(ClientStatement statement, Prepared prepared) {
       statement.follow(prepared);
       resultFormats.require(prepared.columns().size(), "result columns");
       List<SqlType> types = prepared.parameterTypes();
@@ -275,9 +299,9 @@ abstract sealed class Message {
                 .formatted(valueCount, statementName, types.size()));
       }
       parameterFormats.require(valueCount, "parameters");
-      Fields values = new Fields(body, valuesStart, valuesEnd);
+
       statement.requireBinaryTypes(new Fields(body, valuesStart, valuesEnd), parameterFormats);
-      return Arguments.read(values, parameterFormats, types, zone);
+      return new Fields(body, valuesStart, valuesEnd);
     }
   }
 

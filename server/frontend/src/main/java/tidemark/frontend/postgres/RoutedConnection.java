@@ -38,15 +38,18 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
   private final DirectSender sender;
   private final @Nullable Socket plainSocket;
   private final Runnable wakeUp = this::wakeUp;
+  private final LongTurns.Taker turns;
   private @Nullable Router router;
   private boolean wakeUpDue;
   private boolean running;
   private boolean ended;
+  private boolean isPutOff;
 
   RoutedConnection(SqlPort port, Channel channel, Clients.Account account) {
     this.channel = channel;
     this.account = account;
     out = port.output;
+    turns = port.longTurns.new Taker();
     sender = port.sender;
     plainSocket = DirectSender.plainSocketOf(channel);
   }
@@ -132,16 +135,23 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
 
   private void converse(Router session) {
     long startNanos = System.nanoTime();
+    long delayNanos = turns.delayNanos(startNanos);
+    isPutOff = delayNanos > 0;
+    if (isPutOff) {
+      wakeAfter(delayNanos);
+      return;
+    }
     for (int steps = 1;
         (channel.isWritable() || !channel.isActive()) && session.step(out);
         steps++) {
       if (out.size() >= Router.CHUNK_BYTES
           || (steps % STEPS_PER_LOOK_AT_CLOCK == 0
               && System.nanoTime() - startNanos > TURN_NANOS)) {
-        yieldTurn();
+        wakeAfter(0);
         break;
       }
     }
+    turns.onTurn(startNanos, System.nanoTime());
     if (plainSocket != null && out.size() > 0) {
       sender.offer(out, plainSocket, channel);
     }
@@ -152,10 +162,10 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
   }
 
   /** Unlike a plain task, a timer lets the loop poll its sockets first. */
-  private void yieldTurn() {
+  private void wakeAfter(long delayNanos) {
     if (!wakeUpDue) {
       wakeUpDue = true;
-      var _ = channel.eventLoop().schedule(wakeUp, 0, TimeUnit.NANOSECONDS);
+      var _ = channel.eventLoop().schedule(wakeUp, delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -164,9 +174,9 @@ final class RoutedConnection extends ChannelInboundHandlerAdapter implements Cli
     if (session.isOver()) {
       var lastWord = session.lastWord();
       leave(lastWord == null ? null : Unpooled.wrappedBuffer(lastWord.bytes()));
-    } else if (!channel.isActive() && !session.isBusy()) {
+    } else if (!channel.isActive() && !session.isBusy() && !isPutOff) {
       end();
-    } else if (account.isDraining() && session.isIdle()) {
+    } else if (account.isDraining() && session.isIdle() && !isPutOff) {
       leave(SqlPort.fatal(channel, Clients.shuttingDown()));
     } else {
       // A client may send all before it reads anything, so it is read while its answers wait.

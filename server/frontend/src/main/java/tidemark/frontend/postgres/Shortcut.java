@@ -9,6 +9,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
 import tidemark.sql.Call;

@@ -25,6 +25,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
 
   final CancelKeys cancelKeys;
   @Nullable Routing routing;
+  final LongTurns longTurns = new LongTurns();
   Parsers parsers = Parsers.INLINE;
 
   /** Without security, anyone may connect in the clear under any name, and write. */

@@ -7,6 +7,7 @@ import java.util.List;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Sessions;
+import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;

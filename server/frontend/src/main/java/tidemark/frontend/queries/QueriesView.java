@@ -8,12 +8,16 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
+import tidemark.sql.Errors;
 import tidemark.sql.ResultRows;
+import tidemark.sql.RowCursor;
+import tidemark.sql.RowSource;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.MemoryTables;
@@ -96,7 +100,47 @@ public record QueriesView(Shape shape, Query plan) {
     for (Figures figures : busiestFirst) {
       tables.change(table, null, Rows.encode(row(++rank, figures)));
     }
-    return plan.execute(new Call(shape, arguments, timeZone, 0), tables, new ArrayList<>());
+    return plan.execute(
+        new Call(shape, arguments, timeZone, 0), new Bounded(tables), new ArrayList<>());
+  }
+
+  /** A query may join the table to any number of computed rows. */
+  private static final class Bounded implements RowSource {
+    private static final int MAX_CHECKPOINTS = 100;
+    private static final long MAX_BYTES = 16 << 20;
+
+    private final RowSource rows;
+    private int checkpoints;
+
+    Bounded(RowSource rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public RowCursor scan(KeyRange range, boolean descending) {
+      return rows.scan(range, descending);
+    }
+
+    @Override
+    public void checkpoint() {
+      require(++checkpoints <= MAX_CHECKPOINTS);
+    }
+
+    @Override
+    public void onWorkingBytes(long bytes) {
+      require(bytes <= MAX_BYTES);
+    }
+
+    @Override
+    public void onResultBytes(long bytes) {
+      require(bytes <= MAX_BYTES);
+    }
+
+    private static void require(boolean isWithinLimits) {
+      if (!isWithinLimits) {
+        throw Errors.limit("this query of tidemark.queries is too large");
+      }
+    }
   }
 
   private static @Nullable Object[] row(long rank, Figures figures) {

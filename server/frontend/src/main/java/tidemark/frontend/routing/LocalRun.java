@@ -39,6 +39,14 @@ import tidemark.sql.syntax.Statement;
  * to wait is dropped, and made again when the session is woken.
  */
 final class LocalRun {
+  private static final int LONG_VALUES_BYTES = 16 << 10;
+
+  /** These bound what one run asks of the event loop. A text counts for more than its length. */
+  private static final int MAX_JSON_BYTES = 256 << 10;
+
+  private static final int MAX_NEW_CHARS = 128 << 10;
+  private static final int CHARS_PER_TEXT = 64;
+
   private static final String FAILED = "its transaction has failed";
   private static final List<Step> SIGNALS = List.of(signal('1'), signal('2'), signal('3'));
 
@@ -92,6 +100,7 @@ final class LocalRun {
 
   private final List<Answered> answered = new ArrayList<>(1);
   private @Nullable Recall recall;
+  private int newChars;
   private int statementsRun;
   private int readsInTransaction;
   private boolean hasMetQuery;
@@ -242,6 +251,10 @@ final class LocalRun {
   private List<Parsed> statementsOf(Text text) {
     if (!state.settings.readsAsWeDo) {
       throw because("the session's database, encoding or string syntax is not the site's");
+    }
+    newChars += text.isParsed() ? 0 : CHARS_PER_TEXT + text.sql.length();
+    if (newChars > MAX_NEW_CHARS && text.sql.length() <= Shape.LONG_WEIGHT) {
+      throw because("its pipeline has too much SQL");
     }
     return text.statements();
   }
@@ -403,12 +416,28 @@ final class LocalRun {
     admitPortal(request.portal);
     byte[] message = request.message.bytes();
     Fields fields = new Fields(message, request.valuesStart, message.length);
-    byte[] arguments = arguments(fields, planned.verdict);
+    byte[] arguments = arguments(request, fields, planned.verdict);
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(planned.columns.size(), "result columns");
     unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats, request));
     steps.add(SIGNALS.get(1));
+  }
+
+  private byte[] arguments(Request bind, Fields fields, @Nullable Verdict verdict) {
+    if (verdict == null || fields.remaining() < LONG_VALUES_BYTES) {
+      return arguments(fields, verdict);
+    }
+    if (fields.remaining() > MAX_JSON_BYTES
+        && verdict.parameterTypes.stream().anyMatch(type -> type.scalar().isJson())) {
+      throw because("it is given over 256 KiB of JSON");
+    }
+    if (bind.decoded != null && bind.decoded.verdict().equals(verdict)) {
+      fields.skip(bind.decoded.end() - fields.position());
+    } else {
+      bind.decoded = new Request.Decoded(verdict, arguments(fields, verdict), fields.position());
+    }
+    return bind.decoded.arguments();
   }
 
   private byte[] arguments(Fields fields, @Nullable Verdict verdict) {

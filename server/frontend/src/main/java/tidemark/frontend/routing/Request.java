@@ -30,6 +30,11 @@ final class Request {
   /** Where a Bind's formats and values start. */
   int valuesStart;
 
+  /** A Bind's values as they were last read, since a run that waits is made many times. */
+  @Nullable Decoded decoded;
+
+  record Decoded(Verdict verdict, byte[] arguments, int end) {}
+
   private @Nullable Text text;
   private @Nullable Fetch<?>[] fetches = NO_FETCHES;
 

@@ -124,6 +124,7 @@ public final class Router {
     return inbox.heldBytes()
         + namespace.heldBytes()
         + passage.heldBytes()
+        + state.settings.heldBytes
         + (long) state.cursors.size() * Cursor.MAX_BYTES;
   }
 

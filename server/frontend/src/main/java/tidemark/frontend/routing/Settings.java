@@ -22,6 +22,7 @@ final class Settings {
   private static final Pattern REGION =
       Pattern.compile("UTC|(Africa|America|Asia|Atlantic|Australia|Europe|Pacific)/[\\w/-]+");
   private static final int MAX_CHANGED = 100;
+  private static final long ENTRY_BYTES = 128;
   private static final int MAX_VALUE_CHARS = 4_096;
   private static final Pattern DOTTED =
       Pattern.compile("([a-z_]\\w{0,30})(?:\\.[a-z_]\\w{0,30}){1,4}");
@@ -51,12 +52,17 @@ final class Settings {
 
   final String isolation;
   final boolean readsAsWeDo;
+
+  /** PostgreSQL takes any number of settings, of any length. */
+  final long heldBytes;
+
   private Verdicts.@Nullable View view;
   private @Nullable String bearingOnAnswers;
 
   Settings(Profile profile, Map<String, String> changed) {
     this.profile = profile;
     this.changed = changed;
+    heldBytes = changed.values().stream().mapToLong(value -> ENTRY_BYTES + value.length()).sum();
     isolation = String.valueOf(get("default_transaction_isolation"));
     readsAsWeDo =
         "UTF8".equals(get("client_encoding"))

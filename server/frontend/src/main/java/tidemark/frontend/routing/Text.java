@@ -62,6 +62,10 @@ final class Text {
     return shown;
   }
 
+  boolean isParsed() {
+    return statements != null || failure != null;
+  }
+
   /** Throws if it is outside the SQL that sites know. */
   List<Parsed> statements() {
     if (statements == null && failure == null) {

@@ -44,7 +44,8 @@ public final class Traits {
 
   private static final Pattern SESSION_FUNCTIONS =
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
-  private static final Pattern DOTTED_NAME = Pattern.compile("\\w{1,63}+(?:\\.\\w{1,63}+){1,3}");
+  private static final Pattern DOTTED_NAME =
+      Pattern.compile("(?<!\\w)\\w{1,63}+(?:\\.\\w{1,63}+){1,3}");
   private static final int MAX_NAMES = 64;
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */

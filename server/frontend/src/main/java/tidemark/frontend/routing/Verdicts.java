@@ -24,8 +24,11 @@ import tidemark.sql.plan.Viewer;
 
 /** Remembers, for one loop, which queries the site may answer for whom. */
 final class Verdicts {
-  private static final long MAX_CHARS = 4 << 20;
-  private static final int ENTRY_CHARS = 1024;
+  /** Each loop has its own plans and verdicts, which are mostly on the same shapes. */
+  private static final long MAX_BYTES =
+      Math.min(Plans.CACHED_BYTES, Runtime.getRuntime().maxMemory() / 48);
+
+  private static final int ENTRY_BYTES = 2 << 10;
   private static final int MAX_VIEWS = 1_000;
 
   /** Settings that change no answer. */
@@ -67,14 +70,21 @@ final class Verdicts {
   private final Cache<Question, Answer> answers =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(MAX_CHARS)
-          .<Question, Answer>weigher((question, _) -> ENTRY_CHARS + question.shape.sql().length())
+          .maximumWeight(MAX_BYTES)
+          .<Question, Answer>weigher(Verdicts::bytesOf)
           .build();
-  private final Plans tableless = new Plans(Catalog.EMPTY);
+  private final Plans tableless = new Plans(Catalog.EMPTY, MAX_BYTES);
   private Plans plans = tableless;
 
   Verdicts(RowFormat.Recent formats) {
     this.formats = formats;
+  }
+
+  private static int bytesOf(Question question, Answer answer) {
+    return ENTRY_BYTES
+        + (answer.verdict == null
+            ? question.shape.weight()
+            : Plans.bytesOf(question.shape, answer.verdict.query));
   }
 
   View viewOf(Settings settings) {
@@ -90,7 +100,7 @@ final class Verdicts {
   /** Throws the reason if the site may not answer. */
   Verdict on(Shape shape, View view, Catalog catalog) {
     if (plans.catalog().version() != catalog.version()) {
-      plans = new Plans(catalog);
+      plans = new Plans(catalog, MAX_BYTES);
       answers.invalidateAll();
     }
     Answer answer = answers.get(new Question(view, shape), this::judge);

@@ -8,6 +8,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.origin.Write.Ending;
 import tidemark.origin.WriteOutcome;
+import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -36,6 +37,49 @@ final class Batch {
   /** Has the statement that the batch stops before fail in its turn. Null unless one will fail. */
   private @Nullable Runnable keepFailure;
 
+  /** The look ahead that makes a batch. A long script takes it many turns of the event loop. */
+  static final class Gathering {
+    private final Batch batch = new Batch();
+    private final Script.Cursor cursor;
+    private final Scope fork;
+
+    Gathering(Execution first, Script script, Scope fork) {
+      this.fork = fork;
+      batch.add(first, fork);
+      cursor = script.lookAhead();
+    }
+
+    /**
+     * Tries the next statements on the fork, and stops before any that would fail. Gives false if
+     * the turn ends first.
+     */
+    boolean proceed(Turn turn) {
+      try {
+        while (batch.bytes < MAX_BYTES && batch.take(cursor.next(fork), fork)) {
+          batch.tried = null;
+          batch.token = Math.max(batch.token, fork.parameters.token());
+          if (!turn.mayGoOn()) {
+            return false;
+          }
+        }
+      } catch (SqlException error) {
+        if (error.state().equals(SqlState.READ_REFUSED)
+            || error.state().equals(SqlState.OVERLOADED)) {
+          throw error;
+        }
+        Execution culprit = batch.tried;
+        batch.keepFailure =
+            culprit == null ? () -> cursor.keepFailure(error) : () -> culprit.error = error;
+      }
+      return true;
+    }
+
+    /** Null if a statement has to wait: going ahead without it would split the transaction. */
+    @Nullable Batch outcome() {
+      return batch.ending == Ending.STAY_OPEN && fork.isWaiting() ? null : batch;
+    }
+  }
+
   private Batch() {}
 
   /** A part that only commits. */
@@ -44,31 +88,6 @@ final class Batch {
     batch.ending = Ending.COMMIT;
     batch.token = token;
     return batch;
-  }
-
-  /**
-   * Tries the statements after {@code first} on a fork, and stops before any that would fail. Gives
-   * null while one of them waits for a catalog: going ahead without it would split the transaction.
-   */
-  static @Nullable Batch gather(Execution first, Script script, Scope fork) {
-    Batch batch = new Batch();
-    batch.add(first, fork);
-    Script.Cursor cursor = script.lookAhead();
-    try {
-      while (batch.bytes < MAX_BYTES && batch.take(cursor.next(fork), fork)) {
-        batch.tried = null;
-        batch.token = Math.max(batch.token, fork.parameters.token());
-      }
-    } catch (SqlException error) {
-      if (error.state().equals(SqlState.READ_REFUSED)
-          || error.state().equals(SqlState.OVERLOADED)) {
-        throw error;
-      }
-      Execution culprit = batch.tried;
-      batch.keepFailure =
-          culprit == null ? () -> cursor.keepFailure(error) : () -> culprit.error = error;
-    }
-    return batch.ending == Ending.STAY_OPEN && fork.awaitsCatalog() ? null : batch;
   }
 
   boolean stopsBeforeFailure() {
@@ -114,16 +133,25 @@ final class Batch {
         if (!fork.makeReady(execution)) {
           return false;
         }
-        if (execution.prepared.access == Command.Access.NONE) {
-          LocalStatements.run(execution, fork);
-          execution.isForeseen = true;
-        } else {
-          add(execution, fork);
+        if (execution.prepared.access == Command.Access.NONE && foresee(execution, fork)) {
+          return true;
         }
-        return true;
+        if (execution.prepared.access != Command.Access.NONE) {
+          add(execution, fork);
+          return true;
+        }
       }
     }
     return false;
+  }
+
+  /** Gives false while the statement waits, or if it has become a read. */
+  private static boolean foresee(Execution local, Scope fork) {
+    SystemQuery system = local.prepared.command.systemQuery();
+    // Each look ahead would otherwise wait for it anew, and never get past the second such query.
+    boolean isKnown = local.isForeseen && system != null && !system.changesSession();
+    local.isForeseen = isKnown || LocalStatements.run(local, fork) != null;
+    return local.isForeseen;
   }
 
   private void add(Execution step, Scope fork) {

@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.core.SqlType;
+import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.SystemQuery;
@@ -37,15 +41,21 @@ final class LocalStatements {
     return statement instanceof Statement.Explain ? PLAN_COLUMNS : List.of();
   }
 
-  static Answer run(Execution execution, Scope scope) {
+  /** Null while it waits, or if the statement has turned out so costly that it is now a read. */
+  static @Nullable Answer run(Execution execution, Scope scope) {
     Prepared prepared = execution.prepared;
     Parameters parameters = scope.parameters;
     SystemQuery system = prepared.command.systemQuery();
     if (system != null) {
       Catalog catalog = Objects.requireNonNull(execution.shown);
-      return Answer.selected(
-          prepared.columns(),
-          system.execute(execution.call(scope.nowMicros()), catalog, parameters, SETTING_NAMES));
+      Call call = execution.call(scope.nowMicros());
+      Parameters seen = system.changesSession() ? parameters : parameters.copy();
+      Supplier<ResultRows> work = () -> system.execute(call, catalog, seen, SETTING_NAMES);
+      ResultRows rows =
+          system.changesSession()
+              ? work.get()
+              : scope.errands.get(List.of(execution, catalog.version()), 0, ResultRows.class, work);
+      return rows == null ? null : Answer.selected(prepared.columns(), rows);
     }
     return switch (execution.statement()) {
       case Statement.Empty _ -> Answer.done("");
@@ -70,11 +80,19 @@ final class LocalStatements {
     };
   }
 
-  private static Answer select(Execution execution, Scope scope) {
+  private static @Nullable Answer select(Execution execution, Scope scope) {
     Query query = (Query) execution.prepared.plan();
-    return Answer.selected(
-        execution.prepared.columns(),
-        query.executeInSession(execution.call(scope.nowMicros()), scope.parameters));
+    try {
+      return Answer.selected(
+          execution.prepared.columns(),
+          query.executeInSession(execution.call(scope.nowMicros()), scope.parameters));
+    } catch (SqlException error) {
+      if (!error.is(SqlState.PROGRAM_LIMIT_EXCEEDED) || query.usesSession()) {
+        throw error;
+      }
+      execution.prepared = execution.prepared.asRead();
+      return null;
+    }
   }
 
   private static Answer explain(Execution execution) {

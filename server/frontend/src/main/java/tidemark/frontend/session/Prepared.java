@@ -29,12 +29,13 @@ public final class Prepared {
   final @Nullable Catalog catalog;
 
   Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
-    this(command, parameterTypes, columns, null, null);
+    this(command, command.access(), parameterTypes, columns, null, null);
   }
 
   Prepared(Command command, Schema.Planned planned, @Nullable Catalog catalog) {
     this(
         command,
+        command.access(),
         command.statement() instanceof Statement.CopyIn ? List.of() : planned.parameterTypes,
         command.statement() instanceof Statement.Explain
             ? LocalStatements.columnsOf(command.statement())
@@ -45,18 +46,24 @@ public final class Prepared {
 
   private Prepared(
       Command command,
+      Command.Access access,
       List<SqlType> parameterTypes,
       List<ResultColumn> columns,
       Schema.@Nullable Planned planned,
       @Nullable Catalog catalog) {
     this.command = command;
-    this.access = command.access();
+    this.access = access;
     this.isQuery =
         command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
     this.planned = planned;
     this.catalog = catalog;
+  }
+
+  /** A query that names no table, to be run wherever reads are. */
+  Prepared asRead() {
+    return new Prepared(command, Command.Access.READ, parameterTypes, columns, planned, catalog);
   }
 
   public Command command() {

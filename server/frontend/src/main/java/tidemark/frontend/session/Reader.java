@@ -2,7 +2,6 @@ package tidemark.frontend.session;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -171,7 +170,7 @@ final class Reader {
     if (!scope.rebind(execution)) {
       return false;
     }
-    long version = Objects.requireNonNull(execution.prepared.catalog).version();
+    long version = execution.prepared.catalog == null ? 0 : execution.prepared.catalog.version();
     scope.fetch.raiseFloor(version);
     if (pinnedTs != 0 && version > pinnedTs) {
       throw conflict("a table has been redefined since the transaction's snapshot");

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.SqlType;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.origin.Backend;
 import tidemark.sql.Call;
@@ -22,8 +23,8 @@ import tidemark.sql.syntax.Statement;
  * What gives a statement its meaning: the session's parameters, and the catalog as its transaction
  * sees it. A look ahead works on a {@link #fork}.
  *
- * <p>A method that gives null is waiting for a catalog, and is to be called again once the session
- * has been woken.
+ * <p>A method that gives null is waiting for a catalog or an errand, and is to be called again once
+ * the session has been woken.
  *
  * <p>The node's catalog may be out of date. What succeeds on it carries a {@link Signature}, which
  * whoever runs the statement checks. What fails on it is tried again on a fresh one.
@@ -31,11 +32,15 @@ import tidemark.sql.syntax.Statement;
 public final class Scope {
   private static final byte[] NO_ARGUMENTS = Rows.encode(new Object[0]);
 
+  /** Arrays or JSON of this size take a few milliseconds to read. */
+  private static final int LONG_VALUES_BYTES = 64 << 10;
+
   final Backend backend;
   final Schemas schemas;
   final Parameters parameters;
 
   final CatalogFetch fetch;
+  final Errands errands;
   private final LongSupplier wallMicros;
 
   private @Nullable Definitions definitions;
@@ -54,7 +59,9 @@ public final class Scope {
       LongSupplier wallMicros,
       Schemas schemas,
       Parameters parameters,
-      CatalogFetch fetch) {
+      CatalogFetch fetch,
+      Errands errands) {
+    this.errands = errands;
     this.backend = backend;
     this.wallMicros = wallMicros;
     this.schemas = schemas;
@@ -63,7 +70,7 @@ public final class Scope {
   }
 
   Scope fork() {
-    Scope fork = new Scope(backend, wallMicros, schemas, parameters.copy(), fetch);
+    Scope fork = new Scope(backend, wallMicros, schemas, parameters.copy(), fetch, errands);
     fork.definitions = definitions;
     fork.nowMicros = nowMicros;
     fork.explicit = explicit;
@@ -75,8 +82,8 @@ public final class Scope {
     return explicit;
   }
 
-  public boolean awaitsCatalog() {
-    return fetch.isUnderWay();
+  public boolean isWaiting() {
+    return fetch.isUnderWay() || errands.areUnderWay();
   }
 
   public ZoneId zone() {
@@ -103,6 +110,7 @@ public final class Scope {
     parameters.endTransaction(committed);
     fetch.forget();
     fetch.dropFloor();
+    errands.dropAll();
     definitions = null;
     nowMicros = 0;
     explicit = false;
@@ -146,7 +154,23 @@ public final class Scope {
 
   /** Binds a command that has no parameters but its own literals. */
   public @Nullable Execution bindLiterals(Command command) {
-    return bind(command, Scope::literals);
+    return bind(command, new Literals(command.parsed()));
+  }
+
+  private record Literals(Parsed parsed) implements Values {
+    @Override
+    public byte[] encode(Prepared prepared, ZoneId zone) {
+      return literals(prepared, zone);
+    }
+
+    @Override
+    public int sentBytes() {
+      int bytes = 0;
+      for (Object literal : parsed.literals()) {
+        bytes += literal instanceof String text ? text.length() : 0;
+      }
+      return bytes;
+    }
   }
 
   private static byte[] literals(Prepared prepared, ZoneId zone) {
@@ -186,12 +210,24 @@ public final class Scope {
         : null;
   }
 
-  private Execution encode(Prepared prepared, Values values) {
+  private @Nullable Execution encode(Prepared prepared, Values values) {
     if (!prepared.suits(parameters.settings())) {
       throw Errors.unsupported("the text of an interval in any IntervalStyle but postgres");
     }
-    byte[] arguments = values.encode(prepared, zone());
-    return new Execution(prepared, values, arguments, List.of(), parameters.settings());
+    int bytes = values.sentBytes();
+    List<SqlType> types = prepared.parameterTypes();
+    byte[] arguments =
+        bytes >= LONG_VALUES_BYTES
+                && types.stream().anyMatch(type -> type.isArray() || type.isJson())
+            ? errands.get(
+                List.of(values, types, zone()),
+                bytes,
+                byte[].class,
+                values.encoder(prepared, zone()))
+            : values.encode(prepared, zone());
+    return arguments == null
+        ? null
+        : new Execution(prepared, values, arguments, List.of(), parameters.settings());
   }
 
   /** A node that is behind the token waits for nothing here, since the signature will tell. */
@@ -261,7 +297,7 @@ public final class Scope {
    * Plans on the node's catalog. The statement might not fail where it runs, so an error counts
    * only on a catalog as fresh as the statement's own view: for a write, the newest.
    */
-  private <T> @Nullable T withSchema(Command command, Function<Schema, T> planning) {
+  private <T> @Nullable T withSchema(Command command, Function<Schema, @Nullable T> planning) {
     long token = Math.max(parameters.token(), command.parsed().token());
     long staleness = parameters.settings().maxStalenessNanos();
     boolean atHome = writes || command.access() == Command.Access.WRITE;

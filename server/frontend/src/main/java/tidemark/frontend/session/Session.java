@@ -8,6 +8,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
+import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
@@ -16,6 +17,7 @@ import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Source;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.ResultRows;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -39,6 +41,7 @@ public final class Session {
   private final Sessions sessions;
   private final WaitClock clock;
   private final Runnable wake;
+  private final Courtesy courtesy;
   private final Parameters parameters;
   private final Scope scope;
   private final Reader reader;
@@ -50,7 +53,11 @@ public final class Session {
   /** A first part that stops before an error, until that is known to hold at the part's label. */
   private @Nullable Batch split;
 
-  Session(Sessions sessions, Identity identity, Runnable wake) {
+  /** A look ahead that has given up its turn. Nothing else happens to the session meanwhile. */
+  private Batch.@Nullable Gathering gathering;
+
+  Session(Sessions sessions, Identity identity, Runnable wake, Courtesy courtesy) {
+    this.courtesy = courtesy;
     this.sessions = sessions;
     this.wake = wake;
     clock = new WaitClock(sessions.nanoTime);
@@ -61,7 +68,8 @@ public final class Session {
             sessions.wallMicros,
             sessions.schemas,
             parameters,
-            new CatalogFetch(sessions.backend, clock, wake));
+            new CatalogFetch(sessions.backend, clock, wake),
+            new Errands(courtesy, sessions.nanoTime, wake));
     reader = new Reader(scope, clock, wake);
   }
 
@@ -114,6 +122,11 @@ public final class Session {
     clock.reset();
   }
 
+  /** Has the session woken once the other clients of its thread have had a turn. */
+  public void yieldTurn() {
+    courtesy.yieldTurn().run();
+  }
+
   /** The time, for {@link #onTurnOf}. */
   public long nowNanos() {
     return clock.nowNanos();
@@ -144,7 +157,7 @@ public final class Session {
     return switch (command.statement()) {
       case Statement.Commit _ -> commit(execution);
       case Statement.Rollback _ -> rollBack();
-      default -> runLocally(execution);
+      default -> runLocally(execution, script);
     };
   }
 
@@ -156,9 +169,14 @@ public final class Session {
     if (!execution.figures.isDoneOr(wake)) {
       return null;
     }
-    return Answer.selected(
-        execution.prepared.columns(),
-        view.run(execution.figures.get(), execution.arguments, execution.settings.zoneName()));
+    List<Figures> figures = execution.figures.get();
+    ResultRows rows =
+        scope.errands.get(
+            execution,
+            0,
+            ResultRows.class,
+            () -> view.run(figures, execution.arguments, execution.settings.zoneName()));
+    return rows == null ? null : Answer.selected(execution.prepared.columns(), rows);
   }
 
   private @Nullable Answer accessAndCount(Execution execution, Script script) {
@@ -185,13 +203,15 @@ public final class Session {
     return answer;
   }
 
-  private @Nullable Answer runLocally(Execution execution) {
+  private @Nullable Answer runLocally(Execution execution, Script script) {
     if (execution.error != null) {
       throw execution.error;
     }
     // Once its batch has gone, the catalog may hold what the statements after it have done.
     boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
-    return isReady && isExplained(execution) ? LocalStatements.run(execution, scope) : null;
+    Answer answer =
+        isReady && isExplained(execution) ? LocalStatements.run(execution, scope) : null;
+    return execution.prepared.access == Command.Access.NONE ? answer : run(execution, script);
   }
 
   /** False while an {@code EXPLAIN} waits for the backend. */
@@ -296,8 +316,7 @@ public final class Session {
         return reader.read(execution, script);
       }
       if (home == null || !home.isInFlight()) {
-        Batch batch =
-            scope.makeReady(execution) ? Batch.gather(execution, script, scope.fork()) : null;
+        Batch batch = scope.makeReady(execution) ? gather(execution, script) : null;
         if (batch == null) {
           return null;
         }
@@ -315,6 +334,19 @@ public final class Session {
       }
     }
     return answerFromHome(execution);
+  }
+
+  /** Null while it waits. */
+  private @Nullable Batch gather(Execution first, Script script) {
+    Batch.Gathering current =
+        gathering != null ? gathering : new Batch.Gathering(first, script, scope.fork());
+    gathering = null;
+    if (current.proceed(new Turn(sessions.nanoTime))) {
+      return current.outcome();
+    }
+    gathering = current;
+    yieldTurn();
+    return null;
   }
 
   private boolean receive(HomeTransaction transaction) {
@@ -341,7 +373,7 @@ public final class Session {
   private boolean checkSplit(Batch sent, Script script) {
     boolean stands = true;
     try {
-      Batch again = Batch.gather(sent.steps.getFirst(), script, scope.fork());
+      Batch again = gather(sent.steps.getFirst(), script);
       if (again == null) {
         return false;
       }
@@ -447,6 +479,7 @@ public final class Session {
       home = null;
     }
     split = null;
+    gathering = null;
     clock.reset();
     reader.endTransaction(committed);
     scope.endTransaction(committed);

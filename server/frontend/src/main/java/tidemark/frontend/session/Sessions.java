@@ -62,7 +62,12 @@ public final class Sessions {
    *     before it returns, since the backend is then in the middle of its own work.
    */
   public Session open(Identity identity, Runnable wake) {
-    return new Session(this, identity, wake);
+    return open(identity, wake, Courtesy.none(wake));
+  }
+
+  /** The same for a session that shares its thread with others. */
+  public Session open(Identity identity, Runnable wake, Courtesy courtesy) {
+    return new Session(this, identity, wake, courtesy);
   }
 
   /** As unlikely to repeat as a random id, and far cheaper to make. */

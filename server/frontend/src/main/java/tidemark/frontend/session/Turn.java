@@ -1,9 +1,9 @@
-package tidemark.frontend.postgres;
+package tidemark.frontend.session;
 
 import java.util.function.LongSupplier;
 
 /** How long one connection may keep its event loop, while the loop's other clients wait. */
-final class Turn {
+public final class Turn {
   private static final long NANOS = 300_000;
 
   /** Most turns are shorter than this, and never read the clock. */
@@ -14,12 +14,12 @@ final class Turn {
   private long endNanos;
   private boolean isOver;
 
-  Turn(LongSupplier nanoTime) {
+  public Turn(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
   }
 
   /** Counts a step that has been taken, and says whether there is time for another. */
-  boolean mayGoOn() {
+  public boolean mayGoOn() {
     if (++steps == STEPS_PER_LOOK) {
       endNanos = nanoTime.getAsLong() + NANOS;
     } else if (steps % STEPS_PER_LOOK == 0) {
@@ -28,7 +28,7 @@ final class Turn {
     return !isOver;
   }
 
-  void end() {
+  public void end() {
     steps = 0;
     isOver = false;
   }
