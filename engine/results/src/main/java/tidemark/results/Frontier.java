@@ -41,7 +41,7 @@ public final class Frontier {
 
   /** The call's plan, or null if it is no query under this catalog. Home then has the last word. */
   public @Nullable Query query(Call call) {
-    return plans.of(call.shape());
+    return plans.of(call.shape(), ts());
   }
 
   /** A fill as a result to keep, or null if it was made under another catalog. */

@@ -1,5 +1,6 @@
 package tidemark.results;
 
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.SqlException;
@@ -35,32 +36,34 @@ final class QueryPlans {
    * very long, or one of too many new long ones.
    */
   @SuppressWarnings("ReferenceEquality") // Sessions share their shapes.
-  @Nullable Query of(Shape shape) {
+  @Nullable Query of(Shape shape, long ts) {
     int slot = shape.sql().hashCode() & (RECENT_SHAPES - 1);
     Planned known = recent[slot];
     if (known != null && (known.shape == shape || known.shape.equals(shape))) {
       return known.query;
     }
-    Query query = plan(shape);
+    Query query = plan(shape, ts);
     recent[slot] =
         query == null || shape.weight() > MAX_RECENT_WEIGHT ? null : new Planned(shape, query);
     return query;
   }
 
-  private boolean mayPlan(Shape shape) {
+  private boolean mayPlan(Shape shape, long ts) {
     return shape.weight() <= MAX_RECENT_WEIGHT
-        || (!shape.isLong() && (all.has(shape) || hasTimeFor(shape)));
+        || (!shape.isLong() && (all.has(shape) || hasTimeFor(shape, ts)));
   }
 
-  private synchronized boolean hasTimeFor(Shape shape) {
-    boolean isOpen = heavyPlanning.isOpen(HEAVY_WEIGHT_PER_SECOND, System.nanoTime());
+  /** The log's timestamps, which are near microseconds, serve as the clock. */
+  private synchronized boolean hasTimeFor(Shape shape, long ts) {
+    boolean isOpen =
+        heavyPlanning.isOpen(HEAVY_WEIGHT_PER_SECOND, TimeUnit.MICROSECONDS.toNanos(ts));
     heavyPlanning.take(isOpen ? shape.weight() : 0);
     return isOpen;
   }
 
-  private @Nullable Query plan(Shape shape) {
+  private @Nullable Query plan(Shape shape, long ts) {
     try {
-      return mayPlan(shape) && all.plan(shape) instanceof Query query ? query : null;
+      return mayPlan(shape, ts) && all.plan(shape) instanceof Query query ? query : null;
     } catch (SqlException e) {
       return null;
     }

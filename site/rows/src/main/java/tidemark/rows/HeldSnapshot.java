@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Heap;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -193,7 +194,7 @@ public final class HeldSnapshot implements RowSource {
     if (bytes <= SMALL_BYTES || places == null) {
       return true;
     }
-    hasPlace = hasPlace || places.tryAcquire();
+    hasPlace = hasPlace || (!Heap.isShort() && places.tryAcquire());
     return hasPlace;
   }
 

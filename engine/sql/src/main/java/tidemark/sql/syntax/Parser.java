@@ -21,6 +21,7 @@ import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Heap;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.sql.Errors;
@@ -161,18 +162,13 @@ public final class Parser {
 
   /** The largest trees take a third of a small heap, which no fixed budget could set aside. */
   private static void requireRoom(long bytes) {
-    if (freeBytes() < bytes) {
+    if (Heap.freeBytes() < bytes) {
       System.gc();
-      if (freeBytes() < bytes) {
+      if (Heap.freeBytes() < bytes) {
         throw new SqlException(
             SqlState.OVERLOADED, "the node has too little free memory for so long a statement");
       }
     }
-  }
-
-  private static long freeBytes() {
-    Runtime heap = Runtime.getRuntime();
-    return heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
   }
 
   /** Fails before the recursive descent can exhaust the stack. */

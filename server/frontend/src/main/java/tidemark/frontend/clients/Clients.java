@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Heap;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 
@@ -28,6 +29,9 @@ public final class Clients {
 
   /** A loop tells the others what it holds only when that has changed by so much. */
   private static final long REPORTED_STEP_BYTES = 64 << 10;
+
+  public static final long EASE_OFF_MILLIS = 100;
+  private static final long BULK_BYTES = 128 << 10;
 
   private final Executor loop;
   private final int maxConnections;
@@ -69,6 +73,11 @@ public final class Clients {
       if (isOverBudget()) {
         shrink();
       }
+    }
+
+    /** Whether it deals in large messages while the collector is behind, and so should pause. */
+    public boolean shouldEaseOff() {
+      return bytes >= BULK_BYTES && Heap.isShort();
     }
 
     public boolean isDraining() {

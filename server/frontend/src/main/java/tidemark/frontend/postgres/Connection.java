@@ -53,6 +53,8 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private boolean ended;
   private boolean reading = true;
   private boolean flushIsDue;
+  private boolean isEasingOff;
+  private boolean hasEasedOff;
   private @Nullable SqlException cancellation;
   private long cancelledStatement;
   private long timedStatement = -1;
@@ -176,7 +178,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   }
 
   private void run() {
-    if (ended || running) {
+    if (ended || running || easesOff()) {
       return;
     }
     running = true;
@@ -197,6 +199,24 @@ final class Connection extends ByteToMessageDecoder implements Client {
     if (!ended) {
       settle();
     }
+  }
+
+  /** Puts a turn off, and reads nothing meanwhile, if it would add much to a heap that is short. */
+  private boolean easesOff() {
+    if (!isEasingOff && !hasEasedOff && account.shouldEaseOff()) {
+      isEasingOff = true;
+      reading = false;
+      channel.config().setAutoRead(false);
+      Runnable goOn =
+          () -> {
+            isEasingOff = false;
+            hasEasedOff = true;
+            run();
+          };
+      var _ = channel.eventLoop().schedule(goOn, Clients.EASE_OFF_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    hasEasedOff = false;
+    return isEasingOff;
   }
 
   private void closeAfter(Throwable bug) {

@@ -1,14 +1,18 @@
 package tidemark.frontend.routing;
 
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.origin.ReadResult;
 
 /**
  * A request to the backend, kept on the message that needs it. It may have been made ahead of that
  * message's turn, but never before the message arrived.
  */
 final class Fetch<T> implements Reply<T> {
+  private static final int MAX_EARLY_BYTES = 256 << 10;
+
   /** What it was made under, which its user checks. */
   final Object basis;
 
@@ -17,6 +21,13 @@ final class Fetch<T> implements Reply<T> {
   @Nullable T value;
   @Nullable SqlException error;
   volatile boolean isWanted = true;
+
+  /** Whether its message's turn has yet to come. A large result is then dropped. */
+  boolean isEarly;
+
+  boolean wasDropped;
+  private LongConsumer account = _ -> {};
+  private long chargedBytes;
   private @Nullable Runnable waiter;
 
   Fetch(Object basis, long token, long maxStalenessNanos) {
@@ -25,8 +36,27 @@ final class Fetch<T> implements Reply<T> {
     this.maxStalenessNanos = maxStalenessNanos;
   }
 
+  /** Has the bytes of its rows added to an account, until it is released. */
+  void chargeTo(LongConsumer bytes) {
+    account = bytes;
+  }
+
+  void release() {
+    account.accept(-chargedBytes);
+    account = _ -> {};
+    chargedBytes = 0;
+  }
+
   @Override
   public void succeed(T result) {
+    int bytes = result instanceof ReadResult read ? read.rows().bytes().length : 0;
+    if (isEarly && bytes > MAX_EARLY_BYTES) {
+      wasDropped = true;
+      isWanted = false;
+      return;
+    }
+    chargedBytes = bytes;
+    account.accept(bytes);
     value = result;
     wake();
   }

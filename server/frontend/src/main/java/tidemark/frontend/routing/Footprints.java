@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Message;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Footprint;
 import tidemark.sql.syntax.Mentions;
@@ -75,9 +76,12 @@ final class Footprints {
 
   /** Whether PostgreSQL may read one of a Bind's values from its clock. */
   static boolean mayReadClock(Request bind) {
-    return Mentions.CLOCK_WORD
-        .matcher(StandardCharsets.ISO_8859_1.decode(bind.message.body().position(bind.valuesStart)))
-        .find();
+    // Longer values would keep the event loop for too long to search.
+    return bind.message.bytes().length > Shape.LONG_WEIGHT
+        || Mentions.CLOCK_WORD
+            .matcher(
+                StandardCharsets.ISO_8859_1.decode(bind.message.body().position(bind.valuesStart)))
+            .find();
   }
 
   private static Finding find(Question question, Catalog catalog) {

@@ -50,6 +50,9 @@ final class LocalReads {
   /** Set if the site could have answered, had the log or home kept up. */
   boolean hasFallenBack;
 
+  /** Set once the run has gone on to groups whose turn has not come. */
+  boolean isAhead;
+
   LocalReads(Router router, State state, @Nullable RuntimeException impatience) {
     this.router = router;
     routing = router.routing;
@@ -57,6 +60,11 @@ final class LocalReads {
     wake = router.wake;
     this.impatience = impatience;
     catalog = routing.backend.catalogAt(0);
+  }
+
+  /** Of the results that it has been given. */
+  long bytes() {
+    return bytes;
   }
 
   boolean waits() {
@@ -120,6 +128,7 @@ final class LocalReads {
     shareToken(verdict.tables, fetch);
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
+        || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
@@ -132,6 +141,8 @@ final class LocalReads {
       }
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
       request.keep(index, asked);
+      asked.isEarly = isAhead;
+      asked.chargeTo(router.onFetchedBytes);
       Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros);
       routing.backend.read(
           new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion),
@@ -139,6 +150,7 @@ final class LocalReads {
           asked);
       fetch = asked;
     }
+    fetch.isEarly &= isAhead;
     hasProvedCatalog = true;
     if (!(outcomeOf(fetch) instanceof ReadResult result)) {
       return null;

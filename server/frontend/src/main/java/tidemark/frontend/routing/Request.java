@@ -118,13 +118,19 @@ final class Request {
     if (index >= fetches.length) {
       fetches = Arrays.copyOf(fetches, 2 * index + 1);
     }
+    if (fetches[index] instanceof Fetch<?> replaced) {
+      replaced.release();
+    }
     fetches[index] = fetch;
   }
 
   void dropFetches() {
     for (Fetch<?> fetch : fetches) {
-      if (fetch != null && fetch.value == null) {
-        fetch.isWanted = false;
+      if (fetch != null) {
+        fetch.release();
+        if (fetch.value == null) {
+          fetch.isWanted = false;
+        }
       }
     }
     fetches = NO_FETCHES;

@@ -2,6 +2,7 @@ package tidemark.frontend.routing;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -48,6 +49,12 @@ public final class Router {
   private final Inbox inbox;
   private List<Step> steps = List.of();
   private int nextStep;
+
+  /** Of the results in {@link #steps}, and of those that queued requests have fetched. */
+  private long unsentBytes;
+
+  private long fetchedBytes;
+  final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
 
   /** When the group at the front began to wait for the site; 0 if it has not. */
   private long waitingSinceNanos;
@@ -124,6 +131,8 @@ public final class Router {
     return inbox.heldBytes()
         + namespace.heldBytes()
         + passage.heldBytes()
+        + unsentBytes
+        + fetchedBytes
         + state.settings.heldBytes
         + (long) state.cursors.size() * Cursor.MAX_BYTES;
   }
@@ -176,6 +185,7 @@ public final class Router {
     if (nextStep == steps.size()) {
       steps = List.of();
       nextStep = 0;
+      unsentBytes = 0;
     }
   }
 
@@ -285,6 +295,7 @@ public final class Router {
     run.commit(startNanos);
     state = run.state;
     steps = run.steps;
+    unsentBytes = run.reads.bytes();
     finish(group);
     if (namespace.hasClosedMany() && !passage.isOpen()) {
       passage.forgetConnection();
@@ -364,6 +375,7 @@ public final class Router {
           };
       var _ = routing.loop.schedule(look, LOOK_NANOS, TimeUnit.NANOSECONDS);
     }
+    run.reads.isAhead = true;
     try {
       for (int i = 0, length;
           i < MAX_GROUPS_AHEAD && (length = groupLength(requests, start)) > 0;

@@ -2,9 +2,11 @@ package tidemark.frontend.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Heap;
 import tidemark.core.Scheduler;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Statements;
@@ -25,6 +27,12 @@ public final class Groundwork {
 
   /** A text's literals become strings, then arguments, and then part of a request. */
   private static final int COPIES = 3;
+
+  /** Such a text gives a collector that is behind a moment to catch up. */
+  private static final int HUGE_CHARS = 256 << 10;
+
+  private static final int MAX_PAUSES = 25;
+  private static final long PAUSE_NANOS = 20 * Scheduler.MILLIS;
 
   private final LongSupplier nanoTime;
   private final long untilNanos;
@@ -47,6 +55,9 @@ public final class Groundwork {
   public List<Command> prepare(String sql, Function<String, List<Command>> parser) {
     if (nanoTime.getAsLong() - untilNanos > 0) {
       throw Parser.tooManyLong();
+    }
+    for (int i = 0; i < MAX_PAUSES && sql.length() >= HUGE_CHARS && Heap.isShort(); i++) {
+      LockSupport.parkNanos(PAUSE_NANOS);
     }
     List<Command> commands = parser.apply(sql);
     commands.forEach(this::plan);
