@@ -97,3 +97,5 @@ has room for it, and the slowest hit takes about 4 s.
 Sixteen clients that each sent 20,000
 differently shaped statements in one message held hits up for 8.8 s, probably because the look ahead plans
 a whole transaction in one step.
+
+A [later round](cost-within-a-row.md) confirmed that, and took up these and the slow `LIKE`.

@@ -2,7 +2,6 @@ package tidemark.sql.exec;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Jsonb;
 
@@ -17,7 +16,7 @@ final class LargeValues {
 
   private static final int BYTES_PER_ELEMENT = 16;
 
-  private final Map<Expr, Long> bytesByMaker = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, Long> bytesByMaker = new IdentityHashMap<>();
   private final Run.Memory memory;
 
   LargeValues(Run.Memory memory) {

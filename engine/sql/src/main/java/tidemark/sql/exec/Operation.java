@@ -53,11 +53,11 @@ public final class Operation {
       if (value == null) {
         return null;
       }
-      if (!(value instanceof String text)) {
+      if (!(value instanceof String) && function != Unary.TO_SET) {
         return apply(value);
       }
-      run.beginOn(this, text.length());
-      return run.made(this, apply(text));
+      run.beginOn(this, LargeValues.weigh(value));
+      return run.made(this, apply(value));
     }
 
     private Object apply(Object value) {

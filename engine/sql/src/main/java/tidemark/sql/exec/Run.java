@@ -151,7 +151,7 @@ public final class Run {
   }
 
   /** Counts and gives back the value that an expression has made of its operands. */
-  <T extends @Nullable Object> T made(Expr maker, T value) {
+  @Nullable Object made(Expr maker, @Nullable Object value) {
     long bytes = LargeValues.weigh(value);
     if (largeValues != null) {
       largeValues.dropOperandsOf(maker);

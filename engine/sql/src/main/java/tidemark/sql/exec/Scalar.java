@@ -133,7 +133,7 @@ public interface Scalar extends Expr {
 
   record ArrayOf(SqlType type, List<Expr> operands) implements Scalar {
     @Override
-    public Object eval(Run run) {
+    public @Nullable Object eval(Run run) {
       return run.made(this, evalAll(operands, run));
     }
   }

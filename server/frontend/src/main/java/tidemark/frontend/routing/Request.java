@@ -118,7 +118,8 @@ final class Request {
     if (index >= fetches.length) {
       fetches = Arrays.copyOf(fetches, 2 * index + 1);
     }
-    if (fetches[index] instanceof Fetch<?> replaced) {
+    Fetch<?> replaced = fetches[index];
+    if (replaced != null) {
       replaced.release();
     }
     fetches[index] = fetch;
