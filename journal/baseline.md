@@ -24,7 +24,7 @@ searches.
 
 Its one run with a far site cut off fell in a spell when the host was starving the machine (267 s of
 waiting for a CPU in 91 s). No write at home failed, but its latencies say nothing. The figure in
-[docs/design/failures.md](../docs/design/failures.md) is from a later version.
+[the failures of 0.1.0](failures-0.1.0.md#a-site-cut-off) is from a later version.
 
 ## What stood in the way
 

@@ -41,6 +41,6 @@ snapshot. Rows that arrive late by repair go through the same test, so the two c
 
 A query that meets a hole goes home even if it does not use the changed column, and even if its floor
 is below the change. Both could be answered locally by keeping the old row beside the hole. The
-measured loss of local share, in [docs/design/failures.md](../docs/design/failures.md), did not call for it.
+measured loss of local share, in [the failures of 0.1.0](failures-0.1.0.md#one-of-64-partitions-lags), did not call for it.
 
 At first only an injected fault withheld rows. [Thin links](thin-links.md) tells how a full link came to do so.

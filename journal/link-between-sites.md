@@ -20,7 +20,7 @@ is too small, since QUIC only kept up with its congestion control as good as off
 ## Redundancy
 
 All schemes are in commit 6f7e62d, behind `-Dtidemark.scheme`. The workload and the meaning of lag
-are in [the manual](../docs/design/links.md#figures). Each cell is one run of 40 s (26,700 frames), with the
+are in [the figures of 0.1.0](figures-0.1.0.md#links-between-sites). Each cell is one run of 40 s (26,700 frames), with the
 six schemes running side by side: log lag p99 / p99.9 in ms, frames lost, bytes on the wire.
 
 | scheme | 1% loss | 5% loss | 1% in bursts of 5 ms |
