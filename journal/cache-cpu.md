@@ -91,8 +91,8 @@ wakes about 115 times a second instead of 255, and its QUIC thread 16 times.
 
 A profile had put it at 10 to 11% of a core. `bench/scripts/following` now reads the process's own
 time. Before the steps below it gave 9.5 and 10.7% on two nodes, though the database, on three cores,
-managed only 22,000 writes/s. Today's figures are in
-[the performance page](../docs/performance.md#following-the-log). The machine was shared, and two
+managed only 22,000 writes/s. The figures after them are
+[those of 0.1.0](figures-0.1.0.md#following-the-log). The machine was shared, and two
 builds that differed little read 7.5 and 10.2%, so the steps are not separated in the whole figure.
 
 | step | effect |

@@ -6,7 +6,179 @@ database was always the built-in one. "Now" in these tables means 0.1.0, and the
 [the first working version](baseline.md). [Performance](../docs/performance.md) has today's figures, and
 [another file](failures-0.1.0.md) has that release's figures under faults.
 
-<!-- more -->
+Apart from those [at full size](full-size.md), figures are from 32-core AMD EPYC virtual machines with
+125 GB, which ran the whole cluster, the emulated links and the load generator at once. Their hosts had other tenants, and a wake-up or a
+system call costs more there than on hardware. [Running benchmarks](../docs/benchmarks.md) gives the method,
+and [failures at scale](failures-0.1.0.md) the figures under faults.
+
+## The standard run
+
+Fernway at scale 0.1: 13.3M rows, 24,000 reads/s at each of two far sites, 3,000 writes/s, 1% loss
+each way, and three nodes of 2 GiB a site. The baseline is the tag `baseline`, which caches results
+only. Cells give the median and range of three runs, on seeds that nothing was tuned on. The baseline's
+are from another machine of the same kind.
+
+```sh
+bench/scripts/standard --seed 31 --warm-up 45 --duration 40                          # to 33
+SERVERS=../baseline bench/scripts/standard --seed 21 --warm-up 30 --duration 30      # to 23
+```
+
+| | site at 80 ms | site at 250 ms | target | baseline, 80 / 250 ms |
+|---|---|---|---|---|
+| p50 of reads, ms | 0.26 | 0.26 | | 0.85 / 0.91 |
+| **p99 of reads, ms** | **1.77** (1.60-2.06) | **1.89** (1.72-1.97) | 5 | 89 (87-90) / 259 (257-260) |
+| p99.9, ms | 5.5 (5.3-5.9) | 5.5 (5.4-6.2) | | 93 / 264 |
+| **reads over 5 ms, %** | **0.13** (0.12-0.17) | **0.14** (0.13-0.18) | 0.1, **missed** | 35.7 / 36.7 |
+| reads that waited for home, % | 0.000 | 0.000 | | 35.5 / 36.3 |
+| p99 of a read after its own write, ms | 2.8 (2.7-3.5) | 3.2 (2.8-3.3) | 10 | 90 / 261 |
+| p50 of a write from the site, ms | 83.5 | 254 | round trip + 5 | 84.5 / 255 |
+| seconds from empty to 99% local | 11 (11-12) | 15 | | never |
+
+| | now | baseline |
+|---|---|---|
+| database reads per 1,000 client reads (target 5) | 0.00 | 365 (362-366) |
+| a write at home, p50 / p99 ms | 1.7 / 8.2 | 2.4 / 10.8 |
+| cores used by the database | 1.6 | 9.9 |
+| cores used by a site | 1.9 | 3.5 |
+| answers checked, and wrong | 9.3M, 0 | 8.7M, 0 |
+
+No operation failed in the timed part. Starting empty under the full traffic, **24,000 to 59,000 failed**
+during the warm-up, as nodes [shed misses](../docs/design/cache.md#going-home). Loading took 13 to 14 s. A node held
+about 470 MB of rows, and was resident in 3.8 GiB because it claims its whole heap at the start.
+
+## Other workloads
+
+The same cluster and rates, with text, UUID and composite keys. One run of 20 s each; pairs are the
+sites at 80 and 250 ms. Neither read the database once warm, and no answer was wrong.
+
+| `--workload` | p99, ms | over 5 ms, % | p99 after own write, ms | seconds to warm |
+|---|---|---|---|---|
+| `brokerage` | 2.85 / 2.85 | 0.16 / 0.22 | 5.3 / 5.8 | 13 / 14 |
+| `tracker` | 1.99 / 1.88 | 0.12 / 0.11 | 4.9 / 4.4 | 6 / 12 |
+
+## Memory for a quarter of the data
+
+`SITES=ap=250 MEMORY=50m bench/scripts/standard --ramp 15 --warm-up 40 --duration 20`, on 16 cores
+beside a second cluster. Two runs, and one of the baseline:
+
+| | now | baseline, same memory |
+|---|---|---|
+| reads that waited for home, % | 20.0, 20.1 | 45 |
+| database reads per 1,000 | 186, 186 | 452 |
+| p99 of all reads, ms | 260, 264 | 270 |
+| p99 of reads answered in the site, ms | 9.5, 12.4 | 10.8 |
+| reads over 5 ms, % | 23, 26 | 48 |
+
+The tail of local reads depends on the heap, which follows from `--memory`. With
+`TIDEMARK_JAVA_OPTS='-Xms3g -Xmx3g -XX:+AlwaysPreTouch'` their p99 was 7.5 ms.
+
+## A node killed at peak
+
+`SITES=ap=250 NODES=10 MEMORY=256m bench/scripts/standard --scenario kill`, one run. The ten nodes share
+the data, so 48% of reads take a hop, and the p99 was 2.8 ms. In the second of the kill it was 63 ms,
+and in the next 2.7 ms (target: under 5 ms within 10 s). No read went home, and none failed but the
+113 in flight through the dead node. With a second cluster on the machine, the p99 was 5.7 ms before
+the kill and did not get under 5 ms after it.
+
+## Beside PostgreSQL and Valkey
+
+`RUN_SECONDS=3 bench/scripts/compare`, with PostgreSQL 18.6 and Valkey 9.1, on a machine that ran
+nothing else. Cells give the median and range of three alternate runs, in thousands a second.
+PostgreSQL's reads are from a hot standby, and whichever system is read takes 3,000 writes/s.
+[The method](../docs/benchmarks.md#side-by-side-with-postgresql-and-valkey) gives the warm-up and the clients.
+
+| one core, `pgbench -M prepared` | Tidemark | PostgreSQL | ratio | target |
+|---|---|---|---|---|
+| point read | 48 (40-48) | 16 (15-16) | 3.1 | 1.6, met |
+| range | 39 (38-40) | 12 (11-12) | 3.4 | 2, met |
+| search | 18 (16-19) | 0.86 (0.80-0.92) | 21 | 20, met narrowly |
+| point read, pipelines of 16 | 393 (373-403) | 74 (68-84) | 5.3 | 5, met narrowly |
+| range, pipelines of 16 | 135 (129-185) | 31 (27-33) | 4.3 | 10, **missed** |
+| search, pipelines of 16 | 53 (49-55) | 1.0 (0.84-1.1) | 52 | 100, **missed** |
+
+Three ranges in four are too rare to have a kept result, and are computed from held rows. Searches
+are kept and [patched](../docs/design/cache.md#patching) as prices change. Both spend most of their time waiting for
+memory. The search figures follow 40 s of searches; after 5 to 20 s, an earlier build did 10 to 12.
+
+| one core, a hit against `GET` | Tidemark | Valkey | ratio | target |
+|---|---|---|---|---|
+| the same client | 49 (37-54) | 56 (52-62) | 0.87 | 0.9, **missed** |
+| the same client, pipelines of 16 | 665 (472-705) | 808 (759-839) | 0.82 | 0.9, **missed** |
+| pgbench against `valkey-benchmark` | 49 (43-52) | 79 (58-79) | 0.62 | |
+| the same, pipelines of 16 | 404 (361-409) | 744 (710-756) | 0.54 | |
+
+pgbench has every result described again, and names each statement of a pipeline apart. Expect the
+last two rows from clients built on libpq.
+
+| | Tidemark | PostgreSQL | ratio | target |
+|---|---|---|---|---|
+| Fernway mix per CPU second, three cores, flat out (144,000/s offered) | 38 (38-39) | 8.0 (7.7-9.5) | 4.8 | 4, met in this run |
+| the same, 24,000/s offered | 13 (13-14) | 8.5 (8.3-10) | 1.5 | |
+| durable single-row commits, four cores | 53 (50-59) | 21 (16-22) | 2.6 | 2, met |
+
+The host was short of CPU during these three rows, and the mix's margin is within that noise: against
+the standby's best run it is 4.0, and two single runs of an earlier build gave 3.6 and 3.8. At 24,000/s
+the pinned nodes kept up, with a p99 of 4, 30 and 134 ms in the three runs, and the standby did not. A
+node costs three times as much for each read when it has time to sleep between reads.
+
+## Ways in
+
+`WARM_SECONDS=5 RUN_SECONDS=4 bench/scripts/ways-in` gives one cache node one CPU, and reads hits on
+10,000 rows with no writes. This is one run, with 32 clients unless stated. Another, on a different
+machine of the same kind, was up to twice as quick.
+
+| way in | per second | CPU for each, µs |
+|---|---|---|
+| prepared | 41,000 | 24 |
+| prepared, 16 to a pipeline | 401,000 | 2.5 |
+| the same through `bench hits`, text rows | 404,000 | 2.6 |
+| the same, binary rows | 453,000 | 2.3 |
+| unnamed | 40,000 | 25 |
+| unnamed, 16 to a pipeline | 265,000 | 3.8 |
+| simple query with a literal | 42,000 | 24 |
+| the same with a token comment | 43,000 | 23 |
+| `tidemark.use_token` | 50,000 | 20 |
+| `BEGIN READ ONLY`, a read and `COMMIT`, sent one by one | 15,000 | 65 |
+| prepared, 10,000 connections, their opening included | 24,000 | 39 |
+| a new connection for each read, 4 clients | 4,300 | 229 |
+| `POST /v1/query` | 27,000 | 36 |
+| rows of a 10,000-row result, 4 clients | 5,100,000 | 0.20 |
+| rows of `COPY TO`, one client | 2,700,000 | 0.34 |
+| rows of one `COPY FROM` of a million, up to its commit | 156,000 | 1.7 |
+
+Every exchange costs about 20 µs here, most of it in the kernel, so pipelining matters far more than
+the kind of statement. That run's three nodes were ready in 6.9 s. On a busy machine, `tidemark cache`
+with its default 1 GiB passed `/readyz` after 3.2 to 3.8 s in three starts.
+
+## Following the log
+
+`NODES=2 bench/scripts/following` gives a far cache's processor time, all threads counted, at scale
+0.03 with 28,500 writes/s made at home and no reads. The caches had two cores between them, on a
+machine whose other cores were busy. The target is under 10% of a core on a node that is not a relay.
+
+| % of a core | following | with no writes |
+|---|---|---|
+| holding every row, median and range of three runs | **7.9** (7.5-8.7) | 3.8 (2.8-4.3) |
+| holding a fifteenth (`NODES=15 MEMORY=16m`), the 14 nodes of one run | 6.8 (6.4-9.8) | 3.5 (3.0-4.2) |
+| holding every row, while the site makes 300 writes/s itself (`WRITERS=all`), two runs | 10.4 and 13.1, **missed** | 3.0 and 6.2 |
+| the relay, in the first row's runs | 15.2 (15.1-16.1) | 8.2 (6.9-9.1) |
+
+A site's own writes make home send its frames sooner, and each frame is a wake-up. The third row is
+therefore the one to expect at the full Fernway load; in its lower run home fell behind, at 27,000
+writes/s.
+
+## Sizing
+
+| resource | rule of thumb, from Fernway |
+|---|---|
+| rows in a cache | 35 bytes a row, secondary indexes included. Read your own from `tidemark_held_bytes`. |
+| `--memory` | Rows take up to 80% of it. Give a node 1.4 times the data for reads with no hop; or each machine's nodes twice the data between them, so that hops stay on the machine; or a site four times, so that a dead machine's share is already held. With less than twice in a site, reads go home and the p99 is a round trip. |
+| machine memory | 1.5 times `--memory` plus about 1 GiB a node. |
+| cache cores | 8,000 to 10,000 reads/s a node keeps the p99 under 5 ms, with a read in ten a 100-hotel search. Leave each node a little more than one core, for its collector and compiler. Flat out, a node serves about four times that. On 8-core machines shared with the clients, 5 nodes kept that p99 at 8,000 reads/s a machine, and 10 nodes did not at 16,000. |
+| a cold site | It needs spare CPU. At full traffic from empty reads wait for seconds and some are shed, so send traffic to a new site gradually. |
+| database | Under 2 cores at 3,000 writes/s with warm caches. It used 10 when 17,000 reads/s reached it, and the leader 4 at 30,000 writes/s. |
+| `--site-reads` | What one replica's cores and network can answer, divided by the sites. It does not adapt, and a cold site uses all of it. |
+
 ## One large update
 
 One `UPDATE` through a replica's SQL port, on six AMD EPYC cores, with 3,000 small writes a second on

@@ -1,0 +1,103 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, the
+choice, and what went wrong. A file describes the code as it was when the decision was made, so its figures
+and names may be out of date. [The manual](../docs/README.md) describes today's product. To follow the
+main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held rows](held-rows.md) and
+[the mirror](mirror-and-seals.md).
+
+## The job and its measure
+
+- [The job, and the number to chase](job-and-target.md)
+- [The baseline](baseline.md)
+- [Checking answers while measuring speed](checking-answers.md)
+
+## In front of PostgreSQL
+
+- [The mirror and its seals](mirror-and-seals.md)
+- [Large transactions in PostgreSQL](large-transactions.md)
+- [Proving that a site answers as PostgreSQL would](proving-a-read.md)
+- [Keeping PostgreSQL's answers](kept-answers.md)
+- [Collations](collations.md)
+- [Passing statements through to PostgreSQL](pass-through.md)
+- [A token for applications that know of none](shared-token.md)
+- [What real applications showed](real-applications.md)
+
+## The cache
+
+- [Held rows](held-rows.md)
+- [Matching writes against results](predicate-matching.md)
+- [Patching results instead of running them again](patching-results.md)
+- [Bulk updates at the caches](bulk-updates-at-caches.md)
+- [Rows on a cache's disk](rows-on-disk.md)
+- [Coming back warm](warm-restart.md)
+- [A cold site under full traffic](cold-start.md)
+- [What a hit costs](hit-path.md)
+- [Where a cache's processor time goes](cache-cpu.md)
+- [One process to a machine](threads.md)
+- [What makes the tail](tail.md)
+
+## The log and the links
+
+- [Safe time, and freshness without clocks](safe-time.md)
+- [A paused machine whose clock stands still](paused-clocks.md)
+- [One relay a site, and no election](relay-and-membership.md)
+- [A lagging partition](lagging-partition.md)
+- [The link between sites](link-between-sites.md)
+- [Thin links](thin-links.md)
+
+## The built-in database
+
+- [The commit pipeline](commit-pipeline.md)
+- [The stages of a write](stages-of-a-write.md)
+- [Bulk commits](bulk-commits.md)
+- [Applying a write at most once](at-most-once.md)
+- [Replicating the database](replication.md)
+- [Letting a replacement catch up](catching-up.md)
+- [Cluster identity, and disks that cannot be trusted](cluster-identity.md)
+- [Telling a torn Raft log from a damaged one](torn-log.md)
+- [Who writes a backup, and how new it is](backups.md)
+- [The size of a replica](size-of-a-replica.md)
+- [Keeping what 0.1.0 stored](released-data.md)
+
+## SQL and sessions
+
+- [The parser, and keeping it off the hot path](parser.md)
+- [One executor, for the database and for the caches](executor.md)
+- [Widening the executor for applications written for PostgreSQL](wider-sql.md)
+- [How rows, keys and values are encoded](value-encodings.md)
+- [SQL that we do not know, or read in another way](unknown-sql.md)
+- [Answering catalog queries](catalog-queries.md)
+- [Dropping and renaming in the built-in store, and setting sequences](reshaping-tables.md)
+- [What a statement means while the schema changes](schema-meaning.md)
+- [Looking ahead in a client's messages](looking-ahead.md)
+
+## Overload and scale
+
+- [Protecting home](home-budget.md)
+- [More reads than CPU](overload.md)
+- [Limiting work by bytes and time](work-by-bytes-and-time.md)
+- [Limits that follow delay](limits-that-follow-delay.md)
+- [Growing to 150 nodes a site](scale.md)
+- [A copy on each machine](machines.md)
+- [From one site to five](full-size.md)
+
+## Operating
+
+- [Faults, status and deployment](operating-a-cluster.md)
+- [A status page that tells the truth](status-page.md)
+- [Counting statements on the hit path](statement-figures.md)
+- [Who a node is, and how long a login lasts](trust.md)
+- [Starting nodes quickly](start-up.md)
+
+## Testing
+
+- [The simulator, and what it found](simulator.md)
+- [Judging a real cluster from the outside](fault-checks.md)
+- [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
+- [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
+
+## Earlier figures
+
+- [The figures of release 0.1.0](figures-0.1.0.md)
+- [Failures at scale, as measured on 0.1.0](failures-0.1.0.md)
