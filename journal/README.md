@@ -81,6 +81,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Growing to 150 nodes a site](scale.md)
 - [A copy on each machine](machines.md)
 - [From one site to five](full-size.md)
+- [Work and memory within a row, and what an event loop may do](cost-within-a-row.md)
 
 ## Operating
 
@@ -101,3 +102,4 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 
 - [The figures of release 0.1.0](figures-0.1.0.md)
 - [Failures at scale, as measured on 0.1.0](failures-0.1.0.md)
+- [Notes on runs made on the way to 0.2.0](notes-on-runs.md)

@@ -33,8 +33,9 @@ import tidemark.cli.dev.DevCommand;
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
   private static final String[] DESCRIPTION = {
-    "A SQL database with one home site, and caches at far sites that never answer with anything"
-        + " older than a client has already seen. Clients speak the PostgreSQL protocol.",
+    "A cache for sites that are far from their database, which is your PostgreSQL or Tidemark's own."
+        + " No read is older than what its client has seen, or over 2 s stale. Clients speak the"
+        + " PostgreSQL protocol.",
     ""
   };
 
@@ -42,6 +43,7 @@ public final class Main {
     "",
     "To try it:",
     "  tidemark dev                  start six sites on this machine, and print how to connect",
+    "  tidemark dev --postgres URL   the same, in front of your PostgreSQL",
     "  tidemark fault cut ap         in another terminal: cut a site off from home",
     "  tidemark status               see what each node makes of that",
     "",

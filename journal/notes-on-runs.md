@@ -1,0 +1,28 @@
+# Notes on runs made on the way to 0.2.0
+
+These were made on builds between releases 0.1.0 and 0.2.0.
+
+## Disks, restarts and cold starts
+
+These notes belong to [the manual's table](../docs/performance.md#disks-restarts-and-cold-starts).
+
+The `memory` runs had 1 GiB a node and seed 1, on a machine too busy to compare latencies; a third pair
+was lost to a stall of every process, the generator included. The `rolling`, `new` and `cold` runs
+predate a node's practice on its neighbour's reads and its extra workers. The `small` runs had only 10 s to
+bring hot rows into memory, and their p99 was 7 to 10 ms in the last seconds.
+
+## Queries that a plain plan would make quadratic
+
+The table `t` has 20,000 rows and no index but its key. `pair` has 1,000, with a key of two columns. Each
+query has a new literal, so no result is cached. The figures are medians in milliseconds through pgjdbc
+on loopback, of 41 runs (19 for the third row) that took turns among the three, on a machine with a load
+average of about 30. A replica reads each row from its store, so its scans are slower than a cache's.
+
+| query | PostgreSQL 18 | a cache that holds the rows | a replica |
+|---|---|---|---|
+| Two `IN` lists of 3,000 on the key of `pair` | 3.5 | 5.6 | 8.8 |
+| `(a, b) IN` 1,000 pairs | 17.8 | 10.4 | 14.0 |
+| `EXISTS` that scans `t`, written before a condition that keeps 20 rows | 15.8 | 33.4 | 142 |
+| The same with an equality on a column that has no index | 3.4 | 6.7 | 24.7 |
+| That `EXISTS` for every row | 5.1 | 7.9 | 28.9 |
+| The same, with a join inside it | 8.1 | 17.7 | 51.2 |
