@@ -60,6 +60,25 @@ shortened every thread's turn to 200 or 400 µs. At 24,000 reads a second that g
 it held the same rate on `tracker` (90,000 against 85,000) but fell behind, and the process grew from
 3.35 to 3.87 GiB.
 
+## Polling, lanes and connections
+
+With the loops pinned, one search each:
+
+| | highest rate | at half of it, p99 and p99.9 in ms |
+|---|---|---|
+| `brokerage` | 107,000 | 2.8, 7.2 |
+| the same with 144 connections in place of 512 | 112,000 | 2.7, 5.9 |
+| **the same, polling for 40 µs before sleeping** | 131,000 | 0.6, 1.9 |
+| `tracker` | 125,000 | 0.5, 2.4 |
+| the same with 144 connections | 122,000 | 0.6, 2.5 |
+| the same with no lanes, so that connections never move | 128,000 | 2.3, 4.3 |
+
+The host was taking 2 to 3% of the vCPUs' time during these runs. We read the gain from polling as a
+sleeping vCPU waiting for the host, but it rests on one run. We kept it, only while waits are short, so
+a quiet node pays nothing; at half the highest rate it costs about 0.6 of a core. Lanes gained no rate
+here. This generator reuses whichever connection answered last, which evens the loops out by itself; a
+pool that always prefers its first connections does not.
+
 ## Huge pages
 
 ZGC's heap is a file in memory, and Linux gives such files huge pages only if `shmem_enabled` says so,
@@ -70,7 +89,9 @@ We do not ask where that is `never`.
 
 `HeapClaim` already filled the file in the background. It now collapses each 2 MB as it goes, and the
 JVM's later mappings take whole huge pages: 2,060 of 2,184 MiB were mapped so. That also spares the loops
-511 of 512 page faults. `brokerage` held 97,000 reads a second against 90,000, and `fernway` about
+511 of 512 page faults. (My first version touched each page with a volatile read whose value went
+nowhere. The compiler dropped it after some hundreds of megabytes, so larger heaps were claimed only in
+part. The searches in the table above may have had that fault; the final figures did not.) `brokerage` held 97,000 reads a second against 90,000, and `fernway` about
 85,000 (that search ran out of time) against 73,000.
 
 ## What a read costs
@@ -120,6 +141,9 @@ minutes without a bulk update threw away its compiled reads at the first, and ra
 update's own code in the interpreter. A cache now reads made-up rows for up to 1.5 s while it joins the
 log, with writes and bulk updates going on, through the real protocol code.
 
+Side by side at 24,000 reads a second, the slowest read around the first update of 300,000 rows took
+40 ms with the rehearsal and 126 ms without. Two later runs with it, and with polling, gave 14 and 27 ms.
+
 It uses no socket. A stand-in channel would take one of the two places in which the compiler remembers
 each call's classes, and leave Netty's calls slower for good.
 
@@ -134,3 +158,32 @@ Placement used to give each *machine* a copy of the rows, so that hops stayed on
 tree entered each machine once. With one process to a machine both were dead weight, and went. One thing
 stays: a block's second copy is on another host than its first. Without it, a site that still runs a cache
 for each core would lose both copies with one machine.
+
+## Where it ended
+
+Thousands of reads a second with a p99 under 5 ms, round by round. The first round also loaded the data,
+and the host took far more time from it than from the others.
+
+| | Tidemark | standby | v0.1.0 |
+|---|---|---|---|
+| `fernway` | 95, 100, 91 | 16.6, 17.9, 16.6 | 42, 38, 36 |
+| `brokerage` | 108, 145, 134 | 49, 53, 49 | 57, 62, 60 |
+| `tracker` | 114, 141, 130 | 29, 41, 32 | 50, 70, 37 |
+
+The search now ends with 3.6 to 3.8 cores busy, so the limit is the cost of a read and no longer the tail.
+`brokerage` misses four times because its reads are so cheap for PostgreSQL too. Four times would allow
+20 µs a read, and the kernel alone takes about 11.
+
+Loose ends:
+
+- In the third round the checker called 31,566 of the standby's `fernway` answers wrong, and 91,075 of
+  its `tracker` answers. A standby's answers have no labels, so the checker has to guess their time, and
+  that database had been through earlier searches. We did not find the cause. None of Tidemark's was wrong.
+- Following 28,800 writes a second took 37% of a core, where it had taken 12 to 13% before caches had
+  disks. We suspect the disk's writes, but did not measure without them.
+- Pipelined hits through `bench hits` were 0.56 of Valkey's, against 0.82 in v0.1.0, while those through
+  pgbench rose from 0.54 to 0.59. Another run of `bench hits` gave 540,000 a second, so part of this may
+  be a short warm-up, but a pipelined hit does more than it did: it is counted, and has a turn's clock.
+- A single read over TLS took 50 µs against 17, after only 4 s of warm-up. It was not profiled.
+- The run from 1 thread to 16 (`bench/scripts/threads`) stopped on an error in its client, so there is no
+  figure for it, nor for one hot query on 8 threads.
