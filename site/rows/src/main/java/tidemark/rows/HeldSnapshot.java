@@ -136,6 +136,11 @@ public final class HeldSnapshot implements RowSource {
   }
 
   @Override
+  public boolean prefetchesSlowly() {
+    return stored.readsAhead();
+  }
+
+  @Override
   public void prefetch(List<KeyRange> ranges) {
     prefetched = rows.prefetch(ranges);
     if (stored.readsAhead()) {

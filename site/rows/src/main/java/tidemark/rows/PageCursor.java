@@ -183,7 +183,7 @@ abstract sealed class PageCursor implements RowCursor {
 
     @Override
     public @Nullable RowCursor preview() {
-      return source == null ? null : new Preview(source, entry.start, range, snapshot.ts);
+      return source == null ? null : new Preview(source);
     }
   }
 
@@ -223,33 +223,44 @@ abstract sealed class PageCursor implements RowCursor {
     }
   }
 
-  /** The entries of one page within a range, up to the first hole or the writer's next change. */
-  private static final class Preview implements RowCursor {
-    private final Page page;
-    private final Entries entry;
-    private final KeyRange range;
-    private final long ts;
-    private byte[] copied = KeyChange.ABSENT;
+  /**
+   * The entries of one page within the range, up to the first hole or the writer's next change. If
+   * a device waits for the hint, it goes on through the pages that follow in memory.
+   */
+  final class Preview implements RowCursor {
+    private final Entries ahead;
+    private Page rows;
+    private byte[] row = KeyChange.ABSENT;
 
-    Preview(Page page, int start, KeyRange range, long ts) {
-      this.page = page;
-      this.entry = Entries.of(page.data, start, page.size);
-      this.range = range;
-      this.ts = ts;
+    Preview(Page rows) {
+      this.rows = rows;
+      this.ahead = Entries.of(rows.data, entry.start, rows.size);
     }
 
     @Override
     public boolean next() {
-      if (!entry.next() || entry.isHole() || entry.compareKeyTo(range.high()) >= 0) {
+      if (!(ahead.next() || startsNextPage())
+          || ahead.isHole()
+          || ahead.compareKeyTo(range.high()) >= 0) {
         return false;
       }
-      copied = entry.copyRow(copied);
-      return !page.hasChangedAfter(ts);
+      row = ahead.copyRow(row);
+      return !rows.hasChangedAfter(snapshot.ts);
+    }
+
+    private boolean startsNextPage() {
+      Page next = snapshot.prefetchesSlowly() ? PageDirectory.after(rows) : null;
+      if (next == null || !PastPages.standsAt(next, index.id(), snapshot.log, snapshot.ts)) {
+        return false;
+      }
+      rows = next;
+      ahead.reset(next.data, 0, next.size);
+      return ahead.next();
     }
 
     @Override
     public byte[] array() {
-      return copied;
+      return row;
     }
 
     @Override
@@ -259,7 +270,7 @@ abstract sealed class PageCursor implements RowCursor {
 
     @Override
     public int length() {
-      return entry.rowLength;
+      return ahead.rowLength;
     }
   }
 }

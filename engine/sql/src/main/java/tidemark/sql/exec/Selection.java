@@ -174,6 +174,8 @@ public final class Selection {
     @Nullable Object[] row = new Object[values.length];
     Run.Memory memory = run.memory();
     Set<Object> seen = distinct ? new HashSet<>() : null;
+    boolean wasSorting = run.isSorting;
+    run.isSorting = sortKeys.length > 0;
     if (sortKeys.length == 0) {
       source.forEach(run, () -> !isNew(row, seen, run, memory) || window.accept(row));
     } else {
@@ -189,6 +191,7 @@ public final class Selection {
           });
       sorter.drain(window);
     }
+    run.isSorting = wasSorting;
     memory.release();
     return !window.stopped;
   }
