@@ -67,9 +67,46 @@ statement from other settings is therefore parsed again before its answer is rec
 
 The replies to Parse and Describe are kept as well, since several drivers spend a round trip on them.
 
+## The clock in types, and marks that lie
+
+The first version listed in the manual three cases in which an answer could outlast its truth. Two are
+closed, by refusing more.
+
+**Text that says `now`** becomes the time wherever a date's input function gets it. That is in more places
+than casts: `date(x)`, `(x).date`, arrays, ranges, domains, composite types, the column list of
+`json_to_record`, `json_populate_record`, hstore's `#=`, and every assignment and `RETURN` of PL/pgSQL.
+Even a literal can hide the word, as in `'{n\ow}'`.
+
+| option | why not |
+|---|---|
+| Let answers expire | `'now'::timestamp` is wrong at once. |
+| Look for the word in the mirrored rows | Text can be computed. |
+| Refuse every query that names a date type | `created_at::date` is in most reports. |
+| **Refuse unless the operand is known to be no such text** (`Conversions`, `Steadiness`) | Chosen. A column counts only where no alias can stand for it. |
+
+Other types are allowed by a list from the catalog, as functions are, so one that the site has not heard of
+is refused. A domain's check cannot be traced by words, since a bare literal beside an array of that domain
+runs it. So checks count for the whole database, as casts do, and are judged by their parse trees.
+
+**`IMMUTABLE`** is now believed only of a list of PostgreSQL's own extensions. Making all other C code
+opaque would have cost a database with PostGIS every answer, since it defines `=`. An operator that only a
+value of such a type can call up is therefore left out, and the queries that may have such a value are
+refused instead.
+
+**A name that is hidden and uncovered within one seal** stays open. The rows of what was made and dropped
+are in no later snapshot, and the stream leaves out transactions that touch no published table. These were
+considered, and none was built:
+
+| option | why not |
+|---|---|
+| Look at the catalog in the query's own transaction | A function can be dropped while the query still runs. It also adds a statement to the client's transaction. |
+| The counters of `pg_stat_sys_tables` | They come seconds late, and each temporary table moves them. |
+| Count the transaction ids that the stream did not show | Any rollback or other database would stop all keeping. |
+| Keep only the second of two equal replies | It doubles the misses, and makes the fault rarer without ruling it out. |
+
 ## What it gave
 
-The queries of some 40 files of PostgreSQL's own regression tests were run through a site, on PostgreSQL 15
+Before the rules on types above, the queries of some 40 files of PostgreSQL's own regression tests were run through a site, on PostgreSQL 15
 under `en_US`, with all their tables loaded. They are far more exotic than an application's.
 
 | of 5,090 queries | |

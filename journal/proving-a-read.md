@@ -66,17 +66,34 @@ first two runs tried 480,000 queries, of which Tidemark answered 127,985, and fo
 | An answer where PostgreSQL fails | Found once half the queries were prepared: `$1 IS NULL` and `concat($1)` give the parameter no type. A lifted string looks the same to the planner, so the verdict says whether it may be prepared. |
 | A wrong description | `USING` over different lengths, `greatest` of collated text, `text \|\| varchar[]`. |
 
-One kind is left open. PostgreSQL describes a portal after planning, so an expression that its planner
-reduces to a column gains that column's length. We refuse the plain forms, such as `coalesce(NULL, n)`.
-All of them would take a copy of its constant folding, and no value depends on it.
-
 Of 1,758 queries from PostgreSQL's regression tests that a site ran, 15 differed. Twelve leave the order of
 their rows open. Two had `'+infinity'`, which version 15 refuses, and are now passed through there. One has
-`1/0` in a branch that no row takes, on which PostgreSQL fails as it plans; that one stays.
+`1/0` in a branch that no row takes, on which PostgreSQL fails as it plans: see below.
 
 A fault outside the proof was worse than any of these. When large results began to come from home in
 pages, this path sent the first page as the whole. The independent check found it. Such a result is now
 passed through, since a later page can fail when it is too late to do that.
+
+## What PostgreSQL works out as it plans
+
+PostgreSQL simplifies a query before it reads a row. That shows in two ways: it fails on `1/0` in a branch
+that no row takes, and it describes a portal after planning, so `coalesce(NULL, n)` gains the length of
+`n`. At first both were only noted in the manual, and `MixedTypesTest` looked away from them.
+
+A site now computes every plain constant at the start of a run. That is not all of it, since the planner
+also makes constants: of `coalesce(0, id)`, of `false AND x`, of `id + NULL`, and of a subquery's column.
+A copy of its folding would have to be exact for each version. `Folding` only asks what an expression
+*may* be reduced to, and refuses a query that computes on such a thing, or chooses by it among values with
+a length.
+
+The trap is that any parameter may be null, and literals are parameters to us. By that alone,
+`coalesce(name, '')` and `round(coalesce(price * 2, 0))` would be refused. So the question is asked twice,
+with and without null constants. If only the first finds a danger, the plan gets a guard (`NotNull`), and
+just the calls with a null are passed through.
+
+`($1, 1) IN ((a, 1), (b, 1))` is another matter. PostgreSQL copies the untyped parameter into each
+comparison, and fails if they give it different types. Rows are spelled out before our planner sees them,
+so any prepared query is passed through whose untyped parameter is compared with two types.
 
 ## Audits
 

@@ -51,6 +51,9 @@ INSERT INTO posts VALUES
   (2, 1, 'élan', '{}', '{}', '{7}', 'a b', '{}', '{"n": "x"}', '2027-01-31 23:30+00'),
   (3, 2, 'hello', '{a,A,NULL}', NULL, NULL, NULL, '{NULL}', '[]', NULL);
 
+CREATE TABLE plans (id int PRIMARY KEY, said text, at timestamptz, opens time, tz timetz);
+INSERT INTO plans VALUES (1, 'now', '2020-01-01+00', '13:00', '13:00+00');
+
 CREATE TABLE unchecked (a int UNIQUE, b int);
 INSERT INTO unchecked VALUES (NULL, 1), (NULL, 2), (3, 3);
 DO $$BEGIN IF current_setting('server_version_num')::int >= 180000 THEN

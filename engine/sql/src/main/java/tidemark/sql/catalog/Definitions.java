@@ -16,6 +16,7 @@ import tidemark.sql.ColumnSource;
  * @param collations those that columns have and that are deterministic, and the default
  * @param hasOwnCasts whether users have made casts between types on which sites compute
  * @param routines the functions and operators that users have made, in any schema
+ * @param plainTypes the names, by id, of the types whose input is known to depend on its text alone
  */
 public record Definitions(
     int serverVersion,
@@ -23,12 +24,13 @@ public record Definitions(
     Map<String, Schema> schemas,
     Map<Long, Collation> collations,
     boolean hasOwnCasts,
-    Map<String, Routine> routines) {
+    Map<String, Routine> routines,
+    Map<Long, String> plainTypes) {
   public static final Definitions NONE =
-      new Definitions(0, Map.of(), Map.of(), Map.of(), false, Map.of());
+      new Definitions(0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of());
   public static final long DEFAULT_COLLATION = 100;
 
-  /** The name among the routines of all casts that users have made. */
+  /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
 
   /**

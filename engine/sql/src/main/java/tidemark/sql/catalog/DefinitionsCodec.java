@@ -44,6 +44,9 @@ final class DefinitionsCodec {
         (each, to) ->
             writeNames(each.programs(), writeNames(each.queries(), to.bool(each.isOpaque()))),
         out);
+    out.list(
+        new TreeMap<>(definitions.plainTypes()).entrySet(),
+        (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
   }
 
   static Definitions read(ByteReader in) {
@@ -66,7 +69,8 @@ final class DefinitionsCodec {
             ByteReader::string,
             from ->
                 new Routine(
-                    from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))));
+                    from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))),
+        readMap(in, ByteReader::varLong, ByteReader::string));
   }
 
   private static void writeRole(Role role, ByteWriter out) {

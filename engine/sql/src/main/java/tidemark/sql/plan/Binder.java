@@ -148,6 +148,8 @@ final class Binder {
   }
 
   Expr compare(Comparison comparison, Expr left, Expr right) {
+    compilation.vetting.noteCompared(left, right);
+    compilation.vetting.noteCompared(right, left);
     SqlType type = Coercion.operandType(left.type(), comparison.symbol(), right.type());
     List<Expr> sides = List.of(comparable(left, type), comparable(right, type));
     sides = comparison.isOrdering() ? compilation.collating.ordered(sides, scope) : sides;

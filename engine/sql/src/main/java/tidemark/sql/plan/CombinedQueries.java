@@ -44,6 +44,9 @@ final class CombinedQueries implements Derivation {
     relation = compilation.relation(columns, "");
     for (DerivedQuery query : queries) {
       List<Expr> values = converted(compilation, query, relation);
+      for (int i = 0; i < values.size(); i++) {
+        compilation.vetting.folding.noteColumn(relation.slot(i), values.get(i));
+      }
       branches.add(
           new Branch(
               query,

@@ -44,6 +44,12 @@ record ComputedTables(Compilation compilation, Scope scope) {
           IntStream.range(0, width)
               .mapToObj(i -> compilation.coercion.implicit(row.get(i), columns.get(i).type()))
               .toList();
+      for (int i = 0; i < width && rows.size() == 1; i++) {
+        compilation.vetting.folding.noteColumn(relation.slot(i), typed.get(i));
+        if (compilation.vetting.folding.mayChangeModifier(typed.get(i), scope)) {
+          throw Refusal.because("sites cannot tell the type of a column of its VALUES");
+        }
+      }
       sources.add(Source.UNIT.computing(typed, relation.firstSlot()));
     }
     return new JoinOrder.Input(

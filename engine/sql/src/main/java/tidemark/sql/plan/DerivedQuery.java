@@ -25,6 +25,9 @@ final class DerivedQuery implements Derivation {
     List<ResultColumn> columns = new ArrayList<>(planner.columns());
     columns.add(new ResultColumn(Scope.PRESENCE, SqlType.BOOLEAN));
     relation = compilation.relation(columns, alias);
+    for (int i = 0; i < width(); i++) {
+      compilation.vetting.folding.noteColumn(relation.slot(i), planner.value(i));
+    }
     pushdown =
         new Pushdown(relation, column -> column < width() ? planner.filterable(column) : null);
   }

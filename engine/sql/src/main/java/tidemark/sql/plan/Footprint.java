@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import tidemark.core.SqlException;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.Mirrored;
@@ -49,8 +51,15 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     walk.call(Definitions.CASTS);
     Proof.IMPLIED_OPERATORS.forEach(walk::call);
     Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
+    walk.steadiness.require();
     return new Footprint(
         mentions.core, mentions.token, List.copyOf(walk.tables), List.copyOf(walk.settings));
+  }
+
+  /** Whether an answer may be kept for a parameter of the type that a client has declared. */
+  public static boolean allowsParameter(int oid, Catalog catalog) {
+    Origin origin = catalog.origin();
+    return origin != null && Steadiness.isSteady(oid, origin.definitions());
   }
 
   private static final class Walk {
@@ -61,6 +70,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
 
     final Set<Integer> tables = new TreeSet<>();
     final Set<String> settings = new TreeSet<>();
+    final Steadiness steadiness;
     private final Catalog catalog;
     private final Definitions definitions;
     private final Set<String> columns = new HashSet<>();
@@ -72,6 +82,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     Walk(Catalog catalog, Definitions definitions) {
       this.catalog = catalog;
       this.definitions = definitions;
+      steadiness = new Steadiness(definitions);
     }
 
     Mentions visit(String sql, Form form, Collection<String> path) {
@@ -107,6 +118,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
           throw Refusal.because("sites cannot tell whether " + name + " is a column or a call");
         }
       }
+      steadiness.addText(mentions, form);
       depth--;
       return mentions;
     }
@@ -130,13 +142,13 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         case PassedThrough(String reason) ->
             throw Refusal.because(name + " is not in the sites, as " + reason);
         case View view -> {
-          columns.addAll(view.names());
+          addColumns(view.names(), view.columns());
           visit(view.sql(), Form.STATEMENT, List.of());
         }
         case Mirrored mirrored -> {
           Table table = catalog.requireTable(mirrored.name());
           tables.add(table.primaryKey().id());
-          table.columns().forEach(column -> columns.add(column.name()));
+          addColumns(table.columns().stream().map(Column::name).toList(), mirrored.columns());
           RowSecurity security = mirrored.security();
           if (security != null) {
             security
@@ -144,6 +156,13 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
                 .forEach(each -> visit("SELECT " + each.condition(), Form.STATEMENT, List.of()));
           }
         }
+      }
+    }
+
+    private void addColumns(List<String> names, List<ColumnSource> sources) {
+      columns.addAll(names);
+      for (int i = 0; i < sources.size(); i++) {
+        steadiness.addColumn(names.get(i), sources.get(i));
       }
     }
 
@@ -169,7 +188,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     private static SqlException unsteady(String routine) {
       return Refusal.because(
           routine.equals(Definitions.CASTS)
-              ? "the database has a cast that may give another value each time"
+              ? "the database has a cast or a domain that may give another value each time"
               : "it calls " + routine + ", which may give another value each time");
     }
   }

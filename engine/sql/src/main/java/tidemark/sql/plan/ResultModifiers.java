@@ -52,7 +52,7 @@ record ResultModifiers(Scope scope) {
     return modifiers.size() == 1 ? modifiers.getFirst() : TypeModifier.NONE;
   }
 
-  private static List<Expr> results(Scalar.Case choice) {
+  static List<Expr> results(Scalar.Case choice) {
     List<Expr> operands = choice.operands();
     List<Expr> results = new ArrayList<>(List.of(operands.getLast()));
     for (int i = 1; i < operands.size(); i += 2) {

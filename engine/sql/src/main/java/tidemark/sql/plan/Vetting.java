@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -43,6 +42,8 @@ final class Vetting {
   private final Set<SqlType> types = EnumSet.noneOf(SqlType.class);
   private final Map<Integer, ServerType> enumParameters = new HashMap<>();
   final LackingIndexes lackingIndexes = new LackingIndexes();
+  final Folding folding;
+  private final Map<Integer, SqlType> comparedParameters = new HashMap<>();
   private final Set<Long> ownCollations = new HashSet<>();
 
   /** The types under the domains that it reads, where a domain gives one a modifier. */
@@ -57,6 +58,7 @@ final class Vetting {
   Vetting(Compilation compilation) {
     this.compilation = compilation;
     isMirror = compilation.catalog.origin() != null;
+    folding = new Folding(compilation);
   }
 
   /** The types of all values, and of the elements of arrays and ranges. */
@@ -96,6 +98,19 @@ final class Vetting {
     return value;
   }
 
+  /**
+   * In a comparison of rows, PostgreSQL finds a parameter's type anew in each place, and fails if
+   * they differ. Those are spelled out by now, so this goes for any comparison.
+   */
+  void noteCompared(Expr value, Expr other) {
+    if (value instanceof Expr.Argument(int index, SqlType type)
+        && (type == SqlType.UNKNOWN || comparedParameters.containsKey(index))) {
+      SqlType found =
+          other.type() == SqlType.UNKNOWN || other.type().isText() ? SqlType.TEXT : other.type();
+      hasLooseParameter |= comparedParameters.computeIfAbsent(index, _ -> found) != found;
+    }
+  }
+
   void noteLiteral(String text, SqlType type) {
     SqlType scalar = type.isArray() ? type.element() : type;
     readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
@@ -113,6 +128,7 @@ final class Vetting {
       }
       note(value, scope);
       check(value, scope);
+      folding.requireNoFailure(value);
       lackingIndexes.note(value, scope);
     }
     return value;
@@ -186,31 +202,15 @@ final class Vetting {
         value.type(), new ResultModifiers(scope).of(value), source != null && source.isDomain());
   }
 
-  /** PostgreSQL describes a choice that is settled in advance as what has been chosen. */
-  private static boolean mayGainModifier(Expr value, Scope scope) {
+  private boolean mayGainModifier(Expr value, Scope scope) {
     if (value instanceof Expr.Once || value instanceof Remembered) {
       return mayGainModifier(
           value instanceof Remembered kept ? kept.subquery() : value.operands().getFirst(), scope);
     }
-    List<Expr> operands = value.operands();
-    boolean mayBeSettled =
-        switch (value) {
-          case Scalar.Coalesce _ ->
-              operands.stream()
-                      .anyMatch(
-                          each -> each instanceof Expr.Constant(Object known, _) && known == null)
-                  || !operands.getFirst().depends(Expr.ON_ROW);
-          case Scalar.Case _ ->
-              IntStream.range(0, operands.size() / 2)
-                  .anyMatch(i -> !operands.get(2 * i).depends(Expr.ON_ROW));
-          default -> false;
-        };
     return value instanceof Scalar.Subquery subquery
         ? subquery.use() == Node.Subquery.Use.ARRAY
             && subquery.selection().columns().getFirst().typmod() >= 0
-        : mayBeSettled
-            && operands.stream()
-                .anyMatch(each -> !new ResultModifiers(scope).of(each).equals(TypeModifier.NONE));
+        : folding.mayChangeModifier(value, scope);
   }
 
   void requireDescribed(List<ResultColumn> columns) {

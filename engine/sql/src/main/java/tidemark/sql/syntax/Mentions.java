@@ -2,8 +2,11 @@ package tidemark.sql.syntax;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.Comparisons;
@@ -16,9 +19,14 @@ import tidemark.sql.syntax.Lexer.Kind;
  * throws if the words show that the text writes, locks or reads the clock.
  */
 public final class Mentions {
-  /** As a date, PostgreSQL reads each of these from its clock. */
+  /**
+   * As a date, PostgreSQL reads each of these from its clock. Arrays and ranges may quote any
+   * letter.
+   */
   public static final Pattern CLOCK_WORD =
-      Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
+      Pattern.compile(
+          "(?i)(?<![a-z])(n_o_w|t_o_d_a_y|t_o_m_o_r_r_o_w|y_e_s_t_e_r_d_a_y)(?![a-z])"
+              .replace("_", "[\\\\\"]*+"));
 
   private static final Set<String> QUERIES = words("select with values table");
   private static final Set<String> WRITES = words("insert update delete merge");
@@ -65,7 +73,7 @@ public final class Mentions {
   /**
    * @param keyword the text of a symbol, or of a word that can be a keyword here; otherwise empty
    */
-  private record Token(Kind kind, String text, String keyword) {
+  record Token(Kind kind, String text, String keyword) {
     static final Token NONE = new Token(Kind.END, "", "");
 
     boolean isName() {
@@ -82,6 +90,7 @@ public final class Mentions {
     boolean hasOwnFrom;
     boolean isInFrom;
     boolean isInWith;
+    boolean isInJoinCondition;
     boolean expectsRelation;
   }
 
@@ -101,6 +110,13 @@ public final class Mentions {
 
   public final Set<String> settings = new HashSet<>();
 
+  public final Conversions conversions;
+
+  /** Whether a name may stand for another column than a table's or a view's of that name. */
+  public boolean renames;
+
+  boolean callsInFrom;
+
   /** The text without the comments around it, and the token that any comment hands in. */
   public final String core;
 
@@ -110,6 +126,11 @@ public final class Mentions {
   private final List<Token> tokens = new ArrayList<>();
   private final ArrayDeque<Level> levels = new ArrayDeque<>(List.of(new Level()));
   private final Set<String> withQueries = new HashSet<>();
+  private final Map<Integer, Integer> partners = new HashMap<>();
+  private final Set<String> namesInFrom = new HashSet<>();
+  private final Set<String> namesOfValues = new HashSet<>();
+  private final Set<String> allNames = new HashSet<>();
+  private boolean hasStar;
 
   public Mentions(String sql, Form form) {
     this.form = form;
@@ -124,9 +145,15 @@ public final class Mentions {
     core = sql.substring(start, Math.max(start, end));
     token = lexer.takeToken();
     requireQuery(0);
+    pairBrackets();
+    conversions = new Conversions(this, form);
     for (int i = 0; i < tokens.size(); i++) {
       take(i);
     }
+    for (int i = 0; i < tokens.size(); i++) {
+      conversions.take(i);
+    }
+    hasStar |= !Collections.disjoint(namesInFrom, namesOfValues);
     relations.removeIf(each -> each.qualifier.isEmpty() && withQueries.contains(each.name));
     fields.removeIf(each -> !each.qualifier.isEmpty() && names.contains(new Name("", each.name)));
   }
@@ -146,7 +173,32 @@ public final class Mentions {
     };
   }
 
-  private Token at(int index) {
+  /** Whether it names a column, or may take whole rows. */
+  public boolean mayRead(String column) {
+    return hasStar || renames || allNames.contains(column);
+  }
+
+  private void pairBrackets() {
+    ArrayDeque<Integer> open = new ArrayDeque<>();
+    for (int i = 0; i < tokens.size(); i++) {
+      if (at(i).is("(") || at(i).is("[")) {
+        open.add(i);
+      } else if (at(i).is(")") || at(i).is("]")) {
+        if (open.isEmpty()) {
+          throw because("its brackets do not match");
+        }
+        partners.put(i, open.getLast());
+        partners.put(open.removeLast(), i);
+      }
+    }
+  }
+
+  /** The other bracket of a pair. Any other token is its own. */
+  int partnerOf(int index) {
+    return partners.getOrDefault(index, index);
+  }
+
+  Token at(int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index) : Token.NONE;
   }
 
@@ -178,6 +230,13 @@ public final class Mentions {
     String symbol = at(i).keyword;
     switch (symbol) {
       case "(", "[" -> {
+        if (level.isInFrom && !level.isInJoinCondition) {
+          renames = true;
+          callsInFrom |= at(i - 1).isName() && !at(i - 1).keyword.matches("from|join|lateral");
+          if (at(i - 1).is("as") || at(i - 2).is(")") || at(i - 2).is("as")) {
+            conversions.takeColumnDefinitions(i + 1);
+          }
+        }
         Level inner = new Level();
         inner.hasOwnFrom = HAVE_OWN_FROM.contains(at(i - 1).keyword);
         inner.isInFrom = level.expectsRelation;
@@ -185,13 +244,11 @@ public final class Mentions {
         level.expectsRelation = false;
         levels.add(inner);
       }
-      case ")", "]" -> {
-        if (levels.size() == 1) {
-          throw because("its brackets do not match");
-        }
-        levels.removeLast();
+      case ")", "]" -> levels.removeLast();
+      case "," -> {
+        level.expectsRelation = level.isInFrom;
+        level.isInJoinCondition = false;
       }
-      case "," -> level.expectsRelation = level.isInFrom;
       case ";" -> {
         level.isInFrom = false;
         if (i + 1 < tokens.size()) {
@@ -203,6 +260,11 @@ public final class Mentions {
           throw because("it has Unicode escapes");
         }
         possibleCalls.add(symbol);
+        Token next = at(i + 1);
+        hasStar |=
+            symbol.equals("*")
+                && !at(i - 1).is("(")
+                && (at(i - 1).is(".") || next.keyword.matches(",|from|into"));
       }
     }
   }
@@ -231,9 +293,15 @@ public final class Mentions {
     if (startsWithQuery(i)) {
       level.isInWith = true;
       withQueries.add(token.text);
+      renames = true;
       return;
     }
     boolean isClause = movesOn(i, level);
+    allNames.add(token.text);
+    hasStar |= token.is("table") || token.is("natural");
+    if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
+      (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);
+    }
     if (at(i + 1).is("(")) {
       takeCall(i, level);
       level.expectsRelation &= isClause;
@@ -260,7 +328,11 @@ public final class Mentions {
         || (word.equals("from") && !level.hasOwnFrom && !at(i - 1).is("distinct"))) {
       level.isInFrom = true;
       level.isInWith = false;
+      level.isInJoinCondition = false;
       level.expectsRelation = true;
+    } else if (word.equals("on") || word.equals("using")) {
+      level.isInJoinCondition = true;
+      return false;
     } else {
       return word.equals("only")
           || word.equals("lateral")
@@ -308,11 +380,11 @@ public final class Mentions {
     return at(i).kind == Kind.STRING && (after.is(")") || after.is(","));
   }
 
-  private static Set<String> words(String list) {
+  static Set<String> words(String list) {
     return Set.of(list.split("\\s+"));
   }
 
-  private static SqlException because(String reason) {
+  static SqlException because(String reason) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
   }
 }

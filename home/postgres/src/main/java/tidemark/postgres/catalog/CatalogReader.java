@@ -80,6 +80,7 @@ public final class CatalogReader {
         routines(),
         hasUserCasts(),
         RoutineReader.read(link),
+        RoutineReader.plainTypes(link),
         publication(),
         Fingerprint.read(link, tableIds),
         StoredQueries.NONE);

@@ -39,7 +39,8 @@ final class DefinitionsBuilder {
             .collect(Collectors.toMap(ServerCatalog.Schema::name, builder::schema)),
         server.collations(),
         server.hasUserCasts(),
-        server.sources());
+        server.sources(),
+        server.plainTypes());
   }
 
   private void addRelations(List<Stored> served) {

@@ -12,8 +12,8 @@ import tidemark.sql.catalog.Definitions.Routine;
 /**
  * Reads what sites need to tell what the users' functions, operators and casts depend on.
  *
- * <p>The mark {@code IMMUTABLE} is believed only of an extension or of code in C, since people put
- * it on functions that read tables. Others are judged by their source.
+ * <p>The mark {@code IMMUTABLE} is believed only of PostgreSQL's own code, since people put it on
+ * functions that read tables. Others are judged by their source.
  */
 final class RoutineReader {
   private static final int MAX_SOURCE_CHARS = 8_000;
@@ -21,35 +21,103 @@ final class RoutineReader {
   /** Beyond this in all, the rest are opaque, since every site gets them with each catalog. */
   private static final int MAX_CHARS = 500_000;
 
-  /** {@code unaccent} is stable only for its dictionary's sake. */
-  private static final String QUERY =
+  /**
+   * What belongs to the extensions that come with PostgreSQL and whose marks hold, and the types
+   * that are not plain, with all that contain them. Text becomes a {@code dated} one by the clock,
+   * and even a literal may become a {@code zoned} one so. An {@code alien} one has unknown code.
+   */
+  private static final String TYPES =
       """
-      WITH used (name, routine) AS (
+      WITH RECURSIVE known (class, oid) AS (
+        SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        WHERE deptype = 'e' AND extname IN ('btree_gin', 'btree_gist', 'citext', 'cube',
+          'earthdistance', 'fuzzystrmatch', 'hstore', 'intarray', 'ltree', 'pg_trgm', 'pgcrypto',
+          'seg', 'unaccent', 'uuid-ossp')),
+      parts (whole, part) AS MATERIALIZED (
+        SELECT oid, typelem FROM pg_type WHERE typelem <> 0
+        UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
+        UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+        UNION ALL SELECT DISTINCT reltype, atttypid FROM pg_class c
+          JOIN pg_attribute ON attrelid = c.oid WHERE reltype >= 16384 AND attnum > 0),
+      marked (type, mark) AS (
+        SELECT oid, CASE WHEN oid >= 16384 THEN 'alien'
+          WHEN typname IN ('time', 'timetz') THEN 'zoned' ELSE 'dated' END
+        FROM pg_type WHERE CASE WHEN oid < 16384
+          THEN typname IN ('date', 'timestamp', 'timestamptz', 'time', 'timetz')
+          ELSE typtype = 'b' AND typinput <> 'array_in'::regproc
+            AND oid NOT IN (SELECT oid FROM known WHERE class = 'pg_type'::regclass) END
+        UNION SELECT whole, mark FROM marked JOIN parts ON part = type)
+      """;
+
+  private static final String PLAIN_TYPES =
+      TYPES
+          + """
+          SELECT oid, typname FROM pg_type t WHERE typtype NOT IN ('c', 'p')
+            AND NOT EXISTS (SELECT FROM pg_type e WHERE e.oid = t.typelem AND e.typtype = 'c')
+            AND typname NOT IN (SELECT typname FROM marked JOIN pg_type m ON m.oid = type)
+          """;
+
+  /**
+   * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a
+   * check may read the clock without naming a function, {@code now} stands in. A routine that only
+   * a value of an alien type can call up is left out, as no answer with such a value is kept.
+   * {@code unaccent} is stable only for its dictionary's sake.
+   */
+  private static final String QUERY =
+      TYPES
+          + """
+      , alien AS (SELECT type FROM marked WHERE mark = 'alien'),
+      checks AS (SELECT conbin::text AS tree FROM pg_constraint WHERE contypid >= 16384),
+      named (name, routine) AS (
         SELECT proname::text, oid FROM pg_proc WHERE oid >= 16384
           AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
           AND NOT pg_is_other_temp_schema(pronamespace)
         UNION SELECT oprname, oprcode FROM pg_operator WHERE oid >= 16384
-        UNION SELECT '%s', castfunc FROM pg_cast WHERE oid >= 16384),
+        UNION SELECT '%1$s', castfunc FROM pg_cast WHERE oid >= 16384
+          AND castsource NOT IN (TABLE alien) AND casttarget NOT IN (TABLE alien)
+        UNION SELECT '%1$s', found[2]::oid
+          FROM checks, regexp_matches(tree, ':(op)?funcid ([0-9]+)', 'g') found
+          WHERE found[1] IS NULL OR found[2]::bigint >= 16384
+        UNION SELECT '%1$s', 'pg_catalog.now()'::regprocedure::oid WHERE EXISTS (
+          SELECT FROM pg_cast JOIN marked ON type = casttarget
+            WHERE oid >= 16384 AND mark <> 'alien' AND (castmethod = 'i' OR mark = 'zoned')
+          UNION ALL SELECT FROM checks WHERE tree ~ '[{]SQLVALUEFUNCTION'
+          UNION ALL SELECT FROM checks, regexp_matches(tree, ':resulttype ([0-9]+)', 'g') found
+            WHERE tree ~ '[{]COERCEVIAIO' AND found[1]::oid IN (SELECT type FROM marked))),
+      unreachable AS (
+        SELECT name, routine FROM named JOIN pg_proc p ON p.oid = routine
+        WHERE name IN (SELECT proname::text FROM pg_proc WHERE oid < 16384
+            UNION SELECT oprname FROM pg_operator WHERE oid < 16384)
+          AND pronargdefaults = 0
+          AND EXISTS (SELECT FROM alien WHERE type = ANY (proargtypes)
+            AND (name IN ('=', '<>', '<', '<=', '>', '>=', '~~') OR NOT EXISTS (SELECT FROM pg_cast
+              WHERE casttarget = type AND castcontext = 'i' AND castsource NOT IN (TABLE alien))))),
+      used AS (TABLE named EXCEPT TABLE unreachable),
       judged AS (
         SELECT name, p.oid, prosrc, CASE
-          WHEN (provolatile = 'i' OR (provolatile = 's' AND proname = 'unaccent')) AND (
-            (lanname IN ('c', 'internal') AND prokind <> 'a') OR EXISTS (SELECT FROM pg_depend
-              WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')) THEN 'trusted'
-          WHEN prokind <> 'f' OR prosqlbody IS NOT NULL OR length(prosrc) > %d
+          WHEN (provolatile = 'i' OR (provolatile = 's' AND proname = 'unaccent'))
+            AND proname <> 'populate_record' AND (p.oid < 16384
+              OR p.oid IN (SELECT oid FROM known WHERE class = 'pg_proc'::regclass)) THEN 'trusted'
+          WHEN prokind <> 'f' OR prosqlbody IS NOT NULL OR length(prosrc) > %2$d
             OR proargdefaults::text ~ '[{](?!CONST )' THEN 'opaque'
-          WHEN lanname = 'sql' OR (lanname = 'plpgsql' AND provolatile <> 'v') THEN lanname::text
+          WHEN types && ARRAY(SELECT type FROM marked WHERE mark <> 'dated') THEN 'opaque'
+          WHEN lanname = 'sql' THEN 'sql'
+          WHEN lanname = 'plpgsql' AND provolatile <> 'v' AND NOT types && ARRAY(
+            SELECT type FROM marked UNION SELECT oid FROM pg_type WHERE typtype = 'p' AND typname ~ '^any')
+            THEN 'plpgsql'
           ELSE 'opaque' END AS kind
-        FROM used JOIN pg_proc p ON p.oid = routine JOIN pg_language l ON l.oid = prolang),
+        FROM used JOIN pg_proc p ON p.oid = routine JOIN pg_language l ON l.oid = prolang,
+          array_append(coalesce(proallargtypes, proargtypes::oid[]), prorettype) types),
       bounded AS (
         SELECT name, oid, prosrc, CASE WHEN kind LIKE '%%sql' AND sum(length(prosrc))
-          FILTER (WHERE kind LIKE '%%sql') OVER (ORDER BY oid) > %d THEN 'opaque' ELSE kind END AS kind
+          FILTER (WHERE kind LIKE '%%sql') OVER (ORDER BY oid) > %3$d THEN 'opaque' ELSE kind END AS kind
         FROM judged)
       SELECT name, bool_or(kind = 'opaque'),
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'sql'), '{}'),
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}')
       FROM bounded GROUP BY name
       """
-          .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
+              .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
 
   private RoutineReader() {}
 
@@ -64,6 +132,11 @@ final class RoutineReader {
                         ? Routine.OPAQUE
                         : new Routine(false, texts(row, 3), texts(row, 4))))
         .stream()
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  static Map<Long, String> plainTypes(Link link) throws SQLException {
+    return link.list(PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
         .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

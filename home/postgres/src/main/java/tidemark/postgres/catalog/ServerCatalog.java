@@ -36,6 +36,7 @@ public record ServerCatalog(
     List<Name> routines,
     boolean hasUserCasts,
     Map<String, Routine> sources,
+    Map<Long, String> plainTypes,
     @Nullable Publication publication,
     Fingerprint fingerprint,
     StoredQueries storedQueries) {
@@ -203,6 +204,7 @@ public record ServerCatalog(
         routines,
         hasUserCasts,
         sources,
+        plainTypes,
         publication,
         fingerprint,
         texts);

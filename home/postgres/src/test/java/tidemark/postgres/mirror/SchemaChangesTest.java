@@ -166,6 +166,21 @@ class SchemaChangesTest extends MirrorTest {
   }
 
   @Test
+  void aKeyedTableWithAGeneratedColumnIsFollowedAndTakesEveryWrite() throws Exception {
+    app.run("CREATE TABLE computed (m int GENERATED ALWAYS AS (n + 1) STORED, n int PRIMARY KEY)");
+    serveSmallTable();
+    for (String write :
+        List.of(
+            "INSERT INTO computed (n) VALUES (1)",
+            "UPDATE computed SET n = 2",
+            "DELETE FROM computed")) {
+      assertMirrored("SELECT n FROM computed");
+      app.run(write);
+    }
+    assertMirrored("SELECT n FROM computed");
+  }
+
+  @Test
   void aTableThatLosesItsKeyTakesUpdatesAgain() throws Exception {
     serveSmallTable();
     app.run("ALTER TABLE t DROP CONSTRAINT t_pkey");

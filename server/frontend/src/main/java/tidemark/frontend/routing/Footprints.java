@@ -84,6 +84,12 @@ final class Footprints {
             .find();
   }
 
+  /** The words of a query do not show the types that its client has declared. */
+  static boolean allowsTypes(Text text, Catalog catalog) {
+    return text.declaredTypes == null
+        || text.declaredTypes.stream().allMatch(oid -> Footprint.allowsParameter(oid, catalog));
+  }
+
   private static Finding find(Question question, Catalog catalog) {
     try {
       String sql = Message.toText(question.sql);

@@ -177,6 +177,7 @@ final class Recorder {
 
   private boolean bind(Request request, ClientStatement statement, Start current) {
     if (Footprints.mayReadClock(request)
+        || !Footprints.allowsTypes(statement.text, current.sight.catalog())
         || (footprint(statement.text, current) == null && !begins(statement.text))) {
       return false;
     }

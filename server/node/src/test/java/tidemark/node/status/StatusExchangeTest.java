@@ -62,6 +62,16 @@ class StatusExchangeTest {
   }
 
   @Test
+  void aSitesRefusalsAreSummedToo() {
+    for (TestNode node : List.of(start("eu-1"), start("eu-2"))) {
+      node.gauge("tidemark_reads_refused_total", "", rising(node, 20));
+    }
+    world.runFor(20 * SECOND);
+
+    assertEquals(new Traffic(0, 0, 40, 0, 0), home.overview().sites().getFirst().perSecond());
+  }
+
+  @Test
   void aCutSiteIsMissingAtHomeWithNoFiguresAndSeesOnlyItself() {
     TestNode eu = startBusy("eu-1", 10);
     world.runFor(3 * SECOND);

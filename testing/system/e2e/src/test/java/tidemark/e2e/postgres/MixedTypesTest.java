@@ -71,9 +71,6 @@ class MixedTypesTest {
         String filled = forms.fill(form);
         boolean isQuery = forms.sections.get("queries").contains(form);
         String sql = isQuery ? filled : "SELECT " + filled + " FROM wide ORDER BY id";
-        // What PostgreSQL's planner works out in advance can change a column's modifier.
-        ours.showsModifiers = !forms.hasPart;
-        theirs.showsModifiers = !forms.hasPart;
         Message[] messages =
             random.nextBoolean()
                 ? new Message[] {RawClient.query(sql)}
@@ -136,7 +133,6 @@ class MixedTypesTest {
     final Map<String, List<String>> sections = new ConcurrentSkipListMap<>();
     final List<String> parts = new ArrayList<>(List.of("id"));
     private final Random random;
-    boolean hasPart;
 
     Forms(List<String> columns, Random random) throws IOException {
       this.random = random;
@@ -167,7 +163,6 @@ class MixedTypesTest {
     }
 
     String fill(String form) {
-      hasPart = false;
       String a = value();
       String b = random.nextInt(5) == 0 ? a : value();
       return HOLE.matcher(form)
@@ -187,10 +182,7 @@ class MixedTypesTest {
     private String value() {
       return switch (random.nextInt(6)) {
         case 0 -> pick("constants");
-        case 1 -> {
-          hasPart = true;
-          yield pick(parts);
-        }
+        case 1 -> pick(parts);
         default -> pick("columns");
       };
     }

@@ -27,6 +27,8 @@ import tidemark.testkit.Postgres;
  * <ul>
  *   <li>{@code +} for a query that the site must answer itself, with any values after {@code ;;}
  *   <li>{@code *} for one that it must answer once PostgreSQL has
+ *   <li>{@code ?} for a {@code +} on the system's PostgreSQL, whose ICU nodes have, else a {@code
+ *       *}
  *   <li>{@code -} for one that it may pass through, and could easily get wrong
  *   <li>{@code =} for one that it must pass through
  *   <li>{@code >} for a statement that changes both sessions
@@ -48,12 +50,13 @@ class ProofTest {
   private RawClient direct;
   private RawClient far;
 
-  /** Each version has {@code en_US}. The first also has ICU as the database's collation. */
+  /** Each version has {@code en_US}. The first also has C, and ICU as the database's collation. */
   static Stream<Arguments> databases() throws IOException {
     List<Path> versions = Postgres.versions();
     return Stream.concat(
         versions.stream().map(programs -> Arguments.of(programs, "LOCALE 'en_US.UTF-8'")),
-        Stream.of(Arguments.of(versions.getFirst(), "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")));
+        Stream.of("LOCALE 'C'", "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+            .map(locale -> Arguments.of(versions.getFirst(), locale)));
   }
 
   @ParameterizedTest
@@ -71,6 +74,7 @@ class ProofTest {
         String rest = line.substring(2);
         switch (line.charAt(0)) {
           case '+', '*', '-', '=' -> compare(rest, line.charAt(0));
+          case '?' -> compare(rest, programs.equals(Postgres.versions().getFirst()) ? '+' : '*');
           case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
           case '@' -> connect(List.of(rest.split("[ =]")));
           case '!' -> change(rest);

@@ -26,9 +26,6 @@ final class RawClient implements AutoCloseable {
   /** Set if its tables are new, so that their numbers cannot be compared. */
   boolean makesTables;
 
-  /** Whether a description includes the modifiers of its types, such as their lengths. */
-  boolean showsModifiers = true;
-
   /** The status in the last ReadyForQuery. */
   char status;
 
@@ -152,13 +149,6 @@ final class RawClient implements AutoCloseable {
   }
 
   private String lineOf(Message reply) {
-    if (reply.type() == 'T' && !showsModifiers) {
-      ByteBuffer body = reply.body();
-      for (int left = body.getShort(); left > 0; left--) {
-        Message.string(body);
-        body.putInt(body.position() + 12, -1).position(body.position() + 18);
-      }
-    }
     if (reply.type() == 'T' && makesTables) {
       return "T " + reply.resultType();
     }
