@@ -12,6 +12,7 @@
 
   <properties>
     <ratis.version>3.3.0</ratis.version>
+    <forkCount>${slowTestForks}</forkCount>
   </properties>
 
   <dependencies>

@@ -11,6 +11,10 @@
   <artifactId>tidemark-conformance</artifactId>
   <description>Tests that compare Tidemark's answers with a real PostgreSQL's.</description>
 
+  <properties>
+    <forkCount>${slowTestForks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>

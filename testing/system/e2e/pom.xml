@@ -13,6 +13,7 @@
   <properties>
     <!-- Only tests live here. -->
     <maven.main.skip>true</maven.main.skip>
+    <forkCount>${slowTestForks}</forkCount>
   </properties>
 
   <dependencies>
