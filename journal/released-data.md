@@ -17,3 +17,25 @@ commit timestamps, though, and these never fall. One folder was therefore restor
 
 Ratis keeps the replicas' addresses in its log, so the test must use the ports that the fixtures were
 made with. A file lock lets builds on one machine take turns.
+
+## Upgrading a running cluster
+
+The fixtures show that old folders open, not that an operator gets that far. So 0.1.0 was set up by its
+own deployment guide: three replicas, two caches, TLS, two users, two million rows and a backup. It was
+upgraded by the changelog while clients wrote. Every confirmed write, 25 checksums and listings through
+primary and secondary indexes, the tokens, the sequences and the old backup came through.
+
+The fault was in a step that the changelog did not spell out. The guide unpacks the archive into
+`/opt/tidemark`, and the launcher took `lib/*`. Jars have their version in their names, so unpacking
+0.2.0 there would leave 14 jars of 0.1.0 on the class path, in an order that Java does not define.
+
+| Option | Verdict |
+|---|---|
+| Tell operators to delete `lib/` first | Whoever forgets runs a mix of releases on real data. |
+| Refuse to start beside another release's jars | Safe, but it fails just when all replicas are stopped. |
+| Jars without versions in their names | A jar that a release drops would stay, as `tidemark-api` would have. |
+| A folder for each release, and `lib/current` to name it | Chosen. Unpacking also leaves a running node's jars alone. |
+
+A cache of 0.1.0 that was left running refused reads with `72000` and confirmed no write. The replicas
+logged only "it speaks protocol 1 and this node 3", and now say that it runs an older release. The
+refused cache itself still logs only that home does not answer, since a refusal carries no reason.
