@@ -50,6 +50,27 @@ have ended, and drops segments of any epoch that it does not know. A lost stream
   for long messages, so that a `pg_dump` does not stand in front of cache fills. In the same check, the slowest
   such read at that site then took 0.9 s.
 
+## Tidemark's settings in the midst of a group
+
+They were set in PostgreSQL once, before a group. So `current_setting('tidemark.snapshot')` after a read in
+the same pipeline gave the label of an older read, and `SHOW tidemark.token` after a `COMMIT` gave a token that
+did not cover it. Our own checker knew of the first, and worked around it.
+
+| option | against it |
+|---|---|
+| Replace the rows in the site as they come back | It cannot serve a value that is used inside other SQL, and the commit's token comes only after the `Sync`. |
+| Split the group after each `COMMIT` | It changes what an error skips. |
+| Refuse such groups | The built-in store answers them. |
+| Run a hidden query of no rows that sets them, just before the statement that asks | In a simple query it shifts the positions of later errors. |
+
+Only the last was built. After a commit it takes the token from the end of the WAL. Groups that ask for no
+setting are sent as before.
+
+The checker also excused `08007` on reads. The cause was that `BEGIN` and `current_setting` counted as
+statements that may write. Reading that code showed the opposite fault too: an `INSERT ... RETURNING` whose
+rows were fetched in part has no command tag, so it did not count as a write, and a link lost under its
+`Sync` gave `72000` although it may have committed. The checker now accepts `08007` only for writes.
+
 ## Measured
 
 One far node at 250 ms, `max_connections = 100`, 10,000 node-postgres clients, on a machine shared with other

@@ -14,13 +14,16 @@ final class BulkBudget {
   private static final long MAX_BYTES = 4 << 20;
 
   private double bytes = MAX_BYTES;
-  private long lastNanos = System.nanoTime();
+  private long lastNanos;
 
-  boolean admits(Commit commit) {
+  BulkBudget(long nowNanos) {
+    lastNanos = nowNanos;
+  }
+
+  boolean admits(Commit commit, long nowNanos) {
     if (commit.changes().size() < BULK_ROWS) {
       return true;
     }
-    long nowNanos = System.nanoTime();
     double earned = (double) (nowNanos - lastNanos) / Scheduler.SECONDS * BYTES_PER_SECOND;
     lastNanos = nowNanos;
     // One that does not fit takes what is left, so that a steady flood is never listed in part.

@@ -67,7 +67,7 @@ final class Tables {
   /** By shape, so that a table that has been altered is tried again at once. */
   private final Map<UUID, Setback> setbacks = new ConcurrentHashMap<>();
 
-  private final BulkBudget bulkBudget = new BulkBudget();
+  private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
   private ServerCatalog server;
   private volatile List<Verdict> verdicts;
   private boolean isRearranged = true;
@@ -136,7 +136,7 @@ final class Tables {
         drop(table, "one transaction has changed too much of it");
       }
     }
-    boolean isListed = bulkBudget.admits(commit);
+    boolean isListed = bulkBudget.admits(commit, System.nanoTime());
     for (Change change : commit.changes()) {
       for (MirroredTable table : holdersOf(change.layout().table())) {
         try {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
@@ -46,7 +47,7 @@ final class Admissions {
   /** When each role was last found to have a password. */
   private final Map<Role, Long> passwordsSeen = new HashMap<>();
 
-  /** For each role that PostgreSQL has let in. */
+  /** For each role that has a login here, or has just written. */
   private final Map<Role, SharedToken> sharedTokens = new HashMap<>();
 
   Admissions(Gateway gateway) {
@@ -90,6 +91,13 @@ final class Admissions {
         known.check();
       }
     }
+    Set<Role> roles = logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet());
+    sharedTokens
+        .entrySet()
+        .removeIf(
+            shared ->
+                !roles.contains(shared.getKey())
+                    && shared.getValue().forTables(null, System.nanoTime()) == 0);
   }
 
   final class Known {

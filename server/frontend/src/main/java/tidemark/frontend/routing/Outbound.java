@@ -7,12 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.queries.Kind;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Setting;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Message;
 import tidemark.passthrough.wire.Note;
@@ -29,17 +26,20 @@ final class Outbound {
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
    * @param onAnswer counts the statement that it runs
+   * @param isOurs whether the client knows nothing of it
    */
   record Sent(
       @Nullable Traits traits,
       @Nullable ClientStatement described,
       boolean leavesOpen,
       List<Namespace.Change> changes,
-      @Nullable Runnable onAnswer) {}
+      @Nullable Runnable onAnswer,
+      boolean isOurs) {}
 
   private final Routing routing;
   private final Namespace namespace;
   private final Awaited<Sent> awaited;
+  private final OwnSettings ownSettings;
   private final Map<String, ClientStatement> portals = new HashMap<>();
 
   /** The statements that this group has had the connection hold. */
@@ -54,6 +54,7 @@ final class Outbound {
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
+    ownSettings = new OwnSettings(routing::tokenOffset);
   }
 
   /** Takes all that has been written. */
@@ -72,8 +73,9 @@ final class Outbound {
     ensured.clear();
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
-    if (namesOurs && state.status != 'E') {
-      note(new Note.Replay(ownSettings(state), Note.Replay.ANY));
+    String settings = ownSettings.beginGroup(namesOurs, state);
+    if (settings != null) {
+      note(new Note.Replay(settings, Note.Replay.ANY));
     }
     if (!state.deferred.isEmpty()) {
       State.Outcomes outcomes = state.outcomes;
@@ -102,18 +104,6 @@ final class Outbound {
     note(new Note.Foresee(false, true, List.of(), customSettings, false));
   }
 
-  /** PostgreSQL takes any name with a dot, and so can answer for them in the midst of other SQL. */
-  private static String ownSettings(State state) {
-    return List.of(
-            Parameters.TOKEN,
-            Parameters.SNAPSHOT,
-            Parameters.SOURCE,
-            Setting.MAX_STALENESS.sqlName())
-        .stream()
-        .map(name -> "SET %s = '%s';".formatted(name, state.own(name)))
-        .collect(Collectors.joining());
-  }
-
   /** The text that a message parses or binds. */
   @Nullable Text textOf(Request request) {
     if (request.type == 'Q' || request.type == 'P') {
@@ -126,13 +116,13 @@ final class Outbound {
   /**
    * @param why it is not answered in the site
    */
-  void send(Request request, Departure why) {
+  void send(Request request, Departure why, State state) {
     switch (request.type) {
-      case 'Q' -> query(request, why);
+      case 'Q' -> query(request, why, state);
       case 'P' -> parse(request);
       case 'B' -> bind(request);
       case 'D' -> describe(request);
-      case 'E' -> execute(request, why);
+      case 'E' -> execute(request, why, state);
       case 'C' -> close(request);
       case 'F' -> pass(request, Traits.of("call"), null, List.of());
       case 'S' -> pass(request, null, null, List.of());
@@ -155,16 +145,17 @@ final class Outbound {
       @Nullable ClientStatement described,
       List<Namespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(request.type, new Sent(traits, described, expectsTransaction, changes, null));
+    awaited.add(
+        request.type, new Sent(traits, described, expectsTransaction, changes, null, false));
   }
 
-  private void query(Request request, Departure why) {
+  private void query(Request request, Departure why, State state) {
     Text text = request.text();
     namespace.settle(namespace.propose("", null), true);
     List<Namespace.Change> changes = prepareFor(text);
     foresee(text.traits(), text.traits().customSettings, text.traits().copies());
-    boolean isUnchanged = text.traits().tokenCalls.isEmpty();
-    bytes.raw((isUnchanged ? request.message : Message.query(text.forPostgres())).bytes());
+    String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
+    bytes.raw((sql.equals(text.sql) ? request.message : Message.query(sql)).bytes());
     awaited.add('Q', running(text, changes, why));
   }
 
@@ -177,7 +168,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
-    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null));
+    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
   }
 
   private void bind(Request request) {
@@ -207,13 +198,17 @@ final class Outbound {
     pass(request, null, matters ? statement : null, List.of());
   }
 
-  private void execute(Request request, Departure why) {
+  private void execute(Request request, Departure why, State state) {
     ClientStatement statement = portals.get(request.portal);
     if (statement == null) {
       pass(request, Traits.of("fetch"), null, List.of());
       return;
     }
     Traits traits = statement.text.traits();
+    String update = ownSettings.before(traits, state);
+    if (update != null) {
+      runUnseen(update);
+    }
     List<Namespace.Change> changes = prepareFor(statement.text);
     if (traits.copies()) {
       foresee(traits, Set.of(), true);
@@ -222,12 +217,34 @@ final class Outbound {
     awaited.add('E', running(statement.text, changes, why));
   }
 
+  /** It closes its statement first as well, since an error skips the closing afterwards. */
+  private void runUnseen(String sql) {
+    String name = OwnSettings.UPDATE;
+    Message closeStatement = Message.about('C', 'S', name);
+    for (Message message :
+        List.of(
+            closeStatement,
+            Message.parse(name, sql, List.of()),
+            Message.of('B', out -> Message.put(Message.put(out, name), name).raw(new byte[6])),
+            Message.of('E', out -> Message.put(out, name).bigEndian(0, Integer.BYTES)),
+            Message.about('C', 'P', name),
+            closeStatement)) {
+      bytes.raw(message.bytes());
+      awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
+    }
+  }
+
   private Sent running(Text text, List<Namespace.Change> changes, Departure why) {
     // A token that is handed in beside a write reads nothing in PostgreSQL.
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
     return new Sent(
-        text.traits(), null, expectsTransaction, changes, () -> why.count(text, routing.tallies));
+        text.traits(),
+        null,
+        expectsTransaction,
+        changes,
+        () -> why.count(text, routing.tallies),
+        false);
   }
 
   private void close(Request request) {
@@ -254,7 +271,7 @@ final class Outbound {
       Text text = textOf(request);
       boolean namesStatement = "PBD".indexOf(request.type) >= 0 && !request.isOfPortal;
       if ((namesStatement && namespace.isInDoubt(request.statement, request.type != 'P'))
-          || (text != null && !text.traits().deallocated.isEmpty())) {
+          || (text != null && (!text.traits().deallocated.isEmpty() || text.traits().showsOurs))) {
         return true;
       }
     }

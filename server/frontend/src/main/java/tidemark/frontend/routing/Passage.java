@@ -51,6 +51,7 @@ final class Passage implements Pipe.Listener {
   private boolean owesToken;
   private boolean isInMessage;
   private boolean wasCancelled;
+  private boolean isInUpdate;
 
   // Of what has come since PostgreSQL was last outside a transaction. A query that calls a
   // routine may have written, but is labelled as a read.
@@ -167,7 +168,7 @@ final class Passage implements Pipe.Listener {
         descriptions.onRun(text);
         written.add(text, router.routing.backend.catalogAt(0), router.admission.profile());
       }
-      recorder.send(request, () -> outbound.send(request, why));
+      recorder.send(request, () -> outbound.send(request, why, state));
       if (Awaited.endsGroup(request.type)) {
         isInGroup = false;
         router.namespace.endGroup();
@@ -198,6 +199,7 @@ final class Passage implements Pipe.Listener {
       replies = newSplitter();
       reportedBytes = 0;
       failedOpen = null;
+      isInUpdate = false;
     }
   }
 
@@ -252,6 +254,9 @@ final class Passage implements Pipe.Listener {
   private void take(Message reply, Output out) {
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     Outbound.Sent sent = request == null ? null : request.remark();
+    if (sent != null && isUnseen(sent, reply)) {
+      return;
+    }
     if (sent != null && sent.described() != null) {
       remember(sent.described(), reply);
     }
@@ -297,6 +302,18 @@ final class Passage implements Pipe.Listener {
     forward(reply, out);
   }
 
+  /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
+  private boolean isUnseen(Outbound.Sent sent, Message reply) {
+    boolean mayUpdate = sent.traits() != null && sent.traits().showsOurs;
+    if (mayUpdate && OwnSettings.beginsUpdate(reply)) {
+      isInUpdate = true;
+      return true;
+    }
+    boolean isUnseen = (sent.isOurs() || isInUpdate) && "123C".indexOf(reply.type()) >= 0;
+    isInUpdate &= "CE".indexOf(reply.type()) < 0;
+    return isUnseen;
+  }
+
   static void remember(ClientStatement statement, Message reply) {
     if (reply.type() == 't') {
       ByteBuffer body = reply.body();
@@ -314,14 +331,16 @@ final class Passage implements Pipe.Listener {
   private void label(Traits traits, Message reply, Output out) {
     State state = router.state;
     String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
-    if (traits.onlyReads && traits.isData && "TDC".indexOf(reply.type()) >= 0) {
+    if (traits.reads && !traits.writes && isOfRows(traits, reply, tag)) {
       state.snapshot = State.NO_SNAPSHOT;
       state.source = State.POSTGRES;
       router.reporter.reportLabels(state, out);
     }
-    hasWritten |= !tag.isEmpty() && !traits.isHarmless();
-    hasChanged |= !tag.isEmpty() && traits.writes;
-    if (tag.startsWith("SELECT")) {
+    // A write whose rows are fetched in parts has run before it has a tag.
+    boolean hasRun = !tag.isEmpty() || reply.type() == 's';
+    hasWritten |= hasRun && !traits.isHarmless();
+    hasChanged |= hasRun && traits.writes;
+    if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
       state.source = State.POSTGRES;
     } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
       hasFailed = tag.equals("ROLLBACK");
@@ -330,6 +349,12 @@ final class Passage implements Pipe.Listener {
       state.sharesToken = router.initial.sharesToken;
       state.setStaleness(router.initial.staleness, false);
     }
+  }
+
+  private boolean isOfRows(Traits traits, Message reply, String tag) {
+    // Among other statements, a read must not replace the label of an earlier write's commit.
+    return (traits.onlyReads || !hasChanged)
+        && (reply.type() == 'T' || reply.type() == 'D' || tag.startsWith("SELECT"));
   }
 
   private void heed(Note note, Output out) {
@@ -416,12 +441,17 @@ final class Passage implements Pipe.Listener {
     boolean mayHaveCommitted =
         request != null
             && mayCommit(request)
-            && (hasChanged || writes(request) || request.type() == 'S');
+            && (hasChanged || writes(request) || (request.type() == 'S' && hasWritten));
     router.end(mayHaveCommitted ? Message.error("FATAL", unknown(error.field('M'))) : error);
   }
 
+  /** Whether all that is under way only reads. */
+  boolean isHarmless() {
+    return !hasWritten && !awaited.anyMatch(Passage::mayDoHarm);
+  }
+
   private void onFailure(boolean wasOpen, Output out) {
-    boolean isHarmless = !hasWritten && !awaited.anyMatch(Passage::mayDoHarm);
+    boolean isHarmless = isHarmless();
     if (!wasOpen) {
       String state = isHarmless ? SqlState.READ_REFUSED : SqlState.OVERLOADED;
       failUnanswered(
@@ -437,7 +467,7 @@ final class Passage implements Pipe.Listener {
       router.end(null);
     } else if (isInTransaction || isPinned) {
       SqlException error =
-          isInGroup || awaited.anyMatch(Passage::mayCommit)
+          !isHarmless && (isInGroup || awaited.anyMatch(Passage::mayCommit))
               ? unknown(cause)
               : new SqlException("08006", cause);
       router.end(Message.error("FATAL", error));

@@ -121,7 +121,7 @@ public final class Router {
 
   /** The error with which to close the session now, which must not pass off a commit as failed. */
   public SqlException explain(SqlException reason) {
-    return passage.isBusy()
+    return passage.isBusy() && !passage.isHarmless()
         ? new SqlException(
             SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + reason.getMessage())
         : reason;

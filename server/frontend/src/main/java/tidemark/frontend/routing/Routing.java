@@ -148,6 +148,12 @@ public final class Routing {
     return resolve(GivenToken.parse(text));
   }
 
+  /** What is added to a WAL position to make it a token, as far as the node knows. */
+  long tokenOffset() {
+    Origin origin = origin();
+    return origin == null ? 0 : origin.token(0);
+  }
+
   long resolve(long givenToken) {
     return GivenToken.resolve(givenToken, this::origin);
   }

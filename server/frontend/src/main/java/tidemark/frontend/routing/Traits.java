@@ -69,6 +69,9 @@ public final class Traits {
   /** The tables that it inserts into, updates or deletes from, without their schemas. */
   final Set<String> targets = new LinkedHashSet<>(0);
 
+  /** Whether it may undo settings, as a rollback to a savepoint does too. */
+  boolean rollsBack;
+
   boolean changesSession;
   boolean readsSequences;
   boolean callsSetConfig;
@@ -78,6 +81,17 @@ public final class Traits {
 
   /** Whether it names one of Tidemark's own settings or functions. */
   boolean namesOurs;
+
+  /** Whether it may ask for the value of one of those settings. */
+  boolean showsOurs;
+
+  /** Whether it has a query that does more than ask for them. */
+  boolean reads;
+
+  boolean hasTokenComment;
+
+  /** Where each statement ends. Empty if it defines a routine or rule, which holds statements. */
+  final List<Integer> statementEnds = new ArrayList<>(1);
 
   /** Whether it has words for transactions that a site does not follow. */
   boolean defers;
@@ -95,6 +109,7 @@ public final class Traits {
   final List<Integer> tokenCalls = new ArrayList<>(0);
 
   private boolean copies;
+  private boolean onlyBeginsAndReads = true;
 
   /** Null if it leaves the session inside or outside a transaction as it was. */
   private @Nullable Boolean opensTransaction;
@@ -110,6 +125,7 @@ public final class Traits {
     Traits traits = new Traits();
     if (sql.length() > Limits.STATEMENT_CHARS) {
       traits.onlyReads = false;
+      traits.onlyBeginsAndReads = false;
       traits.writesUnnamed = true;
       traits.changesSession = true;
     }
@@ -128,7 +144,10 @@ public final class Traits {
 
   /** Whether running it twice, or not at all, would leave the database the same. */
   boolean isHarmless() {
-    return onlyReads && SteadyFunctions.NAMES.containsAll(routines);
+    return onlyBeginsAndReads
+        && routines.stream()
+            .allMatch(
+                name -> SteadyFunctions.NAMES.contains(name) || name.equals("current_setting"));
   }
 
   static void findDottedNames(CharSequence text, Set<String> names) {
@@ -165,6 +184,11 @@ public final class Traits {
     private boolean isInTarget;
     private boolean makesTable;
     private boolean setsConfig;
+    private boolean namesOurs;
+    private boolean asksForSetting;
+    private boolean hasFrom;
+    private boolean callsOthers;
+    private boolean nestsStatements;
 
     Scan(Traits traits, String sql) {
       this.traits = traits;
@@ -188,6 +212,10 @@ public final class Traits {
         }
       }
       endStatement(sql.length());
+      traits.hasTokenComment = lexer.takeToken() != 0;
+      if (nestsStatements) {
+        traits.statementEnds.clear();
+      }
     }
 
     private void take(Lexer.Kind kind) {
@@ -206,7 +234,7 @@ public final class Traits {
           traits.isPlainSetConfig
               && (token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as"));
       if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
-        traits.namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
+        namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
       } else if (kind == Lexer.Kind.WORD) {
         // SELECT INTO makes a table, which may be temporary.
         makesTable |= token.equals("into") && !MUTATIONS.contains(last);
@@ -215,9 +243,13 @@ public final class Traits {
             last.equals("into") && token.matches("temp|temporary|local|pg_temp");
         traits.defers |= token.equals("deferrable") || token.equals("chain");
         isInRoutine |= token.equals("atomic") && last.equals("begin");
+        nestsStatements |= isInRoutine || (token.equals("rule") && word(0).equals("create"));
+        hasFrom |= token.equals("from");
         ownSchemaStart = token.equals("tidemark") ? lexer.start() : ownSchemaStart;
+      } else if (kind == Lexer.Kind.PARAMETER) {
+        traits.showsOurs |= last.equals("(") && second.equals("current_setting");
       } else if (token.equals(".")) {
-        traits.namesOurs |= last.equals("tidemark");
+        namesOurs |= last.equals("tidemark");
       } else if (token.equals("(")) {
         takeCall();
       }
@@ -261,6 +293,8 @@ public final class Traits {
           || second.equals("into")) {
         return;
       }
+      asksForSetting |= last.equals("current_setting");
+      callsOthers |= !last.equals("current_setting");
       if (last.equals("use_token") && second.equals(".") && third.equals("tidemark")) {
         traits.tokenCalls.add(ownSchemaStart);
       } else if (SESSION_FUNCTIONS.matcher(last).matches() || traits.routines.size() == MAX_NAMES) {
@@ -276,18 +310,28 @@ public final class Traits {
       if (isInRoutine) {
         isInRoutine = !word(0).equals("end");
         traits.onlyReads = false;
+        traits.onlyBeginsAndReads = false;
         traits.keepsMeanings = false;
         traits.writesUnnamed = true;
         traits.writes = true;
         traits.changesSession = true;
       } else if (!leading.isEmpty()) {
         classify(leading.getFirst());
+        boolean shows = namesOurs && (asksForSetting || word(0).equals("show"));
+        traits.showsOurs |= shows;
+        traits.reads |= QUERIES.contains(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
+        traits.statementEnds.add(end);
         if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
           findDottedNames(
               sql.substring(statementStart, end).replace("\"", ""), traits.customSettings);
         }
       }
       traits.callsSetConfig |= setsConfig;
+      traits.namesOurs |= namesOurs;
+      namesOurs = false;
+      asksForSetting = false;
+      hasFrom = false;
+      callsOthers = false;
       statementStart = end;
       leading.clear();
       mutates = false;
@@ -296,7 +340,10 @@ public final class Traits {
 
     private void classify(String verb) {
       traits.isData = QUERIES.contains(verb) || MUTATIONS.contains(verb);
-      traits.onlyReads &= (QUERIES.contains(verb) && !mutates) || verb.equals("show");
+      boolean isRead = (QUERIES.contains(verb) && !mutates) || verb.equals("show");
+      traits.onlyReads &= isRead;
+      traits.onlyBeginsAndReads &= isRead || verb.equals("begin") || verb.equals("start");
+      traits.rollsBack |= verb.equals("rollback");
       traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));

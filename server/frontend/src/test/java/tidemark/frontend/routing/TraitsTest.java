@@ -38,4 +38,16 @@ class TraitsTest {
   void otherWritesMayChangeAnything(String sql) {
     assertTrue(Traits.of(sql).writesUnnamed);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN; SELECT current_setting($1), true",
+    "SHOW ALL, true",
+    "BEGIN; SELECT f(), false",
+    "BEGIN; DELETE FROM t, false",
+    "SELECT 1; COMMIT, false"
+  })
+  void onlyWhatCannotWriteIsHarmless(String sql, boolean isHarmless) {
+    assertEquals(isHarmless, Traits.of(sql).isHarmless());
+  }
 }

@@ -76,10 +76,9 @@ final class Service {
     return !(request instanceof Read read) || read.passedThrough();
   }
 
-  /** A deadlock, a connection lost in mid-statement, or two clients making the same index. */
+  /** A deadlock, or two clients making the same index. */
   private static boolean isOfPostgres(Request request, String error) {
     return error.equals("40P01")
-        || error.equals("08007")
         || (error.equals("23505")
             && request instanceof Write write
             && write.steps().getFirst().statement().form() == Form.CREATE_INDEX);

@@ -38,7 +38,7 @@ public enum Form {
   ALL_RECEIPTS("SELECT id, times FROM check_receipts ORDER BY id"),
   /** Follows each read of a pipeline, since the driver shows only the last one's status. */
   STATUS(
-      "SELECT ('0' || current_setting('tidemark.snapshot'))::bigint, CASE current_setting('tidemark.source') WHEN 'node' THEN 0 WHEN 'site' THEN 1 ELSE 2 END"),
+      "SELECT ('0' || current_setting('tidemark.snapshot'))::bigint, CASE current_setting('tidemark.source') WHEN 'node' THEN 0 WHEN 'site' THEN 1 WHEN 'home' THEN 2 ELSE 3 END"),
 
   /** Part of every transaction that writes: it shows whether, and how often, that was applied. */
   SIGN(

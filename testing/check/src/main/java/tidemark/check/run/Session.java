@@ -25,7 +25,7 @@ final class Session implements AutoCloseable {
   static final int DEFAULT_STALENESS_MILLIS = 2000;
 
   /** As {@link Form#STATUS} numbers them. */
-  private static final List<String> SOURCES = List.of("node", "site", "home");
+  private static final List<String> SOURCES = List.of("node", "site", "home", Event.PASSED_THROUGH);
 
   private final Endpoint endpoint;
   private final Recorder recorder;
@@ -152,10 +152,8 @@ final class Session implements AutoCloseable {
                   .toList());
       for (int i = 0; i < queries.size(); i++) {
         List<Long> status = answers.get(2 * i + 1).getFirst();
-        // Inside a pipeline that is passed through, the status is still that of an earlier read.
-        long label = wasPassedThrough() ? 0 : status.getFirst();
-        String source =
-            wasPassedThrough() ? Event.PASSED_THROUGH : SOURCES.get(status.getLast().intValue());
+        long label = status.getFirst();
+        String source = SOURCES.get(status.getLast().intValue());
         recorder.add(
             new Read(
                 node(),

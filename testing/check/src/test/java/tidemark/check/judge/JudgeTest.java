@@ -244,6 +244,7 @@ class JudgeTest {
     assertBreaks(afterAddingFiveAt20().write(Outcome.FAILED, "40001", 0, false));
     assertBreaks(afterAddingFiveAt20().write(Outcome.FAILED, "40001", 0, true), Promise.ERRORS);
     assertBreaks(new Story().failedRead("XX000", 1), Promise.ERRORS);
+    assertBreaks(witnessed(18, Statement.of(Form.SIGN, 2)).failedRead("08007", 1), Promise.ERRORS);
   }
 
   @Test

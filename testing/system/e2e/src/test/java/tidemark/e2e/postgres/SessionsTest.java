@@ -34,6 +34,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.passthrough.wire.Message;
 
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
 class SessionsTest {
@@ -340,7 +341,7 @@ class SessionsTest {
 
   @Test
   void aSessionThatLostItsConnectionReadsFromPostgresUntilItHasAToken() throws Exception {
-    String slow = "SELECT md5(name) FROM item, stall WHERE id = 1";
+    String slow = "SELECT md5(name), current_setting('work_mem') FROM item, stall WHERE id = 1";
     fronted.direct("CREATE TABLE stall (id int); GRANT ALL ON stall TO app");
     try (Session session = fronted.far();
         Session locker = fronted.admin()) {
@@ -355,6 +356,49 @@ class SessionsTest {
       assertEquals("postgres", session.source());
       Eventually.expect(
           "a local read", () -> session.read(NAME) != null && !session.source().equals("postgres"));
+    }
+  }
+
+  @Test
+  void aWriteWhoseRowsWereFetchedInPartIsInDoubtIfItsCommitIsCutOff() throws Exception {
+    fronted.direct(
+        """
+        CREATE TABLE slow (id int); GRANT ALL ON slow TO app;
+        CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(50); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON slow INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION dawdle()
+        """);
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      client.send(
+          RawClient.parse("", "INSERT INTO slow VALUES (1), (2) RETURNING id"),
+          RawClient.bind("", ""),
+          RawClient.execute("", 1),
+          Message.FLUSH);
+      client.until("s");
+      client.send(Message.SYNC);
+      String sleeping = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      Eventually.expect("the commit to begin", () -> !fronted.direct(sleeping).equals("0"));
+      fronted.cluster().fault("cut", "eu");
+      String error = client.until("E").getLast();
+      assertTrue(error.contains("|C08007|"), error);
+    }
+  }
+
+  @Test
+  void statementsFailWithoutHarmWhileHomeIsPaused() throws Exception {
+    try (Session reader = fronted.far();
+        Session writer = fronted.far()) {
+      reader.read("SELECT set_config('tidemark.max_staleness', '0', false)");
+      fronted.cluster().fault("pause", "db-1");
+      try {
+        assertFails("72000", () -> reader.read(NAME));
+        assertFails("53000", () -> writer.write("INSERT INTO event (what) VALUES ('paused')"));
+      } finally {
+        fronted.cluster().fault("resume", "db-1");
+      }
+      awaitHealth();
+      assertEquals("0", reader.read("SELECT count(*) FROM event WHERE what = 'paused'"));
     }
   }
 

@@ -1,0 +1,198 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.Message;
+
+/** Tidemark's settings, asked for among statements that are passed through. */
+class OwnSettingsTest {
+  private static final String LOCAL = "SELECT n FROM item WHERE id = 1";
+  private static final String PASSED = "SELECT 'row' FROM item WHERE random() >= 0";
+  private static final String WRITE = "UPDATE item SET n = n + 1";
+  private static final String LABEL =
+      "SELECT current_setting('tidemark.source') || '/' || current_setting('tidemark.snapshot')";
+
+  private static Fronted fronted;
+  private RawClient client;
+  private String localLabel;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    String schema = "CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 0)";
+    fronted = Fronted.start(dir, 20, 2, schema);
+    fronted.trustEveryone();
+  }
+
+  @BeforeEach
+  void readInTheSite() throws Exception {
+    client = new RawClient(fronted.port(Fronted.FAR), "app");
+    Eventually.expect(
+        "a local read", () -> client.run(LOCAL) != null && !told("source").equals("postgres"));
+    localLabel = told("source") + "/" + told("snapshot");
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private String told(String name) {
+    return Objects.requireNonNull(client.parameters.get("tidemark." + name));
+  }
+
+  /** Sends statements as one group, and gives what {@link #answers} does. */
+  private List<String> ask(boolean isSimple, String... statements) throws IOException {
+    if (isSimple) {
+      client.send(query(String.join(";", statements)));
+    } else {
+      List<Message> messages = new ArrayList<>();
+      for (String sql : statements) {
+        messages.addAll(List.of(parse("", sql), bind("", ""), execute("", 0)));
+      }
+      messages.add(Message.SYNC);
+      client.send(messages.toArray(Message[]::new));
+    }
+    return answers();
+  }
+
+  /** For each statement of a group, its one value, or else its tag or SQLSTATE. */
+  private List<String> answers() throws IOException {
+    List<String> answers = new ArrayList<>();
+    String value = null;
+    for (Message reply = client.read(); reply.type() != 'Z'; reply = client.read()) {
+      switch (reply.type()) {
+        case 'D' -> value = reply.values().getFirst();
+        case 'E' -> answers.add(reply.field('C'));
+        case 'C' -> {
+          answers.add(value != null ? value : Message.string(reply.body()));
+          value = null;
+        }
+        default -> {}
+      }
+    }
+    return answers;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyFollowAReadInTheirGroup(boolean isSimple) throws Exception {
+    assertEquals(
+        List.of(localLabel, localLabel, "row", "postgres/", "", "postgres"),
+        ask(
+            isSimple,
+            LABEL,
+            LABEL,
+            PASSED,
+            LABEL,
+            "SHOW tidemark.snapshot",
+            "SHOW tidemark.source"));
+    assertEquals("postgres/", told("source") + "/" + told("snapshot"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadBetweenBeginAndCommitLosesTheOldLabel(boolean isSimple) throws Exception {
+    ask(isSimple, "BEGIN", PASSED, "COMMIT");
+    assertEquals(List.of("postgres/"), ask(isSimple, LABEL));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void askingChangesNoLabel(boolean isSimple) throws Exception {
+    assertEquals(List.of("UNLISTEN", localLabel), ask(isSimple, "UNLISTEN *", LABEL));
+    assertEquals(localLabel, told("source") + "/" + told("snapshot"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyCoverACommitInTheirGroup(boolean isSimple) throws Exception {
+    long before = Long.parseLong(fronted.direct("SELECT pg_current_wal_insert_lsn() - '0/0'"));
+    List<String> answers =
+        ask(isSimple, "BEGIN", WRITE, "COMMIT", "SHOW tidemark.snapshot", "SHOW tidemark.token");
+    assertEquals(5, answers.size(), answers::toString);
+    for (String shown : answers.subList(3, 5)) {
+      assertTrue(before < Long.parseLong(shown), shown);
+      assertTrue(Long.parseLong(shown) <= Long.parseLong(told("token")), shown);
+      try (RawClient other =
+          new RawClient(fronted.port(Fronted.FAR), "app", "tidemark.token", shown)) {
+        assertEquals(client.run(LOCAL), other.run(LOCAL));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void handingInAnOldTokenDoesNotLowerIt(boolean isSimple) throws Exception {
+    long token = Long.parseLong(told("token"));
+    List<String> answers = ask(isSimple, WRITE, "SET tidemark.token = '1'", "SHOW tidemark.token");
+    assertTrue(Long.parseLong(answers.getLast()) >= token, answers::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyOutlastAFailedTransaction(boolean isSimple) throws Exception {
+    ask(isSimple, "SET tidemark.max_staleness = '1500ms'");
+    ask(isSimple, "BEGIN", WRITE, "SELECT 1 / (n - n) FROM item");
+    assertEquals(List.of("25P02"), ask(isSimple, LABEL));
+    assertEquals(
+        List.of("ROLLBACK", "1500ms", told("token")),
+        ask(isSimple, "ROLLBACK", "SHOW tidemark.max_staleness", "SHOW tidemark.token"));
+  }
+
+  @Test
+  void theyFollowAnEarlierGroupThatIsUnanswered() throws Exception {
+    client.send(query(WRITE), query("SHOW tidemark.token"), query(WRITE));
+    answers();
+    String committed = told("snapshot");
+    assertEquals(List.of(committed), answers());
+    answers();
+    assertNotEquals(committed, told("snapshot"));
+  }
+
+  @Test
+  void theirNameMayBeAParameterThatComesAfterAFlush() throws Exception {
+    client.send(parse("", PASSED), bind("", ""), execute("", 0), Message.FLUSH);
+    client.until("C");
+    client.send(
+        parse("", "SELECT current_setting($1)"),
+        bind("", "", "tidemark.source"),
+        execute("", 0),
+        Message.SYNC);
+    assertEquals(List.of("postgres"), answers());
+  }
+
+  @Test
+  void aRoutineThatAsksForThemIsStoredAsWritten() throws Exception {
+    ask(
+        true,
+        PASSED,
+        "CREATE FUNCTION f() RETURNS text BEGIN ATOMIC SELECT 1; " + LABEL + "; END",
+        LABEL);
+    assertEquals("f", fronted.direct("SELECT pg_get_functiondef('f'::regproc) ~ 'set_config'"));
+  }
+}
