@@ -26,3 +26,18 @@ average of about 30. A replica reads each row from its store, so its scans are s
 | The same with an equality on a column that has no index | 3.4 | 6.7 | 24.7 |
 | That `EXISTS` for every row | 5.1 | 7.9 | 28.9 |
 | The same, with a join inside it | 8.1 | 17.7 | 51.2 |
+
+## The highest rate, beside 0.1.0
+
+Release 0.1.0 ran in the same alternation as [the manual's table](../docs/performance.md#the-highest-rate-with-a-p99-under-5-ms),
+with `BASELINE=../v0.1.0`, as four caches on the four cores. It was resident in 14.9 GiB.
+
+| thousands of reads a second | `fernway` | `brokerage` | `tracker` |
+|---|---|---|---|
+| v0.1.0 | 38 (36-42) | 60 (57-62) | 50 (37-70) |
+
+## The standard run in front of PostgreSQL
+
+Its target was a p99, and a share of reads over 5 ms, within 20% of the built-in database's. The built-in run was
+not repeated beside it. Against [that of 0.1.0](figures-0.1.0.md#the-standard-run), the p99 meets that and the share
+misses it.
