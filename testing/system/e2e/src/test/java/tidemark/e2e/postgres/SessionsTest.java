@@ -341,7 +341,7 @@ class SessionsTest {
 
   @Test
   void aSessionThatLostItsConnectionReadsFromPostgresUntilItHasAToken() throws Exception {
-    String slow = "SELECT md5(name), current_setting('work_mem') FROM item, stall WHERE id = 1";
+    String slow = "SELECT md5(name), current_setting($$work_mem$$) FROM item, stall WHERE id = 1";
     fronted.direct("CREATE TABLE stall (id int); GRANT ALL ON stall TO app");
     try (Session session = fronted.far();
         Session locker = fronted.admin()) {
