@@ -72,6 +72,17 @@ the old size back as a second test showed a fault. Home closed a large result af
 for more, and the node cannot ask until the first page has crossed. The time that this page waits for the link
 no longer counts.
 
+## The run after
+
+Every kind was then sent again to a full cache with the built-in store, and most in front of PostgreSQL. No node died.
+The load average reached 220, largely from PostgreSQL's own backends, which cannot interrupt some of these statements. A quarter
+of the kinds then delayed others by 1 to 7 s. Seven of those, run again without that load, stayed under 1 s.
+
+It showed two more faults. A connection that held nothing was closed as the one that held most, probably because
+the other loops had shrunk between two looks at the total. A loop now closes none unless it holds its share. And in
+front of PostgreSQL, 64 clients with arrays of 600 KB held hits up for 5 s, so those are now passed through.
+Neither change has been measured.
+
 ## What is still weak
 
 - Shapes of 8 to 64 KB that are all new, and joins of 30 tables, still delay hits by about a second when 24 clients

@@ -207,7 +207,9 @@ public final class Clients {
         heaviest.shrinkSoon();
         return;
       }
-      if (accounts.isEmpty()) {
+      // Other loops may have shrunk since the first look, and left this one the heaviest with
+      // little.
+      if (accounts.isEmpty() || (heldBytes + REPORTED_STEP_BYTES) * loops.size() <= maxBytes) {
         return;
       }
       evictLargest();

@@ -42,7 +42,7 @@ final class LocalRun {
   private static final int LONG_VALUES_BYTES = 16 << 10;
 
   /** These bound what one run asks of the event loop. A text counts for more than its length. */
-  private static final int MAX_JSON_BYTES = 256 << 10;
+  private static final int MAX_PARSED_BYTES = 256 << 10;
 
   private static final int MAX_NEW_CHARS = 128 << 10;
   private static final int CHARS_PER_TEXT = 64;
@@ -428,9 +428,9 @@ final class LocalRun {
     if (verdict == null || fields.remaining() < LONG_VALUES_BYTES) {
       return arguments(fields, verdict);
     }
-    if (fields.remaining() > MAX_JSON_BYTES
-        && verdict.parameterTypes.stream().anyMatch(type -> type.scalar().isJson())) {
-      throw because("it is given over 256 KiB of JSON");
+    if (fields.remaining() > MAX_PARSED_BYTES
+        && verdict.parameterTypes.stream().anyMatch(type -> type.isArray() || type.isJson())) {
+      throw because("it is given over 256 KiB of arrays or JSON");
     }
     if (bind.decoded != null && bind.decoded.verdict().equals(verdict)) {
       fields.skip(bind.decoded.end() - fields.position());
