@@ -99,3 +99,11 @@ lost places, broke no promise. Nine planted bugs were each caught:
 | The slot is trusted | 267 |
 | The anchor is compared by position | 205 |
 | The slot is confirmed before the seal is durable | 49 |
+
+## A race between setup and the keeper
+
+Run on two busy cores, a test waited 90 s in vain for a table's replica identity to be put back. The
+keeper reads the catalog, and then the list of identities that Tidemark has set. When `setup` committed
+between the two, the table was on the list but seemed not to have that identity, so the keeper dropped
+the entry. From then on `REPLICA IDENTITY FULL` passed for the user's own. The step now fails if the
+table has the identity after all, and the keeper plans again.

@@ -134,10 +134,19 @@ public final class Publisher {
         table.identity() == ours.code
             ? lock(table)
                 + "ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT;".formatted(table.name().quoted())
-            : "";
+            : failIfItNowHas(table, ours);
     return new Step(
         "give %s its default replica identity".formatted(table.name()),
         restore + alter(ours.publication, "DROP", table));
+  }
+
+  /** Setup may have set it since the catalog was read, and then the record of that must stay. */
+  private static String failIfItNowHas(Relation table, Identity ours) {
+    return """
+    DO $$BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = %d) = '%s' THEN
+      RAISE 'its identity has just changed'; END IF; END$$;
+    """
+        .formatted(table.oid(), ours.code);
   }
 
   private static String setIdentity(Relation table, String index) {

@@ -3,11 +3,19 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Scheduler;
 import tidemark.postgres.admin.Installation;
+import tidemark.postgres.admin.Publisher;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.Verdict;
 import tidemark.postgres.connect.Link;
 
 /** Tables whose rows are told apart only by their values, or not at all. */
@@ -55,10 +63,16 @@ class KeylessTest extends MirrorTest {
     startHome();
     Client writer = connect("app");
     AtomicBoolean isOver = new AtomicBoolean();
+    // Unbounded, the writer outruns a starved mirror, and the table grows too large to follow.
+    Semaphore rounds = new Semaphore(10_000);
     CompletableFuture<Void> moves =
         inBackground(
             () -> {
               while (!isOver.get()) {
+                LockSupport.parkNanos(Scheduler.MILLIS);
+                if (!rounds.tryAcquire()) {
+                  continue;
+                }
                 writer.run(
                     "UPDATE t SET b = b + 1 WHERE ctid = (SELECT ctid FROM t LIMIT 1)",
                     "INSERT INTO t VALUES (0, 0)");
@@ -67,6 +81,7 @@ class KeylessTest extends MirrorTest {
             });
     for (int copy = 0; copy < 3; copy++) {
       home.awaitServed(COUNTS);
+      rounds.release(10_000);
       app.run("VACUUM FULL t");
     }
     home.awaitServed(COUNTS);
@@ -104,6 +119,23 @@ class KeylessTest extends MirrorTest {
     Installation.remove(closing(Link.open(url())), _ -> {});
     assertEquals("dfdd", app.select(identities));
     assertEquals("", app.select("SELECT pubname FROM pg_publication"));
+  }
+
+  @Test
+  void aSetupWhileTheKeeperIsPlanningCanStillBeUndone() throws Exception {
+    app.run("CREATE TABLE t (a int)");
+    Link link = closing(Link.open(url()));
+    ServerCatalog before = CatalogReader.read(link, TableFilter.ALL);
+    setUp();
+    for (Publisher.Step step : Publisher.steps(link, before, Verdict.on(before), Set.of())) {
+      try {
+        link.transact(step.sql());
+      } catch (SQLException _) {
+        // The keeper would read the catalog again.
+      }
+    }
+    Installation.remove(link, _ -> {});
+    assertEquals("d", app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
   }
 
   private void setUp() throws SQLException {
