@@ -8,9 +8,9 @@ import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRoute;
 
 /**
- * Goes on refusing most of one event loop's reads after an outage, until the missed log is in. If
- * they waited for it, clients' pools would fill, and the queue behind them would outlast the
- * outage.
+ * Refuses most of one event loop's reads during an outage, and afterwards until the missed log is
+ * in. The thread that would otherwise decide is busy with that log. If reads waited for it,
+ * clients' pools would fill, and the queue behind them would outlast the outage.
  */
 final class CatchUpGate {
   private static final long FAR_BEHIND_MICROS = 1_000_000;
@@ -30,18 +30,17 @@ final class CatchUpGate {
 
   /** For a read that the loop cannot answer, with the log applied up to {@code logTs}. */
   boolean refuses(Floor floor, long logTs, long nowNanos) {
-    if (!floor.proved() && !route.hasFreshProof()) {
+    boolean isOut = !floor.proved() && !route.hasFreshProof();
+    if (isOut) {
       shutUntilNanos = nowNanos + LONGEST_NANOS;
     }
-    return floor.proved()
-        && nowNanos < shutUntilNanos
-        && floor.ts() - logTs > FAR_BEHIND_MICROS
-        && !passed.tryTake(PASSED_PER_SECOND, nowNanos);
+    boolean isCatchingUp = nowNanos < shutUntilNanos && floor.ts() - logTs > FAR_BEHIND_MICROS;
+    return (isOut || isCatchingUp) && !passed.tryTake(PASSED_PER_SECOND, nowNanos);
   }
 
   static SqlException refusal() {
     return new SqlException(
         SqlState.READ_REFUSED,
-        "read refused: this node is catching up after losing touch with home");
+        "read refused: this node has lost touch with home, or is catching up after that");
   }
 }

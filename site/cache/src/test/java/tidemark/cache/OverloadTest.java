@@ -14,6 +14,8 @@ import tidemark.cache.Scene.Pending;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
+import tidemark.origin.Backend;
+import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 
 /** More reads than home allows a site, or than a node's thread can do. */
@@ -108,6 +110,23 @@ class OverloadTest {
 
     scene.pass(4_000);
     missInALongTurn(1_000, 0).forEach(read -> assertEquals("[]", text(scene.await(read))));
+  }
+
+  @Test
+  void duringAnOutageAFloodIsRefusedByTheLoopThatItCameTo() {
+    scene.loadHotels();
+    var _ = scene.world.links().cutSite(Scene.SITE);
+    scene.pass(4_000);
+    Backend.LoopReader loop = scene.cache(0).newLoopReader();
+    int refused = 0;
+    for (int i = 0; i < 1_000; i++) {
+      Pending<ReadResult> reply = new Pending<>();
+      if (loop.tryRead(new Read(Scene.call(miss()), 0, Read.MAX_STALENESS_NANOS, 0), reply)) {
+        assertEquals("72000", reply.error.state());
+        refused++;
+      }
+    }
+    assertEquals(800, refused);
   }
 
   /** Node 0 runs no timer for a while, and then comes to these reads. */
