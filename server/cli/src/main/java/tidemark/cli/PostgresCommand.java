@@ -102,8 +102,16 @@ public final class PostgresCommand {
 
   private static String describe(List<Lack> lacks) {
     return lacks.stream()
-        .map(lack -> "lacking: %s%n  to mend it: %s".formatted(lack.what(), lack.remedy()))
+        .map(
+            lack ->
+                "lacking: %s%n  to mend it: %s"
+                    .formatted(lack.what(), oneStatementALine(lack.remedy())))
         .collect(Collectors.joining(System.lineSeparator()));
+  }
+
+  /** PostgreSQL refuses ALTER SYSTEM in one message with another statement. */
+  private static String oneStatementALine(String remedy) {
+    return remedy.replace("; ", ";%n              ".formatted());
   }
 
   private static String describe(Verdict verdict) {

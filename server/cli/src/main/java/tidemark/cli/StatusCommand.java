@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.cli.dev.DevCommand;
+import tidemark.node.status.NodeState.State;
+import tidemark.node.status.Overview;
 
 /** Prints what is wrong, and a line for each node. */
 @Command(
@@ -52,7 +54,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (forgotten.isEmpty()) {
-      StatusLines.print(url == null ? new DevStatus(dir).overview() : client(url).cluster());
+      StatusLines.print(url == null ? devOverview() : client(url).cluster());
     } else {
       StatusClient client = url == null ? new DevStatus(dir).client() : client(url);
       for (String node : forgotten) {
@@ -60,6 +62,15 @@ final class StatusCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private Overview devOverview() throws IOException {
+    Overview overview = new DevStatus(dir).overview();
+    if (overview.nodes().stream().allMatch(node -> node.state() == State.DEAD)) {
+      System.out.printf(
+          "No node of the cluster in %s is running. For another, pass --dir.%n%n", dir);
+    }
+    return overview;
   }
 
   private StatusClient client(URI node) {

@@ -95,7 +95,7 @@ public final class Requirements {
     need(
         link.setting("wal_level").equals("logical"),
         "wal_level is not logical",
-        "ALTER SYSTEM SET wal_level = logical; and restart PostgreSQL");
+        "ALTER SYSTEM SET wal_level = logical; -- then restart PostgreSQL");
     need(
         !link.setting("max_slot_wal_keep_size").equals("-1"),
         "max_slot_wal_keep_size is unlimited, so the slot could fill the disk while Tidemark is down",

@@ -87,6 +87,11 @@ public final class DevCommand implements Callable<Integer> {
         postgres == null
             ? "-U tidemark"
             : "-U %s -d %s".formatted(postgres.user(), postgres.database()));
+    System.out.printf("in a terminal: tidemark status --dir %s%n", dir);
+    if (postgres != null) {
+      System.out.println(
+          "when you are done, drop its replication slot: tidemark postgres remove URL");
+    }
     if (loadsSample) {
       System.out.println("a query to try: SELECT name, stars FROM hotels WHERE id = 7;");
     }
@@ -122,7 +127,7 @@ public final class DevCommand implements Callable<Integer> {
     System.out.printf(
         "%n%-10s %10s %6s  %s%n", "site", "round trip", "nodes", "connect to its first node");
     List<NodeProcess> replicas = cluster.withRole(Cluster.DB);
-    printConnection("(database)", 0, replicas, login);
+    printConnection("(db nodes)", 0, replicas, login);
     for (Site site : cluster.sites()) {
       printConnection(site.name(), site.roundTripMillis(), cluster.caches(site.name()), login);
     }
