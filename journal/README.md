@@ -82,6 +82,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [A copy on each machine](machines.md)
 - [From one site to five](full-size.md)
 - [Work and memory within a row, and what an event loop may do](cost-within-a-row.md)
+- [Five sites on few machines](five-sites-on-few-machines.md)
 
 ## Operating
 

@@ -6,7 +6,7 @@ database was always the built-in one. "Now" in these tables means 0.1.0, and the
 [the first working version](baseline.md). [Performance](../docs/performance.md) has today's figures, and
 [another file](failures-0.1.0.md) has that release's figures under faults.
 
-Apart from those [at full size](full-size.md), figures are from 32-core AMD EPYC virtual machines with
+Apart from those [at full size](#at-full-size), figures are from 32-core AMD EPYC virtual machines with
 125 GB, which ran the whole cluster, the emulated links and the load generator at once. Their hosts had other tenants, and a wake-up or a
 system call costs more there than on hardware. [Running benchmarks](../docs/benchmarks.md) gives the method,
 and [failures at scale](failures-0.1.0.md) the figures under faults.
@@ -274,3 +274,98 @@ Only the last made any read fail at a cache that the fault spared.
 |---|---|---|---|
 | `simulate --seeds 100000 --threads 12` | `fe54467` | No broken promise in 56.7 million answered reads, 9.5 million confirmed writes and 700,000 faults | 21 min |
 | `simulate --site-nodes 150 --seeds 3` (753 caches) | `8bf419e` | No broken promise in 400,000 answered reads and 101 faults | 2 min, 14 GB heap |
+
+## At full size
+
+Five far sites of 150 caches took **1.21M reads a second beside 30,000 commits for ten minutes**, and no
+answer was wrong. The p99 of 5 ms was met at the site that had 30 machines. It was **missed** at the four
+that had about 15, whose cores are about 70% busy at that load. It is one run.
+
+| | |
+|---|---|
+| Machines | 95 virtual machines with AMD EPYC cores, 8 each (4 for home's caches), and 4 GiB a core. Their speeds differ, and each one's traffic passes through a tunnel on one of its own cores. |
+| Data | Scale 1: 40M users and 133M rows, loaded into three replicas in 226 s. |
+| Home | Three replicas with `--memory 8g --site-reads 3000`; three caches. |
+| A far machine | 5 to 11 caches with 10 GB of `--memory` between them, so each machine holds all the rows; and one generator, whose clients use that machine's caches. |
+| Links | 1% loss each way, 1,500-byte packets. No TLS. |
+| Warming | All five sites at once, at 200 reads a second: 98 to 100% local after 135 s. |
+| Load | [92 generators](../docs/benchmarks.md#several-generator-machines), with `--scenario all --ramp 160 --warm-up 180 --duration 600`. |
+
+Every site had the twelve bulk updates and the hot query. The nearest also had a minute's lagging
+partition, and in the middle of it a machine with ten caches lost power, with its clients.
+
+| round trip, ms | 250 | 200 | 160 | 120 | 80, with the faults |
+|---|---|---|---|---|---|
+| machines | 30 | 15 | 15 | 14 | 15, then 14 |
+| reads a second | 243,600 | 243,600 | 243,600 | 243,600 | 232,400 |
+| p50, ms | 0.33 | 0.77 | 0.48 | 0.72 | 0.89 |
+| **p99, ms** | **3.2** | **34** | **24** | **21** | **36** |
+| p99.9, ms | 10 | 1,260 | 190 | 570 | 870 |
+| reads over 5 ms, % | 0.36 | 10 | 5.6 | 7.1 | 12 |
+| reads that went home, % | 0.000 | 0.002 | 0.001 | 0.002 | 0.006 |
+| reads refused | 0 | 0 | 0 | 0 | 357 |
+| p99 of a read after its own write, ms | 17 | 57 | 43 | 36 | 69 |
+| p50 of a write from the site, ms | 266 | 218 | 176 | 137 | 98 |
+
+- **Answers:** 791M right and none wrong. 215,000 were in doubt and 17,000 unchecked, with the dead
+  machine's generator gone. No write failed.
+- **The first bulk update** made reads wait for up to 3 s, for about ten seconds, on the crowded machines,
+  and for 0.3 s on the others. The next eleven did not, so we suspect the compiler.
+- **The lagging partition** sent 0.03% of its site's reads home, and had caught up 3 s after healing.
+- **Home** did at most 1,988 reads a second. A write there took 16 ms, and 128 ms at p99 (295 during the
+  bulk updates), with the leader's tunnel 85 to 89% busy.
+
+### From 3 nodes to 150
+
+On the same machines, each node was offered 8,000 reads a second for 25 s, with 30,000 writes a second
+at home and no checking. Cells give the median and range over machines.
+
+| | three sites of 3 nodes, a machine each | one site of 150, on 30 machines | target |
+|---|---|---|---|
+| reads per CPU second | 9,960 (8,600-10,900) | 10,400 (8,850-13,700) | a fall of 20% at most, met |
+| reads that took a hop, % | 32 | 44 | |
+| log sent to the site before redundancy, kB/s | 655 | 655 | the same, met |
+
+The large site had been running for longer, which favours it. This holds while each machine has room for
+a copy. Otherwise hops cross the network, and these machines' tunnels filled at about 15,000 reads a second.
+
+### Three replicas on separate machines
+
+Through home's three caches, for 20 s. Each commit makes two round trips of about 2.6 ms.
+
+| commits a second | p50 / p99, ms | target |
+|---|---|---|
+| 30,000, two runs | 7.3 / 13 and 12 / 36 | p99 of 10, **missed** |
+| 60,000 | 14 / 198 | the rate is met |
+
+## Time to recover, on separate machines
+
+Virtual machines of 2 AMD EPYC cores, set up by the [deployment guide](../docs/deployment.md) with TLS and
+passwords but without systemd: three replicas, a cache at home, and three caches on two machines
+250 ms away with 1% loss and 1,500-byte packets. The checker ran on a seventh with `--speed 2`,
+for about 1,200 reads and 100 writes a second. A power loss drops all that was not synced to disk.
+
+| fault | no commit | no read | recovery |
+|---|---|---|---|
+| The leader loses power for 5 s | 1.5 | 0.0 | 18.5 |
+| A follower loses power for 5 s | 0.1 | 0.2 | 16.3 |
+| All three lose power for 5 s | 18.8 | 17.4 | 19.1 |
+| The same for 3 s, with their clocks set back 10 minutes | 21.3 | 19.1 | 18.4 |
+| The leader is cut from the other replicas, and not from the caches | 1.3 | 0.0 | 2.2 |
+| The leader's machine is destroyed | 0.5 | | |
+| Its replacement starts on an empty disk | 0.1 | 0.1 | 52 |
+| All three disks are full for 20 s: writes get `53000`, and reads go on | 20.9 | 0.2 | 1.1 |
+| Clocks jump 5 and 10 minutes, home's and the far site's in opposite directions | 0.3 | 0.0 | 0.3 |
+| The far site is cut for 8 s: from home; to home; both ways | 0.2 | 0.0 | 2.1; 1.5; 1.7 |
+| 5% loss each way | 0.1 | 0.3 | 0.0 |
+
+In 1,090,000 operations no result was wrong or too old, and no write was lost or repeated. One
+statement, sent to a replica in its first seconds after a power loss, waited 5.25 s. Those runs
+allowed 4.5 s for home's answer, and it is now 4 s. They also predate reads at followers and the
+present settings of the Raft log. With those settings, all three replicas lost power together four times
+in 80 s, under 24 inserting clients and repeated updates of 100,000 rows. All 101,554 confirmed inserts
+were there afterwards, and each of the 85 confirmed updates had been applied once, to every row.
+
+If something else takes the room that a replica frees on a full disk, the replica cannot close
+timestamps, so reads are refused too. When that happened at all three, service returned 7 s after
+there was room, with nothing lost.

@@ -6,7 +6,7 @@ replicas of 8 cores, each behind a tunnel that carries about 50,000 packets a se
 85% full with commits and the log alone.
 
 All runs had 133 million rows, 30,000 writes a second and 1% loss. None gave a wrong answer. The last
-one's figures are in [docs/performance.md](../docs/performance.md#at-full-size).
+one's figures are among [those of 0.1.0](figures-0.1.0.md#at-full-size).
 
 | run | what happened | cause | change |
 |---|---|---|---|
