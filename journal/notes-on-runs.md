@@ -41,3 +41,10 @@ with `BASELINE=../v0.1.0`, as four caches on the four cores. It was resident in 
 Its target was a p99, and a share of reads over 5 ms, within 20% of the built-in database's. The built-in run was
 not repeated beside it. Against [that of 0.1.0](figures-0.1.0.md#the-standard-run), the p99 meets that and the share
 misses it.
+
+A later pair, one after the other on one machine, cut the warm-up from 60 s to 45 s to save time. That was a
+mistake as a comparison, and a finding: the sites in front of PostgreSQL were warm only after 61 s, against 11 s
+with the built-in database. Until then 16% of the timed part's searches left the site, the pool's 50
+connections were full, and writes waited for seconds too. The same code had been warm within 46 s in the run before, so
+the time varies. The host kept that run's cores waiting for 43 s in all, against 4 s for the built-in run. The cause has
+not been found; the first thing to examine is whether reads that fall back to PostgreSQL slow the fetches that would end them.
