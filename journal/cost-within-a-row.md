@@ -83,6 +83,23 @@ the other loops had shrunk between two looks at the total. A loop now closes non
 front of PostgreSQL, 64 clients with arrays of 600 KB held hits up for 5 s, so those are now passed through.
 Neither change has been measured.
 
+## A silence that was no overload
+
+In front of PostgreSQL, once the HTTP clients had left, new SQL connections got no answer while open ones were
+served and the nodes were idle. We suspected a queue of login checks, or pooled connections that abandoned requests had
+kept. But PostgreSQL showed nothing left running, and timing the login apart from the first read showed that the
+login was what never ended.
+
+The load had no part in it. A site remembers which roles have a password, so that it can ask for one without a trip
+home. It took any accepted login that carried a password as proof. The server in this run trusted the role, and HTTP
+Basic authentication always carries a password, which PostgreSQL never looked at. So after a single HTTP request the site
+asked every SQL client of that role for a password. Drivers that have none fail at once, and the run's simple
+client waited in silence. The background check of the HTTP login renewed the belief for ten minutes after its last use.
+
+Home now says with each accepted login whether PostgreSQL asked for the password, and the site believes only that.
+The same change covers a role whose rule in `pg_hba.conf` goes from a password to trust while its old sessions are open.
+Dropping the shortcut would also have worked, but every login with a password would then cross to home first.
+
 ## What is still weak
 
 - Shapes of 8 to 64 KB that are all new, and joins of 30 tables, still delay hits by about a second when 24 clients

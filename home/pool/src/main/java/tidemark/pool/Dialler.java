@@ -67,11 +67,11 @@ final class Dialler {
   }
 
   void dial(Login login, Reply<ServerConnection> reply) {
-    dial(login, () -> {}, reply);
+    dial(login, _ -> {}, reply);
   }
 
   /** Also says when the password has passed, after which PostgreSQL may still lack room. */
-  void dial(Login login, Runnable onAuthenticated, Reply<ServerConnection> reply) {
+  void dial(Login login, Consumer<Authentication> onAuthenticated, Reply<ServerConnection> reply) {
     new Attempt(login, firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
   }
 
@@ -126,7 +126,7 @@ final class Dialler {
     private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
-    private final Runnable onAuthenticated;
+    private final Consumer<Authentication> onAuthenticated;
     private final Reply<ServerConnection> reply;
     private @Nullable ServerConnection connection;
     private @Nullable Authentication authentication;
@@ -137,7 +137,7 @@ final class Dialler {
         Login login,
         int hostIndex,
         int hostsLeft,
-        Runnable onAuthenticated,
+        Consumer<Authentication> onAuthenticated,
         Reply<ServerConnection> reply) {
       this.onAuthenticated = onAuthenticated;
       this.login = login;
@@ -272,7 +272,7 @@ final class Dialler {
                     .formatted(login.user())));
       } else {
         isAuthenticated = true;
-        onAuthenticated.run();
+        onAuthenticated.accept(passed);
       }
     }
 

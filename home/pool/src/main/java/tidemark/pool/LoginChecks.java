@@ -29,7 +29,8 @@ final class LoginChecks {
   /**
    * @param server differs after a failover
    */
-  private record Passed(Profile profile, String server, long startedNanos) {}
+  private record Passed(
+      Profile profile, String server, long startedNanos, boolean neededPassword) {}
 
   private final Pool pool;
   private final Map<Login, Passed> passed = new HashMap<>();
@@ -46,7 +47,7 @@ final class LoginChecks {
   void check(Login login, Consumer<Note> answer) {
     Passed known = passed.get(login);
     if (known != null && known.profile.isMirrored() && ageOf(known) < SHARED_NANOS) {
-      answer.accept(new Note.Admitted(known.profile, ageOf(known)));
+      answer.accept(admitted(known));
     } else if (askers.containsKey(login)) {
       askers.get(login).add(answer);
     } else if (waiting.size() >= MAX_WAITING) {
@@ -64,6 +65,10 @@ final class LoginChecks {
     }
   }
 
+  private Note admitted(Passed check) {
+    return new Note.Admitted(check.profile, ageOf(check), check.neededPassword);
+  }
+
   private long ageOf(Passed check) {
     return pool.scheduler.nowNanos() - check.startedNanos;
   }
@@ -79,6 +84,7 @@ final class LoginChecks {
     private final Login login;
     private final long startedNanos = pool.scheduler.nowNanos();
     private boolean isAuthenticated;
+    private boolean neededPassword;
     private boolean isOver;
 
     Check(Login login) {
@@ -86,7 +92,12 @@ final class LoginChecks {
     }
 
     void start() {
-      pool.dialler.dial(login, () -> isAuthenticated = true, this);
+      pool.dialler.dial(login, this::onAuthenticated, this);
+    }
+
+    private void onAuthenticated(Authentication exchange) {
+      isAuthenticated = true;
+      neededPassword = exchange.wasAskedForPassword();
     }
 
     @Override
@@ -115,7 +126,7 @@ final class LoginChecks {
                     Map.copyOf(connection.reported),
                     Map.copyOf(SessionSql.settingsIn(outcome.rows())),
                     SessionSql.spreadingIn(outcome.rows()));
-            admit(new Passed(profile, server, startedNanos));
+            admit(new Passed(profile, server, startedNanos, neededPassword));
           });
     }
 
@@ -126,7 +137,7 @@ final class LoginChecks {
         pool.retire(login);
       }
       pool.learn(login, now.profile);
-      finish(new Note.Admitted(now.profile, ageOf(now)));
+      finish(admitted(now));
     }
 
     @Override
@@ -136,7 +147,7 @@ final class LoginChecks {
         pool.spareOne();
         // PostgreSQL counts a role's connections only once it has found that it may log in.
         if (isAuthenticated && before != null) {
-          admit(new Passed(before.profile, before.server, startedNanos));
+          admit(new Passed(before.profile, before.server, startedNanos, neededPassword));
           return;
         }
       }

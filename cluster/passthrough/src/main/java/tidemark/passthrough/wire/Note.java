@@ -23,8 +23,9 @@ public sealed interface Note {
    * It does.
    *
    * @param ageNanos how long ago it did
+   * @param neededPassword false if it took the login on trust, whatever password that has
    */
-  record Admitted(Profile profile, long ageNanos) implements Note {}
+  record Admitted(Profile profile, long ageNanos, boolean neededPassword) implements Note {}
 
   /** It wants a password, and the login has none. */
   record PasswordWanted() implements Note {
@@ -140,7 +141,7 @@ public sealed interface Note {
       case Check check -> check.login.writeTo(out.int8('c'));
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
-        out.varLong(admitted.ageNanos);
+        out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
       }
       case PasswordWanted _ -> out.int8('w');
       case Open open -> {
@@ -181,7 +182,7 @@ public sealed interface Note {
     in.skip(Message.HEADER_BYTES);
     return switch (in.int8()) {
       case 'c' -> new Check(Login.readFrom(in));
-      case 'a' -> new Admitted(Profile.readFrom(in), in.varLong());
+      case 'a' -> new Admitted(Profile.readFrom(in), in.varLong(), in.bool());
       case 'w' -> new PasswordWanted();
       case 'o' ->
           new Open(

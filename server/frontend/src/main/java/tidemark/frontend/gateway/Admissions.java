@@ -44,7 +44,7 @@ final class Admissions {
   /** The least recently used first. */
   private final SequencedMap<Login, Known> logins = new LinkedHashMap<>();
 
-  /** When each role was last found to have a password. */
+  /** When PostgreSQL last asked each role for its password. */
   private final Map<Role, Long> passwordsSeen = new HashMap<>();
 
   /** For each role that has a login here, or has just written. */
@@ -148,8 +148,10 @@ final class Admissions {
       if (!answer.profile().isMirrored()) {
         // A check in the background would keep that database from being dropped.
         logins.remove(login, this);
-      } else if (!login.password().isEmpty()) {
+      } else if (answer.neededPassword()) {
         passwordsSeen.put(roleOf(login), scheduler.nowNanos());
+      } else {
+        passwordsSeen.remove(roleOf(login));
       }
     }
 

@@ -479,6 +479,19 @@ class SessionsTest {
     }
   }
 
+  @Test
+  void aPasswordThatPostgresIgnoredIsNotAskedOfOthers() throws Exception {
+    fronted.direct("CREATE ROLE trusted LOGIN");
+    Path rules = fronted.server().data().resolve("pg_hba.conf");
+    Files.writeString(rules, "host shop trusted 127.0.0.1/32 trust\n" + Files.readString(rules));
+    fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
+
+    assertEquals(200, post("trusted:any", "{\"sql\": \"SELECT 1\"}").statusCode());
+    try (Session session = new Session(logIn("trusted", ""))) {
+      assertEquals("trusted", session.read("SELECT current_user"));
+    }
+  }
+
   private static HttpResponse<String> post(String login, String body) throws Exception {
     String basic = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
     try (HttpClient client = HttpClient.newHttpClient()) {
