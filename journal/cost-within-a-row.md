@@ -81,7 +81,7 @@ of the kinds then delayed others by 1 to 7 s. Seven of those, run again without 
 It showed two more faults. A connection that held nothing was closed as the one that held most, probably because
 the other loops had shrunk between two looks at the total. A loop now closes none unless it holds its share. And in
 front of PostgreSQL, 64 clients with arrays of 600 KB held hits up for 5 s, so those are now passed through.
-Neither change has been measured.
+With that change, one run of the same arrays delayed hits by at most 0.07 s. The first change has no test.
 
 ## A silence that was no overload
 
@@ -106,4 +106,5 @@ Dropping the shortcut would also have worked, but every login with a password wo
   send nothing else.
 - A second mix of five kinds, with HTTP results of 30 MB and long arrays, still stalled the collector.
 - Slow statements that are passed through fill the pool, and others' writes then wait for a connection, for up to 3 s here.
+  Open transactions do the same. With 150 of them, at a load average of 170, 56 reads that should have been hits failed too, and we have not traced why.
 - A catalog query that has started runs to its own limit even if its client has gone.

@@ -480,6 +480,19 @@ class SessionsTest {
   }
 
   @Test
+  void aReadWithAVeryLongArrayIsPassedThrough() throws Exception {
+    String read = "{\"sql\": \"SELECT name FROM item WHERE id = ANY($1)\", \"params\": [[1%s]]}";
+    String atSite = "\"source\":\"node\"";
+    Eventually.expect(
+        "the site to answer with a short array",
+        () -> post("app:secret", read.formatted(",7".repeat(10))).body().contains(atSite));
+
+    String answer = post("app:secret", read.formatted(",7".repeat(90_000))).body();
+    assertTrue(answer.contains("\"rows\":[[\"one\"]]"), answer);
+    assertTrue(answer.contains("\"source\":\"postgres\""), answer);
+  }
+
+  @Test
   void aPasswordThatPostgresIgnoredIsNotAskedOfOthers() throws Exception {
     fronted.direct("CREATE ROLE trusted LOGIN");
     Path rules = fronted.server().data().resolve("pg_hba.conf");
