@@ -35,6 +35,9 @@ public interface Backend {
 
   /** Answers those reads of one other thread that need not wait for anything. */
   interface LoopReader {
+    /** Says that these have arrived, and are about to be read with the very same arrays. */
+    default void expect(List<Call> reads) {}
+
     /** Returns false, having sent no reply, if the read must be passed to {@link Backend#read}. */
     boolean tryRead(Read read, Reply<ReadResult> reply);
 

@@ -55,6 +55,7 @@ public final class HandedOverBackend implements Backend {
 
   @Override
   public void expect(List<Call> reads) {
+    here.expect(reads);
     backend.expect(reads);
   }
 

@@ -285,10 +285,16 @@ public final class CacheNode implements Backend {
   private final class Loop implements LoopReader {
     private final LoopReads reads;
     private final CatchUpGate gate = new CatchUpGate(feed);
+    private final Arrivals arrivals = new Arrivals(scheduler::nowNanos, feed::freshnessFloor);
     private int count;
 
     Loop(LoopReads reads) {
       this.reads = reads;
+    }
+
+    @Override
+    public void expect(List<Call> calls) {
+      arrivals.expect(calls);
     }
 
     @Override
@@ -298,13 +304,13 @@ public final class CacheNode implements Backend {
         return false;
       }
       practice.onRead(read.call(), ++count);
-      long nowNanos = scheduler.nowNanos();
+      long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
-      Demand demand = entrance.admit(held, read, nowNanos, 0, sink);
+      Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
       if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
         return true;
       }
-      boolean refused = gate.refuses(demand.floor, held.log.frontier().ts(), nowNanos);
+      boolean refused = gate.refuses(demand.floor, held.log.frontier().ts(), scheduler.nowNanos());
       if (refused) {
         sink.fail(CatchUpGate.refusal());
       }

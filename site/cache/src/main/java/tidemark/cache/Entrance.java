@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.Holdings;
@@ -22,13 +23,18 @@ import tidemark.results.Source;
  * them.
  */
 final class Entrance {
-  private final Feed feed;
+  /** See {@link Feed#freshnessFloor}. */
+  interface FreshnessFloors {
+    long freshnessFloor(UUID history, long arrivalNanos, long maxStalenessNanos);
+  }
+
+  private final FreshnessFloors feed;
   private final Map<Source, LongAdder> reads = new EnumMap<>(Source.class);
   private final LongAdder refused;
   private final LongAdder shed;
 
   Entrance(Feed feed, Metrics metrics) {
-    this.feed = feed;
+    this.feed = feed::freshnessFloor;
     for (Source source : Source.values()) {
       String label = source.name().toLowerCase(Locale.ROOT);
       reads.put(source, metrics.counter("tidemark_reads_total", "Reads answered", "source", label));
@@ -43,6 +49,16 @@ final class Entrance {
   /** The read with its floor, or null if it has been failed at once. */
   @Nullable Demand admit(
       @Nullable Holdings held, Read read, long arrivalNanos, long waitedNanos, Demand.Sink sink) {
+    return admit(held, read, arrivalNanos, waitedNanos, sink, feed);
+  }
+
+  @Nullable Demand admit(
+      @Nullable Holdings held,
+      Read read,
+      long arrivalNanos,
+      long waitedNanos,
+      Demand.Sink sink,
+      FreshnessFloors floors) {
     if (held != null && held.history.hasLost(read.token())) {
       sink.fail(Floor.lostToken(read.token()));
       return null;
@@ -55,7 +71,7 @@ final class Entrance {
     Floor floor =
         read.pinnedTs() != 0 && held != null
             ? new Floor(held.history.id(), read.pinnedTs(), read.pinnedTs(), true)
-            : floor(held, read.token(), read.maxStalenessNanos(), arrivalNanos)
+            : floor(held, read.token(), read.maxStalenessNanos(), arrivalNanos, floors)
                 .atLeast(read.schemaTs());
     long deadlineNanos = arrivalNanos - waitedNanos + HomeClient.PATIENCE_NANOS;
     Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
@@ -64,10 +80,19 @@ final class Entrance {
   }
 
   Floor floor(@Nullable Holdings held, long token, long maxStalenessNanos, long arrivalNanos) {
+    return floor(held, token, maxStalenessNanos, arrivalNanos, feed);
+  }
+
+  private static Floor floor(
+      @Nullable Holdings held,
+      long token,
+      long maxStalenessNanos,
+      long arrivalNanos,
+      FreshnessFloors floors) {
     if (held == null) {
       return new Floor(Floor.NO_HISTORY, token, token, false);
     }
-    long freshTs = feed.freshnessFloor(held.history.id(), arrivalNanos, maxStalenessNanos);
+    long freshTs = floors.freshnessFloor(held.history.id(), arrivalNanos, maxStalenessNanos);
     long ts = Math.max(Math.max(token, freshTs), held.recoveredTs);
     return new Floor(held.history.id(), token, ts, freshTs != Feed.UNPROVED);
   }
