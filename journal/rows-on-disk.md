@@ -91,9 +91,34 @@ column has lately been read three times from the disk. A full node replaces at m
 second, so that a scan cannot flush them.
 
 A search reads a hundred ranges. One after another from the device they take tens of milliseconds, so helpers
-read them side by side once reads average over 80 µs. At first each range had a task and a cursor of its own.
+read them side by side once reads are slow. At first each range had a task and a cursor of its own.
 Helpers now share a queue, which took the readers' processor time from 132 to 111 µs a range (one run each, on
 a busy machine).
+
+## What a miss costs
+
+With memory for a tenth of the rows, no read went home but the p99 was over 30 ms. We counted the reads of the
+disk in each query, on one node at 8,000 reads a second. The machine was too busy for its times to mean much.
+
+| | |
+|---|---|
+| queries that read one range from the disk | 1,900 a second |
+| searches that read eight or more, 56 on average | 140 a second, **1.8% of all reads** |
+| times that each of those waited for its helpers | 5 |
+| file reads for a range; bytes from the device | 1.4; 5 KB |
+| the readers' processor time for a range | 118 µs, nearly half of it in the kernel |
+| the device, in reads a second: one at a time; 4; 32 | 6,300; 20,000; 84,000 |
+
+So the p99 is about the *median* search that misses. Reads of one range cannot matter to it, nor can the four hand-offs
+between threads that every miss makes. We had expected to bring the block file back, but runs already need 1.4 file
+reads and not 2.6, so it could save under a third of them.
+
+The five waits came from the look-ahead, which had been made for the processor's cache. It names eight rows first, in
+case a limit ends the join, and never looks beyond the current page of hotels. But no limit can end a join that feeds
+a sort. "Read all of a sorted join's ranges from the disk at once" names up to 128 of them, across pages. Other joins
+begin with eight as before, and so does everything in memory.
+
+Helpers also used to start only when reads averaged 80 µs. Just under that, a hundred in a row take 8 ms. It is now 45.
 
 ## Secondary indexes still have whole rows
 
