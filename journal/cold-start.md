@@ -61,6 +61,8 @@ One run of each, 32 cores, with the generator, the links and home on the same ma
 | two sites, after 1, 3 and most of 4, on a host that was short of CPU | 17 and 18 | 270,000 | 7.2 |
 | two sites, after 2 | 9 and 9 | 1,833 | 5.5 |
 | one site beside a running home, after 2 | 8 | 0 | 2.0 |
+| the same after all four, on a host that was short of CPU | 7 | 0 | 4.5 |
+| two sites after all four, on that host | over 14 | 181,000 | 7.2 |
 
 What is left is the work itself, in code that is being compiled as it runs: home spends 12 to 15 s of CPU on a site's rows,
 and as much again on its reads meanwhile.

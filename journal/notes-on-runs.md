@@ -6,10 +6,11 @@ These were made on builds between releases 0.1.0 and 0.2.0.
 
 These notes belong to [the manual's table](../docs/performance.md#disks-restarts-and-cold-starts).
 
-The `memory` runs had 1 GiB a node and seed 1, on a machine too busy to compare latencies; a third pair
-was lost to a stall of every process, the generator included. The `rolling`, `new` and `cold` runs
-predate a node's practice on its neighbour's reads and its extra workers. The `small` runs had only 10 s to
-bring hot rows into memory, and their p99 was 7 to 10 ms in the last seconds.
+The runs marked † shared one virtual machine whose host became busy. `rate` and `memory` ran side by side on
+16 cores each, and `rate` had 20 s of warming and left out the standby, whose figure is from an earlier run.
+[The two `small` runs](rows-on-disk.md#what-a-miss-costs) are of different builds. Earlier `memory` runs, on a machine
+too busy to compare latencies, took 2.84 and 2.99 cores with a disk, and 2.61 and 2.85 without. We have not found
+why the gap was wider this time: the disk's writer, at 4 µs a change, explains little of it.
 
 ## Queries that a plain plan would make quadratic
 

@@ -120,6 +120,20 @@ begin with eight as before, and so does everything in memory.
 
 Helpers also used to start only when reads averaged 80 µs. Just under that, a hundred in a row take 8 ms. It is now 45.
 
+**The gain is not shown.** There was time for one run of each, with 35 s of warming:
+
+| | p99 of all reads, ms | of searches | the machine's processors waited for the host's, s |
+|---|---|---|---|
+| before the change | 4.96 | 11 | 19 |
+| after it | 89 | 113 | 226 |
+
+The second run cannot be set beside the first: the generator itself was 30 ms late at its p99, against 0.4. Its calm
+seconds had a p99 of 5 to 7 ms, which is no better. The readers also used 18 s of CPU against 11, and we cannot say
+how much of that was the host's doing. Repeat the pair on a quiet machine, and take the change out if it does not win.
+
+The first run taught us more. The old figure of over 30 ms had 10 s of warming, and predates a mend to the claiming of
+the heap. Now the p99 fell from 15 ms to 5 over about 30 s, as hot rows came into memory, with no change to the disk's code.
+
 ## Secondary indexes still have whole rows
 
 The aim was that they should not. We did not build it. Only indexes that are read are held, and Fernway reads

@@ -44,7 +44,8 @@ in memory where they are to be in memory: serving the standard traffic from the 
 No read failed in any run. But each node's first second with clients had a p99 of 60 to 260 ms, though its rows were
 in memory. Rehearsing made-up reads at the start left it at 60 to 120 ms. So a node now asks a warm neighbour for
 2,048 of its recent reads and runs them sixteen times before `/readyz` passes.
-It works in a rolling restart, but we had no quiet machine on which to measure its effect on that second.
+In one run since, on a host that was short of CPU, the worst second had a p99 of 73 ms where it had been 119. Most
+seconds had 1 to 3 ms. The p99 was 13 ms even before the first stop, so that run cannot tell the restarts' share from the host's.
 
 ## Catching up
 
