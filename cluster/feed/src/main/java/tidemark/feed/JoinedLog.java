@@ -91,7 +91,7 @@ final class JoinedLog {
   private final UUID history;
   private final long joinedTs;
   private final boolean skipped;
-  private final Backlog backlog;
+  private final RecentFrames backlog;
   private final Track log;
   private final @Nullable Track[] repairs = new Track[Frame.PARTITIONS];
   private final List<Track> behind = new ArrayList<>();
@@ -117,7 +117,7 @@ final class JoinedLog {
     this.history = history;
     this.joinedTs = joinedTs;
     this.skipped = skipped;
-    backlog = new Backlog(limits.siteBacklogBytes());
+    backlog = new RecentFrames(limits.siteBacklogBytes());
     log = new Track(WHOLE_LOG, joinedTs, limits.earlyBytes(), FIRST_SLICE_SPAN);
   }
 

@@ -48,7 +48,7 @@ final class LogServer {
   private final Departures<Sent> departures;
   private final Function<String, FeedFault> faults;
   private final int pieceBytes;
-  private final Backlog backlog;
+  private final RecentFrames backlog;
   private final LongAdder catchUpBytes;
   private final LongAdder repairBytes;
   private UUID backlogHistory = FeedMessage.NO_HISTORY;
@@ -70,7 +70,7 @@ final class LogServer {
     this.departures = departures;
     this.faults = faults;
     pieceBytes = limits.pieceBytes();
-    backlog = new Backlog(limits.homeBacklogBytes());
+    backlog = new RecentFrames(limits.homeBacklogBytes());
     catchUpBytes = sentBytes(metrics, "catch_up");
     repairBytes = sentBytes(metrics, "repair");
   }

@@ -43,7 +43,7 @@ final class Membership {
 
   static final long TICK_NANOS = 50 * Scheduler.MILLIS;
   static final int HEARTBEAT_TICKS = 2;
-  static final int SILENT_TICKS = Patience.USUAL_TICKS;
+  static final int SILENT_TICKS = SilenceLimit.USUAL_TICKS;
 
   /** A member whose relay has been silent for this long follows any that announces itself. */
   private static final int DOUBT_TICKS = 6;
@@ -78,7 +78,7 @@ final class Membership {
   private final Host host;
   private final RandomGenerator random;
   private final long incarnation;
-  private final Patience patience = new Patience();
+  private final SilenceLimit patience = new SilenceLimit();
   private @Nullable Peer followed;
   private @Nullable Relay duty;
   private String suspect = "";

@@ -70,7 +70,7 @@ final class Relay {
   private final Scheduler scheduler;
   private final Outbox outbox;
   private final Host host;
-  private final Patience patience;
+  private final SilenceLimit patience;
   private final long term;
   private final Map<String, Member> members = new LinkedHashMap<>();
   private final ArrayDeque<SentProbe> unanswered = new ArrayDeque<>();
@@ -87,7 +87,7 @@ final class Relay {
       Scheduler scheduler,
       Outbox outbox,
       Host host,
-      Patience patience,
+      SilenceLimit patience,
       long term,
       List<Peer> inherited) {
     this.scheduler = scheduler;

@@ -18,17 +18,17 @@ import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.transport.loop.EventLoopScheduler;
-import tidemark.transport.loop.Sockets;
+import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.quic.QuicEndpoint;
 import tidemark.transport.tcp.TcpConnection;
 import tidemark.transport.tls.Credentials;
 import tidemark.transport.wire.Backoff;
 import tidemark.transport.wire.Complaints;
-import tidemark.transport.wire.Connection;
 import tidemark.transport.wire.Envelope;
+import tidemark.transport.wire.NetworkCounters;
+import tidemark.transport.wire.NetworkCounters.Drop;
 import tidemark.transport.wire.NodeContext;
-import tidemark.transport.wire.Traffic;
-import tidemark.transport.wire.Traffic.Drop;
+import tidemark.transport.wire.PeerConnection;
 
 /**
  * The real {@link Network}: TCP to the peers of this site, and QUIC between a cache and the
@@ -56,7 +56,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   private final NodeContext node;
   private final QuicEndpoint farSites;
   private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
-  private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<String, PeerConnection> connections = new HashMap<>();
   private final Map<String, Peer> keptConnected = new HashMap<>();
   private final Map<String, Outage> outages = new HashMap<>();
   private final Set<String> hintsDue = new HashSet<>();
@@ -70,7 +70,12 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       EventLoopScheduler scheduler, Peer self, Credentials credentials, Metrics metrics) {
     node =
         new NodeContext(
-            scheduler, self, credentials, new Events(), new Traffic(metrics), new Complaints());
+            scheduler,
+            self,
+            credentials,
+            new Events(),
+            new NetworkCounters(metrics),
+            new Complaints());
     farSites = new QuicEndpoint(node);
   }
 
@@ -82,7 +87,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
    */
   public void start(InetSocketAddress address, boolean acceptFarSites) throws IOException {
     acceptsFarSites = acceptFarSites;
-    listener = Sockets.bound(TcpConnection.listen(node, address), "TCP", address);
+    listener = SocketTypes.bound(TcpConnection.listen(node, address), "TCP", address);
     if (acceptFarSites) {
       farSites.listen(address);
     }
@@ -135,7 +140,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       node.traffic().dropped(Drop.CUT, 1);
       return;
     }
-    Connection connection = connectionTo(to);
+    PeerConnection connection = connectionTo(to);
     if (connection == null) {
       node.traffic().dropped(Drop.UNREACHABLE, 1);
       hintUnreachable(to);
@@ -178,8 +183,8 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   /** Null if only the peer can open one. */
-  private @Nullable Connection connectionTo(Peer peer) {
-    Connection connection = connections.get(peer.name());
+  private @Nullable PeerConnection connectionTo(Peer peer) {
+    PeerConnection connection = connections.get(peer.name());
     if (connection != null || closed) {
       return connection;
     }
@@ -255,15 +260,15 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
   }
 
-  private final class Events implements Connection.Events {
+  private final class Events implements PeerConnection.Events {
     /** The newest connection wins: the peer may have restarted and left the last one dead. */
     @Override
-    public void onAccepted(Connection connection) {
+    public void onAccepted(PeerConnection connection) {
       connections.put(connection.peer().name(), connection);
     }
 
     @Override
-    public void onMessage(Connection connection, Envelope message) {
+    public void onMessage(PeerConnection connection, Envelope message) {
       Peer from = connection.peer();
       // In case the newest has closed, and this one has outlived it.
       connections.putIfAbsent(from.name(), connection);
@@ -276,12 +281,12 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    public void onSilent(Connection connection) {
+    public void onSilent(PeerConnection connection) {
       hintUnreachable(connection.peer());
     }
 
     @Override
-    public void onClosed(Connection connection) {
+    public void onClosed(PeerConnection connection) {
       String name = connection.peer().name();
       if (connections.remove(name, connection) && !closed) {
         noteFailure(name);

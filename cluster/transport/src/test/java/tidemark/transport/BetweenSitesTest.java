@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkConditions;
 
 class BetweenSitesTest {
@@ -21,7 +21,7 @@ class BetweenSitesTest {
 
   private TestNode db;
   private TestNode cache;
-  private Link link;
+  private EmulatedLink link;
   private Peer replica;
 
   private void connect(LinkConditions conditions) throws Exception {

@@ -21,7 +21,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkConditions;
 import tidemark.transport.emulator.LinkEmulator;
 import tidemark.transport.loop.BootClock;
@@ -137,7 +137,7 @@ final class CostBenchmark {
     try (TestCluster cluster = new TestCluster()) {
       TestNode db = cluster.start("db-1", "home");
       TestNode cache = cluster.start("far-1", "far");
-      Link link = cluster.link(LinkConditions.of(250, 1));
+      EmulatedLink link = cluster.link(LinkConditions.of(250, 1));
       Peer replica = db.behind(link);
       db.listen(
           Service.HOME, (from, body) -> db.network.send(from, Service.HOME, Lane.REQUEST, body));

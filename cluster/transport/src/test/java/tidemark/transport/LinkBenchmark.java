@@ -15,7 +15,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkConditions;
 
 /**
@@ -40,7 +40,7 @@ final class LinkBenchmark {
 
   private final TestNode db;
   private final TestNode cache;
-  private final Link link;
+  private final EmulatedLink link;
   private final Peer replica;
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] sentNanos;

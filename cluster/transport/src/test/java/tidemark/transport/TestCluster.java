@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import tidemark.net.Peer;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkConditions;
 import tidemark.transport.emulator.LinkEmulator;
 import tidemark.transport.tls.Credentials;
@@ -32,7 +32,7 @@ public final class TestCluster implements AfterEachCallback, AutoCloseable {
     return add(new TestNode(peer.name(), peer.site(), stopped.address, Credentials.insecure()));
   }
 
-  Link link(LinkConditions conditions) {
+  EmulatedLink link(LinkConditions conditions) {
     return emulator.addLink("far", conditions);
   }
 

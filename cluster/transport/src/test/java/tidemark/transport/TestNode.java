@@ -23,7 +23,7 @@ import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
 
@@ -95,7 +95,7 @@ public final class TestNode implements AutoCloseable {
   }
 
   /** This node as it is reached over an emulated link. */
-  Peer behind(Link link) throws IOException {
+  Peer behind(EmulatedLink link) throws IOException {
     InetSocketAddress entrance = freeAddress();
     link.forward(entrance, address);
     return new Peer(peer.name(), peer.site(), "127.0.0.1:" + entrance.getPort());

@@ -17,9 +17,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 
 /** The client's side of PostgreSQL's password exchanges: in clear, MD5 and SCRAM (RFC 5802). */
 final class Authentication {
@@ -35,7 +35,7 @@ final class Authentication {
       Pattern.compile("r=([^,]+),s=([A-Za-z0-9+/=]+),i=([1-9]\\d{0,6})");
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final Login login;
+  private final PostgresLogin login;
   private final @Nullable X509Certificate certificate;
   private final String channelBinding;
   private final String nonce = ScramFunctions.nonce(24, RANDOM);
@@ -50,7 +50,8 @@ final class Authentication {
    * @param certificate the server's, if the connection has TLS
    * @param channelBinding as libpq's parameter
    */
-  Authentication(Login login, @Nullable X509Certificate certificate, String channelBinding) {
+  Authentication(
+      PostgresLogin login, @Nullable X509Certificate certificate, String channelBinding) {
     this.login = login;
     this.certificate = channelBinding.equals("disable") ? null : certificate;
     this.channelBinding = channelBinding;
@@ -61,7 +62,7 @@ final class Authentication {
   }
 
   /** The answer to an authentication request, if it needs one. Takes milliseconds. */
-  @Nullable Message answer(Message request) {
+  @Nullable FramedMessage answer(FramedMessage request) {
     ByteBuffer body = request.body();
     int kind = body.getInt();
     if (kind == CLEAR || kind == MD5 || kind == SASL) {
@@ -70,14 +71,14 @@ final class Authentication {
         throw Note.PasswordWanted.error();
       }
     }
-    Message answer =
+    FramedMessage answer =
         switch (kind) {
           case OK -> {
             require(awaitedSignature == null, "did not prove that it knows the password");
             yield null;
           }
-          case CLEAR -> password(Message.fromText(login.password()));
-          case MD5 -> password("md5" + md5(md5(Message.fromText(secret())) + rest(body)));
+          case CLEAR -> password(FramedMessage.fromText(login.password()));
+          case MD5 -> password("md5" + md5(md5(FramedMessage.fromText(secret())) + rest(body)));
           case SASL -> startScram(rest(body).contains(BOUND_SCRAM));
           case SASL_CONTINUE -> prove(rest(body));
           case SASL_FINAL -> {
@@ -95,7 +96,7 @@ final class Authentication {
     return login.password() + login.user();
   }
 
-  private Message startScram(boolean offersBinding) {
+  private FramedMessage startScram(boolean offersBinding) {
     isBound = offersBinding && certificate != null;
     String header = isBound ? "p=tls-server-end-point,," : certificate != null ? "y,," : "n,,";
     ByteWriter bound = new ByteWriter().raw(bytes(header));
@@ -105,15 +106,15 @@ final class Authentication {
     binding = bound.toBytes();
     awaitedSignature = "none yet";
     byte[] first = bytes(header + "n=,r=" + nonce);
-    return Message.of(
+    return FramedMessage.of(
         'p',
         out ->
-            Message.put(out, isBound ? BOUND_SCRAM : SCRAM.getName())
+            FramedMessage.put(out, isBound ? BOUND_SCRAM : SCRAM.getName())
                 .bigEndian(first.length, Integer.BYTES)
                 .raw(first));
   }
 
-  private Message prove(String challenge) {
+  private FramedMessage prove(String challenge) {
     Matcher parts = CHALLENGE.matcher(challenge);
     require(parts.matches() && parts.group(1).startsWith(nonce), "sent a malformed challenge");
     byte[] salted =
@@ -132,7 +133,7 @@ final class Authentication {
             ScramFunctions.clientSignature(SCRAM, ScramFunctions.storedKey(SCRAM, key), signed));
     byte[] serverKey = ScramFunctions.serverKey(SCRAM, salted);
     awaitedSignature = "v=" + base64(ScramFunctions.serverSignature(SCRAM, serverKey, signed));
-    return Message.of('p', out -> out.raw(bytes(response + ",p=" + base64(proof))));
+    return FramedMessage.of('p', out -> out.raw(bytes(response + ",p=" + base64(proof))));
   }
 
   /** By the hash that signed it, or SHA-256 if that is weaker (RFC 5929, section 4.1). */
@@ -154,8 +155,8 @@ final class Authentication {
     }
   }
 
-  private static Message password(String string) {
-    return Message.of('p', out -> Message.put(out, string));
+  private static FramedMessage password(String string) {
+    return FramedMessage.of('p', out -> FramedMessage.put(out, string));
   }
 
   private static String rest(ByteBuffer body) {

@@ -29,11 +29,11 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
-import tidemark.transport.loop.Sockets;
+import tidemark.transport.loop.SocketTypes;
 
 /** Opens connections, to the first of the URL's hosts that is a primary. */
 final class Dialler {
@@ -66,12 +66,15 @@ final class Dialler {
     tls = new Tls(url);
   }
 
-  void dial(Login login, Reply<ServerConnection> reply) {
+  void dial(PostgresLogin login, Reply<ServerConnection> reply) {
     dial(login, _ -> {}, reply);
   }
 
   /** Also says when the password has passed, after which PostgreSQL may still lack room. */
-  void dial(Login login, Consumer<Authentication> onAuthenticated, Reply<ServerConnection> reply) {
+  void dial(
+      PostgresLogin login,
+      Consumer<Authentication> onAuthenticated,
+      Reply<ServerConnection> reply) {
     new Attempt(login, firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
   }
 
@@ -92,12 +95,12 @@ final class Dialler {
     Bootstrap socket =
         new Bootstrap()
             .group(scheduler.eventLoop())
-            .channel(Sockets.TCP)
+            .channel(SocketTypes.TCP)
             .handler(new ChannelInboundHandlerAdapter())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true);
-    if (Sockets.EPOLL) {
+    if (SocketTypes.EPOLL) {
       // No TCP_USER_TIMEOUT: it would also end a COPY that PostgreSQL is slow to read.
       socket
           .option(EpollChannelOption.TCP_KEEPIDLE, 1)
@@ -107,9 +110,9 @@ final class Dialler {
     return socket.connect(address);
   }
 
-  private static Message untyped(Consumer<ByteWriter> body) {
-    byte[] typed = Message.of('?', body).bytes();
-    return new Message('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
+  private static FramedMessage untyped(Consumer<ByteWriter> body) {
+    byte[] typed = FramedMessage.of('?', body).bytes();
+    return new FramedMessage('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
   }
 
   /** PostgreSQL answers no cancel request, and may reset its connection. */
@@ -122,7 +125,7 @@ final class Dialler {
 
   /** One login at one host. */
   private final class Attempt implements ServerConnection.Listener {
-    private final Login login;
+    private final PostgresLogin login;
     private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
@@ -134,7 +137,7 @@ final class Dialler {
     private boolean isOver;
 
     Attempt(
-        Login login,
+        PostgresLogin login,
         int hostIndex,
         int hostsLeft,
         Consumer<Authentication> onAuthenticated,
@@ -225,14 +228,15 @@ final class Dialler {
                 out.bigEndian(PROTOCOL, Integer.BYTES);
                 parameters.forEach(
                     (name, value) ->
-                        Message.put(
-                            Message.put(out, Message.fromText(name)), Message.fromText(value)));
+                        FramedMessage.put(
+                            FramedMessage.put(out, FramedMessage.fromText(name)),
+                            FramedMessage.fromText(value)));
                 out.int8(0);
               }));
     }
 
     @Override
-    public void onMessage(Message message) {
+    public void onMessage(FramedMessage message) {
       ServerConnection opened = Objects.requireNonNull(connection);
       switch (message.type()) {
         case 'R' -> authenticate(opened, message);
@@ -249,7 +253,7 @@ final class Dialler {
       }
     }
 
-    private void authenticate(ServerConnection opened, Message request) {
+    private void authenticate(ServerConnection opened, FramedMessage request) {
       Authentication exchange = Objects.requireNonNull(authentication);
       opened.pause();
       slowly(

@@ -12,7 +12,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
 /**
@@ -22,8 +22,8 @@ import tidemark.passthrough.wire.Note;
  */
 final class Exchange implements ServerConnection.Listener {
   private static final long CANCEL_RETRY_NANOS = 20 * Scheduler.MILLIS;
-  private static final Message RESULT_TYPE_CHANGED =
-      Message.error(
+  private static final FramedMessage RESULT_TYPE_CHANGED =
+      FramedMessage.error(
           "ERROR",
           new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type"),
@@ -31,7 +31,7 @@ final class Exchange implements ServerConnection.Listener {
 
   /** The session's side. */
   interface Owner {
-    void tell(Message message);
+    void tell(FramedMessage message);
 
     /** Offers whatever is waiting, and sends what has been told. */
     void proceed();
@@ -45,7 +45,7 @@ final class Exchange implements ServerConnection.Listener {
   /**
    * @param onAnswer null if the client sent it; otherwise it takes the answer in the client's place
    */
-  private record Sent(@Nullable Consumer<Message> onAnswer, @Nullable Runnable onParsed) {
+  private record Sent(@Nullable Consumer<FramedMessage> onAnswer, @Nullable Runnable onParsed) {
     static final Sent CLIENTS = new Sent(null, null);
     static final Sent OURS = new Sent(_ -> {}, null);
   }
@@ -71,10 +71,10 @@ final class Exchange implements ServerConnection.Listener {
   /** Whether the last error answered a message that the client does not know of. */
   private boolean failedUnasked;
 
-  private @Nullable Message errorInstead;
+  private @Nullable FramedMessage errorInstead;
 
   /** The last CommandComplete of a group and what follows, which its token is to precede. */
-  private final List<Message> held = new ArrayList<>();
+  private final List<FramedMessage> held = new ArrayList<>();
 
   private boolean groupHasEnded;
   private long groups;
@@ -92,7 +92,7 @@ final class Exchange implements ServerConnection.Listener {
     connection.handOver(this);
   }
 
-  static boolean isCopyData(Message message) {
+  static boolean isCopyData(FramedMessage message) {
     return message.type() == 'd' || message.type() == 'c' || message.type() == 'f';
   }
 
@@ -101,7 +101,7 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   /** Gives false if the message has to wait. */
-  boolean offer(Message message) {
+  boolean offer(FramedMessage message) {
     if (!connection.channel.isWritable()) {
       return false;
     }
@@ -133,7 +133,7 @@ final class Exchange implements ServerConnection.Listener {
     return true;
   }
 
-  private void copy(Message message) {
+  private void copy(FramedMessage message) {
     if (message.type() == 'S') {
       owner.tell(new Note.SyncIgnored().message());
     } else if (message.type() == 'd') {
@@ -142,14 +142,14 @@ final class Exchange implements ServerConnection.Listener {
       takesCopyData = false;
       connection.send(message);
       if (!groupHasEnded) {
-        connection.send(Message.FLUSH);
+        connection.send(FramedMessage.FLUSH);
       }
     } else if (message.type() != 'H') {
       throw ByteReader.malformed();
     }
   }
 
-  private boolean query(Message message) {
+  private boolean query(FramedMessage message) {
     if (!awaited.isEmpty()) {
       // After an error PostgreSQL would ignore it.
       drain();
@@ -162,13 +162,13 @@ final class Exchange implements ServerConnection.Listener {
     } else {
       dropsPieces = true;
       if (failedUnasked) {
-        endGroup(Message.SYNC);
+        endGroup(FramedMessage.SYNC);
       }
     }
     return true;
   }
 
-  private void extended(Message message) {
+  private void extended(FramedMessage message) {
     if (message.type() == 'S') {
       endGroup(message);
       return;
@@ -188,9 +188,9 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   /** PostgreSQL tells names apart by their first 63 bytes. */
-  private static String nameIn(Message message, int offset) {
+  private static String nameIn(FramedMessage message, int offset) {
     ByteBuffer body = message.body();
-    String name = Message.string(body.position(body.position() + offset));
+    String name = FramedMessage.string(body.position(body.position() + offset));
     return name.substring(0, Math.min(name.length(), 63));
   }
 
@@ -201,7 +201,7 @@ final class Exchange implements ServerConnection.Listener {
     }
   }
 
-  private void endGroup(Message message) {
+  private void endGroup(FramedMessage message) {
     send(message, Sent.CLIENTS);
     groupHasEnded = true;
     nextCopies = false;
@@ -210,12 +210,12 @@ final class Exchange implements ServerConnection.Listener {
 
   private void drain() {
     if (!awaited.isEmpty()) {
-      connection.send(Message.FLUSH);
+      connection.send(FramedMessage.FLUSH);
       drains = true;
     }
   }
 
-  private void send(Message message, Sent sent) {
+  private void send(FramedMessage message, Sent sent) {
     awaited.add(message.type(), sent);
     connection.send(message);
   }
@@ -240,12 +240,12 @@ final class Exchange implements ServerConnection.Listener {
   private void forget(String name) {
     if (!awaited.skips()) {
       connection.statements.remove(name);
-      send(Message.about('C', 'S', name), Sent.OURS);
+      send(FramedMessage.about('C', 'S', name), Sent.OURS);
     }
   }
 
   private void prepare(Note.Prepare prepare) {
-    Message parse = new Message('P', prepare.parse(), true, true);
+    FramedMessage parse = new FramedMessage('P', prepare.parse(), true, true);
     String name = nameIn(parse, 0);
     Runnable remember = () -> connection.statements.put(name, prepare.id());
     if (prepare.isAsked()) {
@@ -264,7 +264,7 @@ final class Exchange implements ServerConnection.Listener {
       send(parse, new Sent(_ -> {}, remember));
       if (prepare.resultType() != 0) {
         send(
-            Message.about('D', 'S', name),
+            FramedMessage.about('D', 'S', name),
             new Sent(answer -> requireResultType(name, prepare.resultType(), answer), null));
         drain();
       }
@@ -272,11 +272,11 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   /** The connection that first prepared it would refuse to run it, and the client would misread. */
-  private void requireResultType(String name, long told, Message answer) {
+  private void requireResultType(String name, long told, FramedMessage answer) {
     if (answer.type() != 't' && answer.resultType() != told) {
       forget(name);
       errorInstead = RESULT_TYPE_CHANGED;
-      send(Message.about('D', 'S', name), Sent.OURS);
+      send(FramedMessage.about('D', 'S', name), Sent.OURS);
       drain();
     }
   }
@@ -322,7 +322,7 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   @Override
-  public void onMessage(Message message) {
+  public void onMessage(FramedMessage message) {
     if (!message.isFirst()) {
       owner.tell(message);
       return;
@@ -345,7 +345,7 @@ final class Exchange implements ServerConnection.Listener {
     drains &= !awaited.isEmpty();
   }
 
-  private void pass(Message message, Sent sent) {
+  private void pass(FramedMessage message, Sent sent) {
     if (message.type() == 'S') {
       state.noteChange();
       if (!held.isEmpty()) {
@@ -356,7 +356,7 @@ final class Exchange implements ServerConnection.Listener {
     releaseCompletion();
     switch (message.type()) {
       case 'C' -> {
-        noteTag(Message.string(message.body()));
+        noteTag(FramedMessage.string(message.body()));
         if (groupHasEnded) {
           held.add(message);
           return;
@@ -366,7 +366,7 @@ final class Exchange implements ServerConnection.Listener {
       case 'E' -> {
         takesCopyData = false;
         failedUnasked = sent.onAnswer != null;
-        Message instead = errorInstead;
+        FramedMessage instead = errorInstead;
         errorInstead = null;
         if (instead != null && !message.isFatal()) {
           owner.tell(instead);
@@ -394,7 +394,7 @@ final class Exchange implements ServerConnection.Listener {
     held.clear();
   }
 
-  private void onReady(Message ready) {
+  private void onReady(FramedMessage ready) {
     if (ready.status() != 'I') {
       pool.keep(connection, false);
       finishGroup(ready);
@@ -428,7 +428,7 @@ final class Exchange implements ServerConnection.Listener {
 
   private void onSettled(Note.Settled settled) {
     owner.tell(settled.message());
-    finishGroup(Message.of('Z', out -> out.int8('I')));
+    finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     boolean used = usedSequences;
     ran = false;
     wrote = false;
@@ -436,7 +436,7 @@ final class Exchange implements ServerConnection.Listener {
     owner.onSettled(used);
   }
 
-  private void finishGroup(Message ready) {
+  private void finishGroup(FramedMessage ready) {
     releaseCompletion();
     owner.tell(ready);
     groups++;

@@ -9,7 +9,7 @@ import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
 
@@ -30,7 +30,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   private @Nullable SessionState state;
 
   /** Taken from the input, and waiting for its turn. */
-  private @Nullable Message next;
+  private @Nullable FramedMessage next;
 
   private @Nullable ServerConnection connection;
 
@@ -73,7 +73,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   }
 
   private boolean step() {
-    Message message = next != null ? next : input.next();
+    FramedMessage message = next != null ? next : input.next();
     next = message;
     if (message == null) {
       return false;
@@ -200,7 +200,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   }
 
   @Override
-  public void tell(Message message) {
+  public void tell(FramedMessage message) {
     output.raw(message.bytes());
     writtenBytes += message.bytes().length;
     if (writtenBytes - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
@@ -265,7 +265,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   /** Nothing of the session's has been sent yet, so another connection will do as well. */
   private final class Preparing implements ServerConnection.Listener {
     @Override
-    public void onMessage(Message message) {}
+    public void onMessage(FramedMessage message) {}
 
     @Override
     public void onClosed() {

@@ -11,9 +11,9 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
 /**
@@ -33,9 +33,9 @@ final class LoginChecks {
       Profile profile, String server, long startedNanos, boolean neededPassword) {}
 
   private final Pool pool;
-  private final Map<Login, Passed> passed = new HashMap<>();
-  private final Map<Login, List<Consumer<Note>>> askers = new HashMap<>();
-  private final ArrayDeque<Login> waiting = new ArrayDeque<>();
+  private final Map<PostgresLogin, Passed> passed = new HashMap<>();
+  private final Map<PostgresLogin, List<Consumer<Note>>> askers = new HashMap<>();
+  private final ArrayDeque<PostgresLogin> waiting = new ArrayDeque<>();
   private int running;
 
   LoginChecks(Pool pool) {
@@ -44,7 +44,7 @@ final class LoginChecks {
         FORGET_NANOS, () -> passed.values().removeIf(each -> ageOf(each) > FORGET_NANOS));
   }
 
-  void check(Login login, Consumer<Note> answer) {
+  void check(PostgresLogin login, Consumer<Note> answer) {
     Passed known = passed.get(login);
     if (known != null && known.profile.isMirrored() && ageOf(known) < SHARED_NANOS) {
       answer.accept(admitted(known));
@@ -81,13 +81,13 @@ final class LoginChecks {
   }
 
   private final class Check implements Reply<ServerConnection>, ServerConnection.Listener {
-    private final Login login;
+    private final PostgresLogin login;
     private final long startedNanos = pool.scheduler.nowNanos();
     private boolean isAuthenticated;
     private boolean neededPassword;
     private boolean isOver;
 
-    Check(Login login) {
+    Check(PostgresLogin login) {
       this.login = login;
     }
 
@@ -159,7 +159,7 @@ final class LoginChecks {
     }
 
     @Override
-    public void onMessage(Message message) {}
+    public void onMessage(FramedMessage message) {}
 
     @Override
     public void onClosed() {

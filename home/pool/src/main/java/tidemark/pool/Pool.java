@@ -18,9 +18,9 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -129,11 +129,11 @@ final class Pool {
   }
 
   /** A session of another database keeps its connection, which closes with it. */
-  boolean isMirrored(Login login) {
+  boolean isMirrored(PostgresLogin login) {
     return login.database().equals(database);
   }
 
-  void learn(Login login, Profile profile) {
+  void learn(PostgresLogin login, Profile profile) {
     String limit = profile.settings().get("max_connections");
     if (fixedSize == 0 && limit != null) {
       size = Math.max(1, Integer.parseInt(limit) / 2);
@@ -142,11 +142,11 @@ final class Pool {
     initialRoles.put(login.user(), profile.settings().getOrDefault("role", "none"));
   }
 
-  String initialRole(Login login) {
+  String initialRole(PostgresLogin login) {
     return initialRoles.getOrDefault(login.user(), "none");
   }
 
-  void noteThatSequencesAreRead(Login login) {
+  void noteThatSequencesAreRead(PostgresLogin login) {
     readersOfSequences.add(login.user());
   }
 
@@ -255,7 +255,7 @@ final class Pool {
   }
 
   /** Has a login's connections closed as soon as they are free. */
-  void retire(Login login) {
+  void retire(PostgresLogin login) {
     lent.keySet().stream().filter(it -> it.login.equals(login)).forEach(it -> it.isRetired = true);
     idle.stream().filter(it -> it.login.equals(login)).toList().forEach(this::closeIdle);
   }
@@ -474,7 +474,7 @@ final class Pool {
     }
 
     @Override
-    public void onMessage(Message message) {
+    public void onMessage(FramedMessage message) {
       if (message.type() == 'E') {
         onClosed();
       }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -33,7 +33,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   /** Whoever is using the connection. */
   interface Listener {
-    void onMessage(Message message);
+    void onMessage(FramedMessage message);
 
     /** No more messages are at hand. */
     default void onLull() {}
@@ -51,7 +51,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   record Outcome(List<List<@Nullable String>> rows, @Nullable SqlException error, char status) {}
 
   final Channel channel;
-  final Login login;
+  final PostgresLogin login;
   final Map<String, String> reported = new HashMap<>();
 
   /** The id of each of the session's prepared statements that is here, by name. */
@@ -83,7 +83,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private boolean hasEnded;
   private boolean isClosed;
 
-  ServerConnection(EventLoopScheduler scheduler, Channel channel, Login login, Listener listener) {
+  ServerConnection(
+      EventLoopScheduler scheduler, Channel channel, PostgresLogin login, Listener listener) {
     this.scheduler = scheduler;
     this.channel = channel;
     this.login = login;
@@ -96,10 +97,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Notes a ParameterStatus or the BackendKeyData of the start-up. */
-  void learn(Message message) {
+  void learn(FramedMessage message) {
     ByteBuffer body = message.body();
     if (message.type() == 'S') {
-      reported.put(Message.string(body), Message.string(body));
+      reported.put(FramedMessage.string(body), FramedMessage.string(body));
     } else {
       key = Arrays.copyOfRange(message.bytes(), body.position(), body.limit());
     }
@@ -116,7 +117,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** The message leaves at the next {@link #flush}. */
-  void send(Message message) {
+  void send(FramedMessage message) {
     if (unsent == null) {
       unsent = channel.alloc().ioBuffer();
     }
@@ -125,7 +126,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void sendNow(Message message) {
+  void sendNow(FramedMessage message) {
     send(message);
     flush();
   }
@@ -145,7 +146,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   void query(String sql, Consumer<Outcome> then) {
     statements.remove("");
     ownQuery = new OwnQuery(then);
-    sendNow(Message.query(sql));
+    sendNow(FramedMessage.query(sql));
   }
 
   void pause() {
@@ -189,7 +190,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   /** The same, between messages, and without a complaint in PostgreSQL's log. */
   void leave(Runnable then) {
-    send(Message.of('X', _ -> {}));
+    send(FramedMessage.of('X', _ -> {}));
     close(then);
   }
 
@@ -212,7 +213,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     isDelivering = true;
-    for (Message message; !isPaused && !isClosed && (message = next()) != null; ) {
+    for (FramedMessage message; !isPaused && !isClosed && (message = next()) != null; ) {
       if (ownQuery == null || message.type() == 'A') {
         listener.onMessage(message);
       } else {
@@ -229,7 +230,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private @Nullable Message next() {
+  private @Nullable FramedMessage next() {
     try {
       return splitter.next();
     } catch (SqlException malformed) {
@@ -268,12 +269,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       this.then = then;
     }
 
-    void take(Message message) {
+    void take(FramedMessage message) {
       switch (message.type()) {
         case 'D' -> {
           row.raw(message.bytes());
           if (message.isLast()) {
-            rows.add(new Message('D', row.toBytes(), true, true).values());
+            rows.add(new FramedMessage('D', row.toBytes(), true, true).values());
             row.clear();
           }
         }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
 /**
@@ -112,7 +112,7 @@ final class SessionSql {
    * Rows of a name and a value. PostgreSQL does not list custom settings, so those that the login
    * or a role's defaults may have are asked for. One that a library has defined may be secret.
    */
-  static String profile(Login login) {
+  static String profile(PostgresLogin login) {
     String given = login.parameters().keySet() + " " + login.parameters().get("options");
     return """
       %s UNION ALL SELECT %s, %s FROM (

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.Reply;
-import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -116,7 +116,7 @@ class DiallerTest {
     scheduler.execute(
         () ->
             dialler.dial(
-                new Login(role, "postgres", password, Map.of()),
+                new PostgresLogin(role, "postgres", password, Map.of()),
                 Reply.of(
                     connection -> connection.leave(() -> result.complete("in")),
                     error -> result.complete(error.state()))));

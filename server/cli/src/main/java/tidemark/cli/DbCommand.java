@@ -12,7 +12,7 @@ import tidemark.home.HomeLimits;
 import tidemark.net.Peer;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
-import tidemark.node.Replica;
+import tidemark.node.ReplicaRole;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.stream.StreamLimits;
@@ -106,8 +106,8 @@ final class DbCommand extends NodeCommand {
     SLF4JBridgeHandler.install();
     // Commits wait for the collector and compactions just as reads do.
     ThreadPlacement.favourClients(/* loops= */ 0);
-    Replica replica =
-        new Replica(
+    ReplicaRole replica =
+        new ReplicaRole(
             dataDir,
             new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes()),
             postgres == null

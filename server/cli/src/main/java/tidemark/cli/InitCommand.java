@@ -102,7 +102,7 @@ final class InitCommand implements Callable<Integer> {
       if (!node.matches()) {
         throw new UserError("a node is given as NAME=HOST[,HOST...], which '%s' is not", text);
       }
-      String name = Names.check(node.group(1));
+      String name = NodeNames.check(node.group(1));
       if (!renew && Files.exists(nodeDir(dir, name))) {
         throw new UserError("%s has its secrets already; --renew replaces its certificates", name);
       }

@@ -161,7 +161,7 @@ abstract class NodeCommand implements Callable<Integer> {
       checkPort(port);
     }
     String address = (host.contains(":") ? "[" + host + "]" : host) + ":" + nodePort;
-    Peer self = new Peer(Names.check(name), Names.check(site()), address);
+    Peer self = new Peer(NodeNames.check(name), NodeNames.check(site()), address);
     if (resolve(host).isAnyLocalAddress()) {
       throw new UserError("other nodes cannot reach --host %s: give that to --bind instead", host);
     }
@@ -198,7 +198,8 @@ abstract class NodeCommand implements Callable<Integer> {
         throw new UserError("--db takes NAME=HOST:PORT, which '%s' is not", text);
       }
       int port = checkPort(Integer.parseInt(replica.group(3)));
-      Peer peer = new Peer(Names.check(replica.group(1)), homeSite, replica.group(2) + ":" + port);
+      Peer peer =
+          new Peer(NodeNames.check(replica.group(1)), homeSite, replica.group(2) + ":" + port);
       if (peers.put(peer.name(), peer) != null) {
         throw new UserError("--db names %s twice", peer.name());
       }

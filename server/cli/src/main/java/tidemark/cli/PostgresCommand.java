@@ -13,7 +13,7 @@ import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -53,7 +53,7 @@ public final class PostgresCommand {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = Requirements.all(link, url);
       if (Requirements.isSupportedVersion(link)) {
-        Verdict.afterSetUp(CatalogReader.read(link, tables.filter())).stream()
+        TableVerdict.afterSetUp(CatalogReader.read(link, tables.filter())).stream()
             .map(PostgresCommand::describe)
             .sorted()
             .forEach(System.out::println);
@@ -114,10 +114,10 @@ public final class PostgresCommand {
     return remedy.replace("; ", ";%n              ".formatted());
   }
 
-  private static String describe(Verdict verdict) {
+  private static String describe(TableVerdict verdict) {
     return verdict.table().name()
         + switch (verdict) {
-          case Verdict.PassedThrough passed -> ": passed through, as " + passed.reason();
+          case TableVerdict.PassedThrough passed -> ": passed through, as " + passed.reason();
           case Followable table
               when table.leaves().stream().anyMatch(leaf -> leaf.wantedIdentity() != null) ->
               ": served in the sites, once `setup` has made %s its replica identity"

@@ -135,7 +135,7 @@ public final class Node {
   }
 
   /** A database replica, which does not listen yet. */
-  public static Node replica(NodeSettings settings, Replica replica) throws IOException {
+  public static Node replica(NodeSettings settings, ReplicaRole replica) throws IOException {
     return new Node(settings, replica::open);
   }
 

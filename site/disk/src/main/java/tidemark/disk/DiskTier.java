@@ -67,7 +67,7 @@ public final class DiskTier {
   private final LongAdder failures;
   private final LongAdder reads;
   private final ReadAhead.Pace pace;
-  private final ArrayDeque<Job> queue = new ArrayDeque<>();
+  private final ArrayDeque<DiskJob> queue = new ArrayDeque<>();
   private @Nullable Joined joined;
   private @Nullable CatchUp catchUp;
   private Report report = NOTHING;
@@ -138,11 +138,11 @@ public final class DiskTier {
   }
 
   public void onFrame(Frame frame) {
-    enqueue(new Job.Apply(frame));
+    enqueue(new DiskJob.Apply(frame));
   }
 
   public void onRepair(Frame repair) {
-    enqueue(new Job.Repair(repair));
+    enqueue(new DiskJob.Repair(repair));
   }
 
   /** Writes rows. Returns false if they are ahead of the log, or there is no room to queue them. */
@@ -153,7 +153,7 @@ public final class DiskTier {
         || queuedBytes + promisedBytes > settings.queueBytes()) {
       return false;
     }
-    Job job = new Job.Keep(slice, log);
+    DiskJob job = new DiskJob.Keep(slice, log);
     promised = promised.with(slice.range());
     promisedBytes += job.bytes();
     flushDueNanos = Math.min(flushDueNanos, scheduler.nowNanos() + FETCHED_FLUSH_NANOS);
@@ -163,7 +163,7 @@ public final class DiskTier {
 
   public void drop(KeyRange range) {
     if (isCurrent() && !report.coverage().within(range).isEmpty()) {
-      enqueue(new Job.Drop(range));
+      enqueue(new DiskJob.Drop(range));
     }
   }
 
@@ -269,25 +269,25 @@ public final class DiskTier {
             });
   }
 
-  private void enqueue(Job job) {
+  private void enqueue(DiskJob job) {
     queue.addLast(job);
-    queuedBytes += job instanceof Job.Keep ? 0 : job.bytes();
+    queuedBytes += job instanceof DiskJob.Keep ? 0 : job.bytes();
     while (queuedBytes > settings.queueBytes()) {
       forget(dequeue());
     }
   }
 
-  private Job dequeue() {
-    Job job = queue.removeFirst();
-    queuedBytes -= job instanceof Job.Keep ? 0 : job.bytes();
-    if (job instanceof Job.Apply(Frame frame)) {
+  private DiskJob dequeue() {
+    DiskJob job = queue.removeFirst();
+    queuedBytes -= job instanceof DiskJob.Keep ? 0 : job.bytes();
+    if (job instanceof DiskJob.Apply(Frame frame)) {
       queueAfterTs = frame.closedTs();
     }
     return job;
   }
 
-  private void forget(Job job) {
-    if (job instanceof Job.Keep keep) {
+  private void forget(DiskJob job) {
+    if (job instanceof DiskJob.Keep keep) {
       promised = promised.without(keep.slice().range());
       promisedBytes -= job.bytes();
     }
@@ -306,7 +306,7 @@ public final class DiskTier {
       catchUp();
     } else if (!writing && (!queue.isEmpty() || nowNanos >= flushDueNanos)) {
       catchUp = null;
-      List<Job> jobs = new ArrayList<>();
+      List<DiskJob> jobs = new ArrayList<>();
       for (long bytes = 0; !queue.isEmpty() && bytes < MAX_HANDOVER_BYTES; ) {
         jobs.add(dequeue());
         bytes += jobs.getLast().bytes();
@@ -343,13 +343,13 @@ public final class DiskTier {
     List<Frame> frames = writing ? List.of() : catchUp.take();
     catchUp.askUpTo(queueAfterTs);
     if (!frames.isEmpty()) {
-      write(frames.stream().<Job>map(Job.Apply::new).toList());
+      write(frames.stream().<DiskJob>map(DiskJob.Apply::new).toList());
     }
   }
 
-  private void write(List<Job> jobs) {
-    for (Job job : jobs) {
-      if (job instanceof Job.Apply(Frame frame)) {
+  private void write(List<DiskJob> jobs) {
+    for (DiskJob job : jobs) {
+      if (job instanceof DiskJob.Apply(Frame frame)) {
         handedTs = Math.max(handedTs, frame.closedTs());
       }
     }
@@ -397,7 +397,7 @@ public final class DiskTier {
       current = true;
       currentNanos = scheduler.nowNanos();
     }
-    if (!current || queue.stream().anyMatch(Job.Keep.class::isInstance)) {
+    if (!current || queue.stream().anyMatch(DiskJob.Keep.class::isInstance)) {
       step();
     }
   }

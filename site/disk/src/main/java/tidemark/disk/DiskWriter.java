@@ -105,7 +105,7 @@ final class DiskWriter {
     return null;
   }
 
-  Report run(List<Job> jobs, boolean flushes) {
+  Report run(List<DiskJob> jobs, boolean flushes) {
     if (keeper == null) {
       throw new UnusableException("the node is stopping");
     }

@@ -69,18 +69,18 @@ final class RowKeeper {
     return new Contents(history, ts, plans.catalog(), coverage);
   }
 
-  void run(List<Job> jobs) {
-    for (Job job : jobs) {
+  void run(List<DiskJob> jobs) {
+    for (DiskJob job : jobs) {
       switch (job) {
-        case Job.Apply(Frame frame) -> apply(frame);
-        case Job.Repair(Frame repair) -> repair(repair);
-        case Job.Keep(Slice slice, var log) -> {
+        case DiskJob.Apply(Frame frame) -> apply(frame);
+        case DiskJob.Repair(Frame repair) -> repair(repair);
+        case DiskJob.Keep(Slice slice, var log) -> {
           Slice current = ts <= log.closedTs() ? SliceReplay.at(slice, log, ts) : null;
           if (current != null && plans.catalog().tableOfIndex(slice.range().indexId()) != null) {
             keep(current);
           }
         }
-        case Job.Drop(KeyRange range) -> drop(range);
+        case DiskJob.Drop(KeyRange range) -> drop(range);
       }
     }
     commit();

@@ -47,7 +47,7 @@ class DiskTimings {
     writer = new DiskWriter(new RocksDisk(dir, 1L << 32, 12 << 20), Set.of());
     writer.recover();
     writer.attach(HISTORY, ts, sample.catalog);
-    List<Job> blocks = new ArrayList<>();
+    List<DiskJob> blocks = new ArrayList<>();
     for (long hotel = 0; hotel < HOTELS; hotel += HOTELS_PER_BLOCK) {
       blocks.add(Sample.keep(block(hotel)));
     }
@@ -93,7 +93,7 @@ class DiskTimings {
       }
       Frame frame = Frame.of(ts - 1, ts, changes);
       logged += frame.encoded().length;
-      writer.run(List.of(new Job.Apply(frame)), second % 15 == 0);
+      writer.run(List.of(new DiskJob.Apply(frame)), second % 15 == 0);
       if (second % 15 == 0) {
         // Compaction has time to keep up in real life.
         Thread.sleep(300);

@@ -116,7 +116,7 @@ class RowKeeperTest {
         }
         states.put(ts, new TreeMap<>(table));
       }
-      List<Job> log = List.of(new Job.Apply(Frame.of(START_TS, endTs, records)));
+      List<DiskJob> log = List.of(new DiskJob.Apply(Frame.of(START_TS, endTs, records)));
       MemoryDisk disk = new MemoryDisk(1 << 20);
       filled(disk).run(log, false);
 
@@ -140,8 +140,8 @@ class RowKeeperTest {
 
     writer.run(
         List.of(
-            new Job.Apply(Frame.of(START_TS, 105, summaries)),
-            new Job.Repair(Frame.of(START_TS, 103, changes))),
+            new DiskJob.Apply(Frame.of(START_TS, 105, summaries)),
+            new DiskJob.Repair(Frame.of(START_TS, 103, changes))),
         false);
 
     assertEquals(Map.of(1L, 10L, 2L, HOLE, 3L, HOLE, 4L, 1L), read(writer, sample.range(1, 5)));

@@ -67,7 +67,7 @@ class RunsTest {
     return out.toBytes();
   }
 
-  private Job keep(KeyRange range) {
+  private DiskJob keep(KeyRange range) {
     return Sample.keep(new Slice(range, ts, entries(range)));
   }
 
@@ -79,7 +79,7 @@ class RunsTest {
     return new RowChange(ts, 0, Rows.ALL_COLUMNS, List.of(keys), old, row);
   }
 
-  private Job changes() {
+  private DiskJob changes() {
     List<LogRecord> records = new ArrayList<>();
     long afterTs = ts;
     int from = random.nextInt(IDS);
@@ -93,7 +93,7 @@ class RunsTest {
         records.add(set(id, deletes ? null : Rows.encode(new Object[] {id, ts, padding})));
       }
     }
-    return new Job.Apply(Frame.of(afterTs, ts, records));
+    return new DiskJob.Apply(Frame.of(afterTs, ts, records));
   }
 
   private void assertReadsRight(KeyRange range, boolean descending, int maxBytes) {
@@ -115,10 +115,11 @@ class RunsTest {
       set(id, Sample.row(id, 0));
     }
     for (int step = 0; step < 150; step++) {
-      List<Job> jobs = new ArrayList<>();
+      List<DiskJob> jobs = new ArrayList<>();
       for (int i = random.nextInt(3); i >= 0; i--) {
         int kind = random.nextInt(8);
-        jobs.add(kind < 2 ? keep(anyRange()) : kind == 2 ? new Job.Drop(anyRange()) : changes());
+        jobs.add(
+            kind < 2 ? keep(anyRange()) : kind == 2 ? new DiskJob.Drop(anyRange()) : changes());
       }
       Spans coverage = writer.run(jobs, false).coverage();
       for (KeyRange span : coverage.ranges()) {
@@ -137,7 +138,7 @@ class RunsTest {
     }
     for (int trial = 0; trial < 200; trial++) {
       writer.run(List.of(keep(KeyRange.all(sample.indexId))), true);
-      writer.run(List.of(new Job.Drop(anyRange())), false);
+      writer.run(List.of(new DiskJob.Drop(anyRange())), false);
       disk.crash(random);
       writer = open();
       for (KeyRange span : writer.run(List.of(), false).coverage().ranges()) {
@@ -156,7 +157,7 @@ class RunsTest {
         for (int i = 0; i < 20; i++, id++) {
           records.add(set(id, inserts ? Sample.row(id, 0) : null));
         }
-        writer.run(List.of(new Job.Apply(Frame.of(ts - 1, ts, records))), false);
+        writer.run(List.of(new DiskJob.Apply(Frame.of(ts - 1, ts, records))), false);
       }
       assertEquals(inserts, !table.isEmpty());
       assertReadsRight(KeyRange.all(sample.indexId), false, Integer.MAX_VALUE);

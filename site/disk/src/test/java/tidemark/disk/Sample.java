@@ -33,8 +33,8 @@ final class Sample {
     return Rows.encode(new Object[] {id, value});
   }
 
-  static Job keep(Slice slice) {
-    return new Job.Keep(slice, new RecentChanges(slice.snapshotTs(), 1 << 16).now());
+  static DiskJob keep(Slice slice) {
+    return new DiskJob.Keep(slice, new RecentChanges(slice.snapshotTs(), 1 << 16).now());
   }
 
   KeyRange range(long from, long to) {

@@ -53,12 +53,12 @@ public final class HomeEnd implements Network.Receiver {
 
   @Override
   public void onMessage(Peer from, byte[] message) {
-    switch (Frame.decode(message)) {
-      case Frame.Ping ping ->
+    switch (TunnelMessage.decode(message)) {
+      case TunnelMessage.Ping ping ->
           byCaller.computeIfAbsent(ping.caller(), caller -> new Link(from, caller)).onPing(ping);
-      case Frame.Segment segment -> with(segment.epoch(), link -> link.onSegment(segment));
-      case Frame.Close close -> with(close.epoch(), link -> link.end(close.stream()));
-      case Frame.Pong _ -> throw ByteReader.malformed();
+      case TunnelMessage.Segment segment -> with(segment.epoch(), link -> link.onSegment(segment));
+      case TunnelMessage.Close close -> with(close.epoch(), link -> link.end(close.stream()));
+      case TunnelMessage.Pong _ -> throw ByteReader.malformed();
     }
   }
 
@@ -89,7 +89,7 @@ public final class HomeEnd implements Network.Receiver {
       byEpoch.put(epoch, this);
     }
 
-    void onPing(Frame.Ping ping) {
+    void onPing(TunnelMessage.Ping ping) {
       if (ping.sentNanos() <= pingNanos) {
         return;
       }
@@ -99,14 +99,14 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
-      send(new Frame.Pong(caller, ping.sentNanos(), epoch, isLeaving), Lane.REQUEST);
+      send(new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving), Lane.REQUEST);
     }
 
     private boolean isLeftOut(long stream) {
       return stream < nextStream && !listed.contains(stream);
     }
 
-    void onSegment(Frame.Segment segment) {
+    void onSegment(TunnelMessage.Segment segment) {
       long id = segment.stream();
       if (!isLeftOut(id) && !closed.contains(id)) {
         streams
@@ -134,7 +134,7 @@ public final class HomeEnd implements Network.Receiver {
     }
 
     @Override
-    public void send(Frame frame, Lane lane) {
+    public void send(TunnelMessage frame, Lane lane) {
       network.send(peer, Service.POSTGRES_REPLY, lane, frame.encode());
     }
 

@@ -95,7 +95,7 @@ public final class SiteEnd implements Network.Receiver {
   public void onMessage(Peer from, byte[] message) {
     Link link = links.get(from.name());
     if (link != null) {
-      link.receive(Frame.decode(message));
+      link.receive(TunnelMessage.decode(message));
     }
   }
 
@@ -130,7 +130,7 @@ public final class SiteEnd implements Network.Receiver {
 
     void ping() {
       List<Long> open = List.copyOf(streams.keySet());
-      send(new Frame.Ping(caller, scheduler.nowNanos(), nextStream, open), Lane.REQUEST);
+      send(new TunnelMessage.Ping(caller, scheduler.nowNanos(), nextStream, open), Lane.REQUEST);
     }
 
     void tick() {
@@ -141,8 +141,8 @@ public final class SiteEnd implements Network.Receiver {
       }
     }
 
-    void receive(Frame frame) {
-      if (frame instanceof Frame.Pong pong
+    void receive(TunnelMessage frame) {
+      if (frame instanceof TunnelMessage.Pong pong
           && pong.caller() == caller
           && pong.sentNanos() > answeredPingNanos) {
         answeredPingNanos = pong.sentNanos();
@@ -153,7 +153,7 @@ public final class SiteEnd implements Network.Receiver {
           endAll();
         }
         onReachable.run();
-      } else if (frame instanceof Frame.Segment segment && segment.epoch() == epoch) {
+      } else if (frame instanceof TunnelMessage.Segment segment && segment.epoch() == epoch) {
         Stream stream = streams.get(segment.stream());
         if (stream != null) {
           stream.receive(segment);
@@ -168,14 +168,14 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     @Override
-    public void send(Frame frame, Lane lane) {
+    public void send(TunnelMessage frame, Lane lane) {
       network.send(replica, Service.POSTGRES, lane, frame.encode());
     }
 
     @Override
     public void onClose(Stream stream) {
       streams.remove(stream.id);
-      send(new Frame.Close(epoch, stream.id), Lane.REQUEST);
+      send(new TunnelMessage.Close(epoch, stream.id), Lane.REQUEST);
     }
   }
 }

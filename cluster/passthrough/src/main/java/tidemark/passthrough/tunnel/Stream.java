@@ -41,7 +41,7 @@ public final class Stream {
 
   /** Carries a stream's frames. */
   interface Carrier {
-    void send(Frame frame, Lane lane);
+    void send(TunnelMessage frame, Lane lane);
 
     void onClose(Stream stream);
 
@@ -98,7 +98,7 @@ public final class Stream {
   public void consumed(long totalBytes) {
     consumed = Math.max(consumed, totalBytes);
     if (!over && consumed - consumedAsReported >= REPORT_BYTES) {
-      send(Frame.Segment.NONE, NOTHING);
+      send(TunnelMessage.Segment.NONE, NOTHING);
     }
   }
 
@@ -125,13 +125,13 @@ public final class Stream {
     }
   }
 
-  void receive(Frame.Segment segment) {
+  void receive(TunnelMessage.Segment segment) {
     while (!unacknowledged.isEmpty() && unacknowledged.peek().number <= segment.received()) {
       unacknowledgedBytes -= unacknowledged.remove().bytes.length;
       idleTicks = 0;
     }
     consumedThere = Math.max(consumedThere, segment.consumed());
-    reportIsDue |= segment.number() != Frame.Segment.NONE;
+    reportIsDue |= segment.number() != TunnelMessage.Segment.NONE;
     if (segment.number() > lastReceived) {
       early.put(segment.number(), segment.bytes());
     }
@@ -162,7 +162,7 @@ public final class Stream {
       resend();
     }
     if (reportIsDue) {
-      send(Frame.Segment.NONE, NOTHING);
+      send(TunnelMessage.Segment.NONE, NOTHING);
     }
   }
 
@@ -195,7 +195,7 @@ public final class Stream {
     // A long transfer is paced, and needs no redundancy. As bulk it would starve on a busy link.
     boolean isLong = bytes.length > 0 && unacknowledgedBytes > REPORT_BYTES;
     carrier.send(
-        new Frame.Segment(epoch, id, lastReceived, consumed, number, bytes),
+        new TunnelMessage.Segment(epoch, id, lastReceived, consumed, number, bytes),
         isLong ? Lane.AWAITED : Lane.REQUEST);
   }
 }

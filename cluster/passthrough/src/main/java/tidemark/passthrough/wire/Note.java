@@ -17,7 +17,7 @@ public sealed interface Note {
   char TYPE = '#';
 
   /** Asks whether PostgreSQL takes a login. */
-  record Check(Login login) implements Note {}
+  record Check(PostgresLogin login) implements Note {}
 
   /**
    * It does.
@@ -55,7 +55,8 @@ public sealed interface Note {
    * @param session lets it have the connection that it had last, as it left it
    * @param settings what it has changed since it started
    */
-  record Open(Login login, long session, Map<String, String> settings, Need need, long token)
+  record Open(
+      PostgresLogin login, long session, Map<String, String> settings, Need need, long token)
       implements Note {}
 
   /**
@@ -64,7 +65,7 @@ public sealed interface Note {
    * @param id tells apart a session's statements of one name
    * @param isAsked whether this is the client's own Parse. Otherwise it is left out if the
    *     connection has the statement, and only an error is passed back.
-   * @param resultType the {@link Message#resultType} that the client has been told, or 0
+   * @param resultType the {@link FramedMessage#resultType} that the client has been told, or 0
    */
   record Prepare(long id, byte[] parse, boolean isAsked, long resultType) implements Note {}
 
@@ -115,7 +116,7 @@ public sealed interface Note {
   /** The last word: nothing that is still unanswered has reached PostgreSQL, or will. */
   record Refused(byte[] error) implements Note {
     public static Refused of(SqlException error) {
-      return new Refused(Message.error("ERROR", error).bytes());
+      return new Refused(FramedMessage.error("ERROR", error).bytes());
     }
 
     /** Whether it says that the login is no longer good, rather than that it cannot be tried. */
@@ -124,15 +125,15 @@ public sealed interface Note {
     }
 
     public SqlException reason() {
-      return new Message('E', error, true, true).asError();
+      return new FramedMessage('E', error, true, true).asError();
     }
   }
 
   /** The last word: the connection to PostgreSQL has ended. */
   record Lost() implements Note {}
 
-  default Message message() {
-    return Message.of(TYPE, this::writeTo);
+  default FramedMessage message() {
+    return FramedMessage.of(TYPE, this::writeTo);
   }
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
@@ -177,16 +178,20 @@ public sealed interface Note {
     }
   }
 
-  static Note read(Message message) {
+  static Note read(FramedMessage message) {
     ByteReader in = new ByteReader(message.bytes());
-    in.skip(Message.HEADER_BYTES);
+    in.skip(FramedMessage.HEADER_BYTES);
     return switch (in.int8()) {
-      case 'c' -> new Check(Login.readFrom(in));
+      case 'c' -> new Check(PostgresLogin.readFrom(in));
       case 'a' -> new Admitted(Profile.readFrom(in), in.varLong(), in.bool());
       case 'w' -> new PasswordWanted();
       case 'o' ->
           new Open(
-              Login.readFrom(in), in.int64(), readMap(in), in.oneOf(Need.values()), in.varLong());
+              PostgresLogin.readFrom(in),
+              in.int64(),
+              readMap(in),
+              in.oneOf(Need.values()),
+              in.varLong());
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.bool(), in.int64());
       case 'f' -> new Forget(in.string());
       case 'r' -> new Replay(in.string(), (char) in.int8());

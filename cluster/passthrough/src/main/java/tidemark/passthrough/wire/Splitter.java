@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 
-/** Cuts bytes into {@link Message}s. */
+/** Cuts bytes into {@link FramedMessage}s. */
 public final class Splitter {
   private static final int PIECE_BYTES = 32 << 10;
 
@@ -54,20 +54,20 @@ public final class Splitter {
   }
 
   /** Null until more bytes have come. Throws if the framing is wrong. */
-  public @Nullable Message next() {
-    Message message = restBytes > 0 ? nextPiece(false) : nextMessage();
+  public @Nullable FramedMessage next() {
+    FramedMessage message = restBytes > 0 ? nextPiece(false) : nextMessage();
     isStarved = message == null;
     return message;
   }
 
-  private @Nullable Message nextMessage() {
-    if (queuedBytes < Message.HEADER_BYTES) {
+  private @Nullable FramedMessage nextMessage() {
+    if (queuedBytes < FramedMessage.HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(peek(Message.HEADER_BYTES));
+    ByteBuffer header = ByteBuffer.wrap(peek(FramedMessage.HEADER_BYTES));
     type = (char) (header.get() & 0xFF);
     long length = 1L + header.getInt();
-    if (length < Message.HEADER_BYTES) {
+    if (length < FramedMessage.HEADER_BYTES) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
     }
     if (length > PIECE_BYTES && streamedTypes.indexOf(type) >= 0) {
@@ -79,13 +79,13 @@ public final class Splitter {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a message of %d bytes is over the limit of %d MiB".formatted(length, maxBytes >> 20));
     }
-    return queuedBytes < length ? null : new Message(type, take((int) length), true, true);
+    return queuedBytes < length ? null : new FramedMessage(type, take((int) length), true, true);
   }
 
-  private @Nullable Message nextPiece(boolean isFirst) {
+  private @Nullable FramedMessage nextPiece(boolean isFirst) {
     int length = (int) Math.min(Math.min(restBytes, queuedBytes), PIECE_BYTES);
     restBytes -= length;
-    return length == 0 ? null : new Message(type, take(length), isFirst, restBytes == 0);
+    return length == 0 ? null : new FramedMessage(type, take(length), isFirst, restBytes == 0);
   }
 
   private byte[] peek(int length) {

@@ -5,17 +5,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Stands in for the long links between sites on one machine: a UDP proxy that needs no root. */
 public final class LinkEmulator implements AutoCloseable {
-  private final List<Link> links = new CopyOnWriteArrayList<>();
+  private final List<EmulatedLink> links = new CopyOnWriteArrayList<>();
 
   /** The link between home and one far site. It has a thread of its own. */
-  public Link addLink(String site, LinkConditions conditions) {
-    Link link = new Link(site, conditions);
+  public EmulatedLink addLink(String site, LinkConditions conditions) {
+    EmulatedLink link = new EmulatedLink(site, conditions);
     links.add(link);
     return link;
   }
 
   @Override
   public void close() {
-    links.forEach(Link::close);
+    links.forEach(EmulatedLink::close);
   }
 }

@@ -38,7 +38,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   /** Hands whatever a task throws to {@code onBug} instead of halting. */
   public EventLoopScheduler(String threadName, Consumer<Throwable> onBug) {
-    this.group = Sockets.newLoops(threadName, 1);
+    this.group = SocketTypes.newLoops(threadName, 1);
     this.loop = group.next();
     this.onBug = onBug;
   }
@@ -49,12 +49,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   /** The class of listening sockets that {@link #eventLoop} takes. */
   public Class<? extends ServerSocketChannel> serverChannelClass() {
-    return Sockets.TCP_SERVER;
+    return SocketTypes.TCP_SERVER;
   }
 
   /** The class of connected sockets that {@link #eventLoop} takes. */
   public Class<? extends SocketChannel> channelClass() {
-    return Sockets.TCP;
+    return SocketTypes.TCP;
   }
 
   @Override
@@ -75,7 +75,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   /** More loops of the same kind, which the caller must stop. */
   public EventLoopGroup newLoops(String threadName, int count) {
-    return Sockets.newLoops(threadName, count);
+    return SocketTypes.newLoops(threadName, count);
   }
 
   /** Threads for work that takes long, under the same rules as {@link #execute}. */
@@ -131,7 +131,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void close() {
-    Sockets.stop(group);
+    SocketTypes.stop(group);
   }
 
   private static void halt(Throwable cause) {

@@ -46,7 +46,7 @@ public final class Lanes {
   /** The loops to deal connections to. Without epoll they are the threads themselves. */
   public static EventLoopGroup over(EventLoopGroup group, LongAdder moves) {
     Lanes all = new Lanes(group, moves);
-    if (all.threads.size() == 1 || !Sockets.EPOLL) {
+    if (all.threads.size() == 1 || !SocketTypes.EPOLL) {
       return group;
     }
     var _ =

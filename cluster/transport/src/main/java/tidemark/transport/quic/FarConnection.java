@@ -5,13 +5,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import tidemark.core.ByteReader;
 import tidemark.net.Peer;
-import tidemark.transport.wire.Connection;
 import tidemark.transport.wire.Envelope;
+import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NodeContext;
-import tidemark.transport.wire.Traffic;
+import tidemark.transport.wire.PeerConnection;
 
 /** The node's side of a connection to another site, whose work is done on a QUIC thread. */
-final class FarConnection implements Connection {
+final class FarConnection implements PeerConnection {
   private final NodeContext node;
   private final Peer peer;
   private final Handover outbound;
@@ -42,7 +42,7 @@ final class FarConnection implements Connection {
       throw ByteReader.malformed();
     }
     if (!inbound.add(message)) {
-      node.traffic().dropped(Traffic.Drop.QUEUE_FULL, 1);
+      node.traffic().dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
     }
   }
 

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NodeContext;
-import tidemark.transport.wire.Traffic;
 
 /** A replica's side of a session that a far cache opened. */
 final class QuicCaller implements QuicSession.Owner {
@@ -45,7 +45,7 @@ final class QuicCaller implements QuicSession.Owner {
       earlyBytes += envelope.framedBytes();
       early.add(envelope);
     } else {
-      node.traffic().dropped(Traffic.Drop.QUEUE_FULL, 1);
+      node.traffic().dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
     }
   }
 

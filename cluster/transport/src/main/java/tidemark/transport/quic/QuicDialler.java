@@ -13,11 +13,11 @@ import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.wire.Backoff;
-import tidemark.transport.wire.Connection;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NodeContext;
-import tidemark.transport.wire.Traffic;
+import tidemark.transport.wire.PeerConnection;
 
 /**
  * Keeps a cache connected to one replica of another site. Runs on the dialling thread.
@@ -68,7 +68,7 @@ final class QuicDialler implements QuicSession.Owner {
     this.connection = new FarConnection(node, replica, thread, this::transmit);
   }
 
-  Connection connection() {
+  PeerConnection connection() {
     return connection;
   }
 
@@ -141,7 +141,7 @@ final class QuicDialler implements QuicSession.Owner {
     }
     for (Envelope message : messages) {
       if (waitingBytes > MAX_WAITING_BYTES) {
-        node.traffic().dropped(Traffic.Drop.QUEUE_FULL, 1);
+        node.traffic().dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
       } else {
         waiting.add(new Waiting(ticks, message));
         waitingBytes += message.framedBytes();
@@ -152,7 +152,7 @@ final class QuicDialler implements QuicSession.Owner {
   private void dropOverdueMessages() {
     while (!waiting.isEmpty() && ticks - waiting.getFirst().sinceTick() > MAX_WAITING_TICKS) {
       waitingBytes -= waiting.removeFirst().message().framedBytes();
-      node.traffic().dropped(Traffic.Drop.UNREACHABLE, 1);
+      node.traffic().dropped(NetworkCounters.Drop.UNREACHABLE, 1);
     }
   }
 

@@ -26,9 +26,9 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
-import tidemark.transport.loop.Sockets;
-import tidemark.transport.wire.Connection;
+import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.wire.NodeContext;
+import tidemark.transport.wire.PeerConnection;
 
 /**
  * A node's QUIC sockets and threads: several that listen on a replica, one that dials on a cache.
@@ -58,7 +58,7 @@ public final class QuicEndpoint implements AutoCloseable {
 
   private static final int PACKETS_PER_SEND = 32;
   private static final int LISTENING_THREADS =
-      Sockets.EPOLL ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
+      SocketTypes.EPOLL ? Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4) : 1;
 
   private final NodeContext node;
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
@@ -72,7 +72,7 @@ public final class QuicEndpoint implements AutoCloseable {
 
   public QuicEndpoint(NodeContext node) {
     this.node = node;
-    loops = Sockets.newLoops("quic-" + node.self().name(), LISTENING_THREADS);
+    loops = SocketTypes.newLoops("quic-" + node.self().name(), LISTENING_THREADS);
     diallingLoop = loops.next();
   }
 
@@ -94,11 +94,11 @@ public final class QuicEndpoint implements AutoCloseable {
                   })
               .streamHandler(QuicSession.STREAM_INITIALIZER)
               .build();
-      Bootstrap socket = Sockets.udp(loops.next(), codec);
+      Bootstrap socket = SocketTypes.udp(loops.next(), codec);
       if (LISTENING_THREADS > 1) {
         socket.option(EpollChannelOption.SO_REUSEPORT, true);
       }
-      Sockets.bound(socket.bind(address), "UDP", address);
+      SocketTypes.bound(socket.bind(address), "UDP", address);
     }
   }
 
@@ -111,7 +111,7 @@ public final class QuicEndpoint implements AutoCloseable {
   }
 
   /** A connection that dials again by itself for as long as the node runs. */
-  public Connection dial(Peer replica) {
+  public PeerConnection dial(Peer replica) {
     QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica);
     node.scheduler().guarding(diallingLoop).execute(() -> startTicking(dialler));
     return dialler.connection();
@@ -138,7 +138,7 @@ public final class QuicEndpoint implements AutoCloseable {
           configure(new QuicClientCodecBuilder())
               .sslEngineProvider(quic -> node.credentials().quicClient().newEngine(quic.alloc()))
               .build();
-      diallingSocket = Sockets.udp(diallingLoop, codec).bind(0);
+      diallingSocket = SocketTypes.udp(diallingLoop, codec).bind(0);
     }
     ChannelFuture socket = diallingSocket;
     socket.addListener(
@@ -216,11 +216,11 @@ public final class QuicEndpoint implements AutoCloseable {
   public void close() {
     closed = true;
     sessions.forEach(QuicSession::closeSoon);
-    Sockets.stop(loops);
+    SocketTypes.stop(loops);
   }
 
   private static SegmentedDatagramPacketAllocator segmenter() {
-    return Sockets.EPOLL
+    return SocketTypes.EPOLL
         ? EpollQuicUtils.newSegmentedAllocator(PACKETS_PER_SEND)
         : SegmentedDatagramPacketAllocator.NONE;
   }

@@ -13,7 +13,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 import tidemark.transport.loop.Alarm;
 import tidemark.transport.wire.Envelope;
-import tidemark.transport.wire.Traffic;
+import tidemark.transport.wire.NetworkCounters;
 
 /**
  * Chooses how each message crosses one QUIC connection. Runs on its QUIC thread.
@@ -35,7 +35,7 @@ final class QuicSender {
 
   private final QuicChannel channel;
   private final SitePath path;
-  private final Traffic traffic;
+  private final NetworkCounters traffic;
   private final PathSampler sampler;
   private final DatagramSender datagrams;
   private final PacedSender paced;
@@ -51,7 +51,8 @@ final class QuicSender {
   /** Written to streams, but not yet taken by QUIC because its window is full. */
   private long blockedBytes;
 
-  QuicSender(QuicChannel channel, SitePath path, Traffic traffic, QueuedBodies queuedBodies) {
+  QuicSender(
+      QuicChannel channel, SitePath path, NetworkCounters traffic, QueuedBodies queuedBodies) {
     this.channel = channel;
     this.path = path;
     this.traffic = traffic;
@@ -69,7 +70,7 @@ final class QuicSender {
 
   void send(List<Envelope> messages) {
     if (!channel.isActive()) {
-      traffic.dropped(Traffic.Drop.UNREACHABLE, messages.size());
+      traffic.dropped(NetworkCounters.Drop.UNREACHABLE, messages.size());
       return;
     }
     sampler.maybeSample();
@@ -91,7 +92,7 @@ final class QuicSender {
       } else if (copyRequests && bytes <= ParcelPacker.FULL_BYTES) {
         requests.add(message);
       } else if (!write(isBlocked() ? null : openStream(channel), List.of(message), true)) {
-        traffic.dropped(Traffic.Drop.QUEUE_FULL, 1);
+        traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
       }
     }
     long gatherNanos = Redundancy.gatherNanos(share);
@@ -109,7 +110,7 @@ final class QuicSender {
   }
 
   void stop() {
-    traffic.dropped(Traffic.Drop.UNREACHABLE, paced.stop());
+    traffic.dropped(NetworkCounters.Drop.UNREACHABLE, paced.stop());
   }
 
   private void sendGatheredLive() {
@@ -137,14 +138,14 @@ final class QuicSender {
       backstop = openStream(channel);
     }
     if (!write(isBlocked() ? null : backstop, dueOnBackstop, false)) {
-      traffic.dropped(Traffic.Drop.QUEUE_FULL, dueOnBackstop.size());
+      traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, dueOnBackstop.size());
     }
     dueOnBackstop.clear();
   }
 
   private void sendPaced(Envelope message) {
     if (!paced.add(message)) {
-      traffic.dropped(Traffic.Drop.QUEUE_FULL, 1);
+      traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
     }
   }
 

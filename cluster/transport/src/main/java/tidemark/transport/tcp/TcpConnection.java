@@ -24,20 +24,20 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.transport.loop.Addresses;
-import tidemark.transport.loop.Sockets;
-import tidemark.transport.wire.Connection;
+import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.FrameReader;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NodeContext;
-import tidemark.transport.wire.Traffic;
+import tidemark.transport.wire.PeerConnection;
 
 /**
  * A connection inside the site, on the node's own thread. Messages gather in a buffer that is
  * written when the loop has handled its ready sockets, so one system call carries a turn's worth.
  */
 public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Connection {
+    implements PeerConnection {
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int GATHER_BYTES = 64 << 10;
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
@@ -71,7 +71,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   public static ChannelFuture listen(NodeContext node, InetSocketAddress address) {
     return new ServerBootstrap()
         .group(node.scheduler().eventLoop())
-        .channel(Sockets.TCP_SERVER)
+        .channel(SocketTypes.TCP_SERVER)
         .childHandler(
             new ChannelInitializer<Channel>() {
               @Override
@@ -98,7 +98,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void connect(InetSocketAddress address) {
     new Bootstrap()
         .group(node.scheduler().eventLoop())
-        .channel(Sockets.TCP)
+        .channel(SocketTypes.TCP)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(
             new ChannelInitializer<Channel>() {
@@ -246,7 +246,8 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     closed = true;
     node.traffic()
         .dropped(
-            Traffic.Drop.UNREACHABLE, (int) unsent.stream().filter(Envelope::isMessage).count());
+            NetworkCounters.Drop.UNREACHABLE,
+            (int) unsent.stream().filter(Envelope::isMessage).count());
     unsent.clear();
     if (channel != null) {
       var _ = channel.close();

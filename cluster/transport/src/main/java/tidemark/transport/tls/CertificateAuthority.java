@@ -105,7 +105,7 @@ public final class CertificateAuthority {
   public static boolean isForReplica(String certificate) throws IOException {
     return NodeRole.REPLICA
         .toString()
-        .equals(Roster.field(Pem.parseCertificates(certificate)[0], BCStyle.OU));
+        .equals(CertificateRoles.field(Pem.parseCertificates(certificate)[0], BCStyle.OU));
   }
 
   /** For the SQL and HTTP ports under these host names or addresses. Nodes do not accept it. */

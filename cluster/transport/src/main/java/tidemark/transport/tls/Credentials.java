@@ -32,7 +32,7 @@ public final class Credentials {
       SslContext tcpServer,
       SslContext tcpClient) {}
 
-  private final Roster roster;
+  private final CertificateRoles roster;
   private volatile @Nullable Identity identity;
 
   // Made when first needed, since a node uses at most one of them.
@@ -40,7 +40,7 @@ public final class Credentials {
   private @Nullable QuicSslContext quicClient;
 
   private Credentials(Set<String> replicas) {
-    roster = new Roster(Set.copyOf(replicas));
+    roster = new CertificateRoles(Set.copyOf(replicas));
   }
 
   /** Anyone may connect. TCP is plain, and QUIC, which must encrypt, checks no certificate. */

@@ -9,6 +9,6 @@ public record NodeContext(
     EventLoopScheduler scheduler,
     Peer self,
     Credentials credentials,
-    Connection.Events events,
-    Traffic traffic,
+    PeerConnection.Events events,
+    NetworkCounters traffic,
     Complaints complaints) {}

@@ -66,7 +66,7 @@ class LinkEmulatorTest {
         DatagramSocket home = new DatagramSocket(TestNode.freeAddress());
         DatagramSocket far = new DatagramSocket(TestNode.freeAddress())) {
       InetSocketAddress entrance = TestNode.freeAddress();
-      Link link = emulator.addLink("far", LinkConditions.of(60, 0));
+      EmulatedLink link = emulator.addLink("far", LinkConditions.of(60, 0));
       link.forward(entrance, (InetSocketAddress) home.getLocalSocketAddress());
       home.setSoTimeout(10_000);
       far.setSoTimeout(10_000);

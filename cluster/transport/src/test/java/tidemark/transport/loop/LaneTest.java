@@ -37,13 +37,13 @@ import org.junit.jupiter.api.Timeout;
 /** A lane is moved between three threads, as fast as it will go, while it is in use. */
 @Timeout(60)
 class LaneTest {
-  private final EventLoopGroup group = Sockets.newLoops("carrier", 3);
+  private final EventLoopGroup group = SocketTypes.newLoops("carrier", 3);
   private final Lane lane = new Lane(group, (IoEventLoop) group.next());
   private final Set<Thread> threadsSeen = ConcurrentHashMap.newKeySet();
 
   @BeforeEach
   void keepMoving() {
-    assumeTrue(Sockets.EPOLL);
+    assumeTrue(SocketTypes.EPOLL);
     var _ =
         group.scheduleWithFixedDelay(
             () -> lane.moveTo((IoEventLoop) group.next()), 0, 100, TimeUnit.MICROSECONDS);
@@ -51,7 +51,7 @@ class LaneTest {
 
   @AfterEach
   void stop() {
-    Sockets.stop(group);
+    SocketTypes.stop(group);
   }
 
   @Test
@@ -97,7 +97,7 @@ class LaneTest {
     Channel listener =
         new ServerBootstrap()
             .group(group, lane)
-            .channel(Sockets.TCP_SERVER)
+            .channel(SocketTypes.TCP_SERVER)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

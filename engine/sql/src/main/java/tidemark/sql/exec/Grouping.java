@@ -20,7 +20,7 @@ public final class Grouping {
   private Grouping() {}
 
   /** All the rows as one group, even if there are none. */
-  public static Source whole(Source rows, List<Aggregate> aggregates) {
+  public static RowProducer whole(RowProducer rows, List<Aggregate> aggregates) {
     return (run, sink) -> {
       Run.Memory memory = run.memory();
       Accumulator[] accumulators = Aggregate.start(aggregates);
@@ -31,8 +31,8 @@ public final class Grouping {
   }
 
   /** Groups by a hash table, and gives the groups in the order of their first rows. */
-  public static Source hashed(
-      Source rows, List<Expr> by, List<Aggregate> aggregates, SavedSlots carried) {
+  public static RowProducer hashed(
+      RowProducer rows, List<Expr> by, List<Aggregate> aggregates, SavedSlots carried) {
     Expr[] keys = by.toArray(Expr[]::new);
     return (run, sink) -> {
       Run.Memory memory = run.memory();
@@ -70,19 +70,19 @@ public final class Grouping {
    *
    * @param joined what is joined to the driver, in order
    */
-  public static Source perDriverRow(
-      Source driver, List<Source> joined, List<Aggregate> aggregates) {
+  public static RowProducer perDriverRow(
+      RowProducer driver, List<RowProducer> joined, List<Aggregate> aggregates) {
     return (run, sink) -> {
       Run.Memory joinMemory = run.memory();
       Run.Memory groupMemory = run.memory();
       Accumulator[] accumulators = Aggregate.start(aggregates);
       boolean[] hasRows = {false};
-      Source.Sink innermost =
+      RowProducer.Sink innermost =
           () -> {
             hasRows[0] = true;
             return add(accumulators, run, groupMemory);
           };
-      Source.Sink group = nest(joined, innermost, run, joinMemory);
+      RowProducer.Sink group = nest(joined, innermost, run, joinMemory);
       boolean finished =
           driver.forEach(
               run,
@@ -97,12 +97,12 @@ public final class Grouping {
     };
   }
 
-  private static Source.Sink nest(
-      List<Source> joined, Source.Sink innermost, Run run, Run.Memory memory) {
-    Source.Sink sink = innermost;
-    for (Source source : joined.reversed()) {
-      Source inner = source.forRepeatedUse(memory);
-      Source.Sink next = sink;
+  private static RowProducer.Sink nest(
+      List<RowProducer> joined, RowProducer.Sink innermost, Run run, Run.Memory memory) {
+    RowProducer.Sink sink = innermost;
+    for (RowProducer source : joined.reversed()) {
+      RowProducer inner = source.forRepeatedUse(memory);
+      RowProducer.Sink next = sink;
       sink = () -> inner.forEach(run, next);
     }
     return sink;
@@ -115,7 +115,7 @@ public final class Grouping {
     return true;
   }
 
-  private static boolean finish(Accumulator[] accumulators, Run run, Source.Sink sink) {
+  private static boolean finish(Accumulator[] accumulators, Run run, RowProducer.Sink sink) {
     for (Accumulator accumulator : accumulators) {
       accumulator.finish(run);
     }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param carried the relation's slots that are used later
  */
 public record HashedRows(
-    Source rows, Expr[] keys, Expr[] probes, Expr[] conditions, SavedSlots carried)
-    implements Source {
+    RowProducer rows, Expr[] keys, Expr[] probes, Expr[] conditions, SavedSlots carried)
+    implements RowProducer {
 
   @Override
   public boolean forEach(Run run, Sink sink) {
@@ -25,9 +25,9 @@ public record HashedRows(
   }
 
   @Override
-  public Source forRepeatedUse(Run.Memory memory) {
-    return new Source() {
-      private @Nullable Source filled;
+  public RowProducer forRepeatedUse(Run.Memory memory) {
+    return new RowProducer() {
+      private @Nullable RowProducer filled;
 
       @Override
       public boolean forEach(Run run, Sink sink) {
@@ -40,7 +40,7 @@ public record HashedRows(
   }
 
   /** Reads the rows now. */
-  Source filled(Run run, Run.Memory memory) {
+  RowProducer filled(Run run, Run.Memory memory) {
     Map<Object, List<@Nullable Object[]>> table = build(run, memory);
     return (_, sink) -> {
       for (@Nullable Object[] row :

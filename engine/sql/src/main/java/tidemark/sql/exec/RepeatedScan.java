@@ -13,7 +13,7 @@ import tidemark.sql.Limits;
  * @param hashed the same, by a hash table that does not depend on that row
  * @param slot keeps its state for the length of a run
  */
-public record RepeatedScan(Source scan, HashedRows hashed, int slot) implements Source {
+public record RepeatedScan(RowProducer scan, HashedRows hashed, int slot) implements RowProducer {
   private static final int SCANS_BEFORE_HASHING = 4;
 
   /** A scan needs no memory, so the table must not take what a sort may need. */
@@ -21,7 +21,7 @@ public record RepeatedScan(Source scan, HashedRows hashed, int slot) implements 
 
   private static final class State {
     private long scans;
-    private @Nullable Source table;
+    private @Nullable RowProducer table;
   }
 
   @Override
@@ -34,11 +34,11 @@ public record RepeatedScan(Source scan, HashedRows hashed, int slot) implements 
   }
 
   @Override
-  public Source forRepeatedUse(Run.Memory memory) {
+  public RowProducer forRepeatedUse(Run.Memory memory) {
     return new RepeatedScan(scan.forRepeatedUse(memory), hashed, slot);
   }
 
-  private @Nullable Source hash(Run run) {
+  private @Nullable RowProducer hash(Run run) {
     Run.Memory memory = run.memory(MAX_BYTES);
     try {
       return hashed.filled(run, memory);

@@ -21,7 +21,8 @@ public record RowIn(List<Expr> fields, Expr rows) implements Condition {
       Set<Object> keys, List<@Nullable Object[]> all, List<@Nullable Object[]> withNulls) {}
 
   /** The rows of a subquery. Its operands are the columns of enclosing queries that it uses. */
-  public record Gathered(Source source, SavedSlots columns, List<Expr> operands) implements Expr {
+  public record Gathered(RowProducer source, SavedSlots columns, List<Expr> operands)
+      implements Expr {
     @Override
     public SqlType type() {
       return SqlType.UNKNOWN;

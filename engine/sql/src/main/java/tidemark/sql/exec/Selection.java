@@ -27,7 +27,7 @@ public final class Selection {
   }
 
   private final List<ResultColumn> columns;
-  private final Source source;
+  private final RowProducer source;
   private final Expr[] values;
   private final boolean distinct;
   private final SortKey[] sortKeys;
@@ -47,7 +47,7 @@ public final class Selection {
    */
   public Selection(
       List<ResultColumn> columns,
-      Source source,
+      RowProducer source,
       List<Expr> values,
       boolean distinct,
       List<SortKey> sortKeys,
@@ -58,7 +58,7 @@ public final class Selection {
 
   private Selection(
       List<ResultColumn> columns,
-      Source source,
+      RowProducer source,
       List<Expr> values,
       boolean distinct,
       List<SortKey> sortKeys,
@@ -129,7 +129,7 @@ public final class Selection {
   }
 
   /** Its rows, with their columns in consecutive slots. */
-  public Source into(int firstSlot) {
+  public RowProducer into(int firstSlot) {
     return new Derived(this, firstSlot);
   }
 
@@ -142,7 +142,7 @@ public final class Selection {
 
   /** Whether it is just one row of expressions, so that {@link #loneRow} will do. */
   public boolean isLoneRow() {
-    return source.equals(Source.UNIT)
+    return source.equals(RowProducer.UNIT)
         && sortKeys.length == 0
         && isAbsent(limit)
         && isAbsent(offset);
@@ -166,7 +166,7 @@ public final class Selection {
   }
 
   /** The same over other rows, with another offset and limit. */
-  public boolean forEach(Source source, Run run, long skipped, long wanted, RowSink sink) {
+  public boolean forEach(RowProducer source, Run run, long skipped, long wanted, RowSink sink) {
     if (wanted == 0) {
       return true;
     }
@@ -228,7 +228,7 @@ public final class Selection {
     return count;
   }
 
-  private record Derived(Selection selection, int firstSlot) implements Source {
+  private record Derived(Selection selection, int firstSlot) implements RowProducer {
     @Override
     public boolean forEach(Run run, Sink sink) {
       return selection.forEach(

@@ -16,7 +16,7 @@ public final class SetOperations {
   private SetOperations() {}
 
   /** The first of each set of rows that are equal in these values. */
-  public static Source distinct(Source rows, List<Expr> values) {
+  public static RowProducer distinct(RowProducer rows, List<Expr> values) {
     Expr[] keys = values.toArray(Expr[]::new);
     return (run, sink) -> {
       Run.Memory memory = run.memory();
@@ -32,7 +32,8 @@ public final class SetOperations {
    * {@code INTERSECT ALL} or {@code EXCEPT ALL}: pairs rows of the left with equal ones of the
    * right, and gives either those that found a partner or the others.
    */
-  public static Source paired(Source left, Source right, SavedSlots columns, boolean wantsPaired) {
+  public static RowProducer paired(
+      RowProducer left, RowProducer right, SavedSlots columns, boolean wantsPaired) {
     return (run, sink) -> {
       Run.Memory memory = run.memory();
       Map<Object, long[]> unpaired = new HashMap<>();
@@ -62,14 +63,14 @@ public final class SetOperations {
    *
    * @param workingSlot takes the rows of the last round, for the step's {@link #workingTable}
    */
-  public static Source recursive(
-      Source seed, Source step, SavedSlots columns, boolean all, int workingSlot) {
+  public static RowProducer recursive(
+      RowProducer seed, RowProducer step, SavedSlots columns, boolean all, int workingSlot) {
     return (run, sink) -> {
       Run.Memory seenMemory = run.memory();
       Run.Memory lastMemory = run.memory();
       Set<Object> seen = new HashSet<>();
       boolean wanted = true;
-      for (Source round = seed; round != null; ) {
+      for (RowProducer round = seed; round != null; ) {
         Run.Memory memory = run.memory();
         List<@Nullable Object[]> added = new ArrayList<>();
         wanted =
@@ -95,7 +96,7 @@ public final class SetOperations {
     };
   }
 
-  public static Source workingTable(int workingSlot, SavedSlots columns) {
+  public static RowProducer workingTable(int workingSlot, SavedSlots columns) {
     return (run, sink) -> {
       for (Object row : (List<?>) Objects.requireNonNull(run.slots[workingSlot])) {
         run.visitRow();
@@ -109,7 +110,8 @@ public final class SetOperations {
   }
 
   /** {@code DISTINCT ON}: of the rows that are equal in some values, the first in an order. */
-  public static Source firstOfEach(Source rows, List<Expr> by, Ordering order, SavedSlots carried) {
+  public static RowProducer firstOfEach(
+      RowProducer rows, List<Expr> by, Ordering order, SavedSlots carried) {
     record Best(@Nullable Object[] sortValues, @Nullable Object[] row) {}
     Expr[] keys = by.toArray(Expr[]::new);
     return (run, sink) -> {

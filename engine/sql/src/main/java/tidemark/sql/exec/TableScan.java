@@ -10,7 +10,7 @@ import tidemark.sql.RowSource;
 import tidemark.sql.catalog.Table;
 
 /** Reads a table's rows through an index, and records the ranges that it read. */
-public final class TableScan implements Source {
+public final class TableScan implements RowProducer {
   private final int number;
   private final Table table;
   private final int cursorSlot;
@@ -102,7 +102,7 @@ public final class TableScan implements Source {
    * Its rows at some keys, given in ascending order. They must lie in its ranges, and are not
    * recorded.
    */
-  public Source only(List<byte[]> keys) {
+  public RowProducer only(List<byte[]> keys) {
     return (run, sink) -> {
       try (RowCursor rows =
           PickedRows.at(access.index().id(), descending ? keys.reversed() : keys, run.source)) {

@@ -11,8 +11,8 @@ import tidemark.core.SqlException;
  * Holds all rows of a source, and gives them again with the values of window calls in their slots.
  * They come in the order of the last call's window.
  */
-public record Windows(Source rows, Map<WindowCall, Expr.Slot> calls, SavedSlots carried)
-    implements Source {
+public record Windows(RowProducer rows, Map<WindowCall, Expr.Slot> calls, SavedSlots carried)
+    implements RowProducer {
   private static final class Row {
     private final @Nullable Object[] saved;
     private final @Nullable Object[] results;

@@ -13,10 +13,10 @@ import tidemark.sql.Limits;
 import tidemark.sql.RowSource;
 import tidemark.sql.Scanned;
 import tidemark.sql.exec.Program;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.Run;
 import tidemark.sql.exec.Selection;
 import tidemark.sql.exec.SortKey;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.TableScan;
 
 /**
@@ -40,7 +40,7 @@ public final class Ranker {
   private final Program program;
   private final Selection selection;
   private final TableScan driver;
-  private final UnaryOperator<Source> rest;
+  private final UnaryOperator<RowProducer> rest;
   private final boolean joins;
   private final boolean isLimited;
 
@@ -49,7 +49,7 @@ public final class Ranker {
       Program program,
       Selection selection,
       TableScan driver,
-      UnaryOperator<Source> rest,
+      UnaryOperator<RowProducer> rest,
       boolean joins,
       boolean isLimited) {
     this.program = program;
@@ -116,8 +116,8 @@ public final class Ranker {
     return old.replacing(drivingKeys, fresh);
   }
 
-  private void rank(Source drivingRows, Run run, long capacity, Selection.RowSink rows) {
-    Source keyed =
+  private void rank(RowProducer drivingRows, Run run, long capacity, Selection.RowSink rows) {
+    RowProducer keyed =
         (_, sink) ->
             drivingRows.forEach(
                 run,

@@ -12,9 +12,9 @@ import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.SetOperations;
-import tidemark.sql.exec.Source;
 import tidemark.sql.syntax.Command;
 
 /** The queries of a {@code UNION}, {@code INTERSECT} or {@code EXCEPT}, as one relation. */
@@ -102,8 +102,8 @@ final class CombinedQueries implements Derivation {
   }
 
   @Override
-  public Source build(List<Expr> conditions, BitSet used) {
-    List<Source> sources = new ArrayList<>();
+  public RowProducer build(List<Expr> conditions, BitSet used) {
+    List<RowProducer> sources = new ArrayList<>();
     for (Branch branch : branches) {
       List<Expr> values = new ArrayList<>(branch.values);
       for (int i = 0; i < values.size(); i++) {
@@ -118,14 +118,14 @@ final class CombinedQueries implements Derivation {
               .computing(values, relation.firstSlot()));
     }
     if (combination.operator() == Command.SetOperator.UNION) {
-      return once(Source.concatenated(sources));
+      return once(RowProducer.concatenated(sources));
     }
     boolean intersects = combination.operator() == Command.SetOperator.INTERSECT;
     return SetOperations.paired(
         once(sources.getFirst()), sources.getLast(), SavedSlots.of(relation.slots()), intersects);
   }
 
-  private Source once(Source rows) {
+  private RowProducer once(RowProducer rows) {
     return combination.all() ? rows : SetOperations.distinct(rows, relation.values());
   }
 

@@ -37,7 +37,7 @@ public final class Compilation {
   final Catalog catalog;
   final WithQueries withQueries = new WithQueries(this);
   final Coercion coercion = new Coercion(this);
-  final Lookup lookup;
+  final NameLookup lookup;
   final Collating collating;
   final Vetting vetting;
   Latitude latitude = Latitude.NONE;
@@ -81,7 +81,7 @@ public final class Compilation {
         Math.min(
             MAX_EXPRESSIONS,
             EXPRESSIONS_OF_ANY_TEXT + (long) EXPRESSIONS_PER_CHAR * shape.sql().length());
-    lookup = new Lookup(this, shape);
+    lookup = new NameLookup(this, shape);
     collating = new Collating(this);
     vetting = new Vetting(this);
   }

@@ -12,7 +12,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Source;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.system.SystemTables;
 
@@ -38,7 +38,7 @@ record ComputedTables(Compilation compilation, Scope scope) {
               "column" + (i + 1), type, new ResultModifiers(scope).shared(values, type)));
     }
     Relation relation = compilation.relation(columns, "");
-    List<Source> sources = new ArrayList<>();
+    List<RowProducer> sources = new ArrayList<>();
     for (List<Expr> row : rows) {
       List<Expr> typed =
           IntStream.range(0, width)
@@ -50,16 +50,17 @@ record ComputedTables(Compilation compilation, Scope scope) {
           throw Refusal.because("sites cannot tell the type of a column of its VALUES");
         }
       }
-      sources.add(Source.UNIT.computing(typed, relation.firstSlot()));
+      sources.add(RowProducer.UNIT.computing(typed, relation.firstSlot()));
     }
     return new JoinOrder.Input(
-        relation, Derivation.of(Source.concatenated(sources), rows.size()), List.of());
+        relation, Derivation.of(RowProducer.concatenated(sources), rows.size()), List.of());
   }
 
   JoinOrder.Input systemTable(Command.NamedTable table, String alias) {
     Applied rows = new Applied(SystemTables.rowsOf(table.schema(), table.name()), List.of());
     Relation relation = compilation.relation(rows.builtin().columns(), alias);
-    Source source = Source.elements(rows, relation.firstSlot(), relation.columns().size());
+    RowProducer source =
+        RowProducer.elements(rows, relation.firstSlot(), relation.columns().size());
     return new JoinOrder.Input(relation, Derivation.of(source, ROWS_OF_FUNCTION), List.of());
   }
 
@@ -72,20 +73,20 @@ record ComputedTables(Compilation compilation, Scope scope) {
   JoinOrder.Input function(Command.TableFunction function, List<Expr> given, String alias) {
     List<ResultColumn> columns = new ArrayList<>();
     String name = alias.isEmpty() ? function.name() : alias;
-    IntFunction<Source> rows;
+    IntFunction<RowProducer> rows;
     if (function.name().equals("generate_series")
         && given.stream()
             .allMatch(each -> each.type().isInteger() || each.type() == SqlType.UNKNOWN)) {
       List<Expr> bounds = series(given);
       columns.add(new ResultColumn(name, bounds.getFirst().type()));
-      rows = slot -> Source.series(bounds, slot);
+      rows = slot -> RowProducer.series(bounds, slot);
     } else if (compilation.givesRows(function.name())) {
       Applied call = new LibraryCalls(compilation).call(function.name(), given);
       compilation.vetting.vet(call, scope);
       call.builtin()
           .columns()
           .forEach(column -> columns.add(column.name().isEmpty() ? column.named(name) : column));
-      rows = slot -> Source.elements(call, slot, call.builtin().columns().size());
+      rows = slot -> RowProducer.elements(call, slot, call.builtin().columns().size());
     } else {
       throw Errors.unsupported("function " + function.name() + " in FROM");
     }
@@ -95,7 +96,7 @@ record ComputedTables(Compilation compilation, Scope scope) {
       columns.add(Scope.SCALAR_MARK);
     }
     Relation relation = compilation.relation(columns, alias);
-    Source source = rows.apply(relation.firstSlot());
+    RowProducer source = rows.apply(relation.firstSlot());
     if (function.ordinality()) {
       source = source.numbered(relation.cursorSlot() - 1);
     }

@@ -3,7 +3,7 @@ package tidemark.sql.plan;
 import java.util.BitSet;
 import java.util.List;
 import tidemark.sql.exec.Expr;
-import tidemark.sql.exec.Source;
+import tidemark.sql.exec.RowProducer;
 
 /**
  * The rows of a relation that is not a table. They are planned only once the query around them
@@ -20,10 +20,10 @@ interface Derivation {
   Estimate estimate(List<Expr> conditions);
 
   /** Called once. Any slot but those that are used may be left null. */
-  Source build(List<Expr> conditions, BitSet used);
+  RowProducer build(List<Expr> conditions, BitSet used);
 
   /** Rows that come the same way whatever is asked of them. */
-  static Derivation of(Source rows, double count) {
+  static Derivation of(RowProducer rows, double count) {
     return new Derivation() {
       @Override
       public Estimate estimate(List<Expr> conditions) {
@@ -31,7 +31,7 @@ interface Derivation {
       }
 
       @Override
-      public Source build(List<Expr> conditions, BitSet used) {
+      public RowProducer build(List<Expr> conditions, BitSet used) {
         return rows;
       }
     };

@@ -9,7 +9,7 @@ import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Source;
+import tidemark.sql.exec.RowProducer;
 
 /** A subquery as a relation. After its own columns comes a nameless one that is never null. */
 final class DerivedQuery implements Derivation {
@@ -49,9 +49,9 @@ final class DerivedQuery implements Derivation {
   }
 
   @Override
-  public Source build(List<Expr> conditions, BitSet used) {
+  public RowProducer build(List<Expr> conditions, BitSet used) {
     BitSet columns = relation.columnsAmong(used);
-    Source rows = planner.build(pushdown.of(conditions), columns).into(relation.firstSlot());
+    RowProducer rows = planner.build(pushdown.of(conditions), columns).into(relation.firstSlot());
     return columns.get(width())
         ? rows.computing(List.of(Binder.TRUE), relation.firstSlot() + width())
         : rows;

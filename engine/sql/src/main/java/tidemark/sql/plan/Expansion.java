@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Errors;
 import tidemark.sql.exec.Expr;
-import tidemark.sql.exec.Source;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Node;
 
@@ -69,7 +69,7 @@ final class Expansion {
     return input == null ? new BitSet() : input.relation().slots();
   }
 
-  Source appliedTo(Source rows) {
+  RowProducer appliedTo(RowProducer rows) {
     return input == null
         ? rows
         : rows.join(Objects.requireNonNull(input.derivation()).build(List.of(), slots()));

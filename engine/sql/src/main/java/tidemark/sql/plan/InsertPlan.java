@@ -25,8 +25,8 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.PendingRows;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.Run;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.Workspace;
 import tidemark.sql.syntax.Command;
 
@@ -37,7 +37,7 @@ final class InsertPlan implements Mutation {
   /** For each row of {@code VALUES}, or once for a query, the value of every column. */
   private final List<Expr[]> rows = new ArrayList<>();
 
-  private final Source source;
+  private final RowProducer source;
   private final boolean readsTables;
 
   /** The positions of the unique indexes in which a duplicate is a conflict, or else an error. */
@@ -55,7 +55,7 @@ final class InsertPlan implements Mutation {
   InsertPlan(Compilation compilation, Command.Insert insert) {
     target = new TargetTable(compilation, insert.table(), insert.alias());
     InsertedValues inserted = new InsertedValues(compilation, target, insert);
-    source = insert.query() == null ? Source.UNIT : inserted.bindQuery(insert.query(), rows);
+    source = insert.query() == null ? RowProducer.UNIT : inserted.bindQuery(insert.query(), rows);
     inserted.bindRows(insert.rows(), rows);
     readsTables = !compilation.scans().isEmpty();
     Command.OnConflict onConflict = insert.onConflict();

@@ -12,8 +12,8 @@ import tidemark.sql.Limits;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.Selection;
-import tidemark.sql.exec.Source;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Node;
 
@@ -59,7 +59,7 @@ final class InsertedValues {
   }
 
   /** Adds the one row of expressions that each row of the returned source gives values to. */
-  Source bindQuery(Command.Select query, List<Expr[]> rows) {
+  RowProducer bindQuery(Command.Select query, List<Expr[]> rows) {
     List<SqlType> expected = positions.stream().map(i -> columns.get(i).type()).toList();
     Selection selection = new SelectPlanner(compilation, new Scope(null), query).plan(expected);
     Relation relation = compilation.relation(selection.columns(), "");

@@ -19,9 +19,9 @@ import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.RepeatedScan;
 import tidemark.sql.exec.RowIn;
 import tidemark.sql.exec.RowLoader;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.TableScan;
 import tidemark.sql.plan.JoinOrder.Step;
 
@@ -30,7 +30,7 @@ final class JoinPlan {
   private final Compilation compilation;
   private final JoinOrder order;
   private final List<Step> steps;
-  private final List<Source> sources = new ArrayList<>();
+  private final List<RowProducer> sources = new ArrayList<>();
 
   /** The slots that must be filled for a row that a scan keeps. */
   private final BitSet needed;
@@ -93,17 +93,17 @@ final class JoinPlan {
   }
 
   /** The driver's rows, then what is joined to them. */
-  List<Source> sources() {
+  List<RowProducer> sources() {
     return sources;
   }
 
-  Source joined() {
+  RowProducer joined() {
     return joinedTo(sources.getFirst());
   }
 
   /** The join, with other rows in place of the driver's. */
-  Source joinedTo(Source driving) {
-    Source joined = driving;
+  RowProducer joinedTo(RowProducer driving) {
+    RowProducer joined = driving;
     for (int i = 1; i < sources.size(); i++) {
       joined = joined.join(sources.get(i));
     }
@@ -121,8 +121,8 @@ final class JoinPlan {
         && steps.stream().allMatch(step -> step.access() != null && !step.hashed());
   }
 
-  private Source build(Step step, @Nullable Access next) {
-    Source source =
+  private RowProducer build(Step step, @Nullable Access next) {
+    RowProducer source =
         step.hashed()
             ? hashed(
                 step,
@@ -168,7 +168,7 @@ final class JoinPlan {
         SavedSlots.of(carried));
   }
 
-  private Source read(Step step, List<Expr> conditions, @Nullable Access next) {
+  private RowProducer read(Step step, List<Expr> conditions, @Nullable Access next) {
     Relation relation = step.input().relation();
     Access access = step.access();
     if (access == null) {

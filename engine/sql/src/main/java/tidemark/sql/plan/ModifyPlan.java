@@ -25,15 +25,15 @@ import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Restriction;
 import tidemark.sql.exec.RowLoader;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.Run;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.Workspace;
 import tidemark.sql.syntax.Command;
 
 /** A planned {@code UPDATE} or {@code DELETE}. */
 final class ModifyPlan implements Mutation {
   private final TargetTable target;
-  private final Source selected;
+  private final RowProducer selected;
 
   /** The new value of every column, or null for a {@code DELETE}. */
   private final Expr @Nullable [] newValues;

@@ -8,7 +8,7 @@ import tidemark.core.SqlType;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
-import tidemark.sql.exec.Source;
+import tidemark.sql.exec.RowProducer;
 
 /**
  * Joins that an outer join treats as one relation, whose columns are all the slots of its members.
@@ -40,7 +40,7 @@ record NestedJoin(Compilation compilation, List<JoinOrder.Input> inputs, List<Ex
   }
 
   @Override
-  public Source build(List<Expr> conditions, BitSet used) {
+  public RowProducer build(List<Expr> conditions, BitSet used) {
     return new JoinPlan(compilation, order(conditions), used, new BitSet()).joined();
   }
 

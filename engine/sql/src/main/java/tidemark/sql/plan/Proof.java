@@ -19,7 +19,7 @@ import tidemark.sql.syntax.Lexer;
 
 /**
  * Decides whether a plan gives what PostgreSQL would give a viewer. Planning itself refuses what
- * depends on the catalog alone: see {@link Lookup}, {@link Collating} and {@link Vetting}. This
+ * depends on the catalog alone: see {@link NameLookup}, {@link Collating} and {@link Vetting}. This
  * adds the search path, what it may put in the place of built-in functions, and the settings.
  */
 final class Proof {
@@ -56,7 +56,7 @@ final class Proof {
 
   Served serve(Shape shape, Function<Shape, Plan> plans) {
     REQUIRED.forEach(this::require);
-    if (shape.sql().contains(Lookup.UNGUARDED)) {
+    if (shape.sql().contains(NameLookup.UNGUARDED)) {
       throw Refusal.because("it has a zero byte");
     }
     List<String> path = path();
@@ -75,7 +75,7 @@ final class Proof {
     compilation.vetting.requireDescribed(query.columns());
     requireSettings(compilation);
     compilation.vetting.lackingIndexes.requireNoneNeeded(compilation);
-    Lookup lookup = compilation.lookup;
+    NameLookup lookup = compilation.lookup;
     if (compilation.vetting.readsNewerForms() && definitions.serverVersion() < 16_0000) {
       throw Refusal.because(Served.NEWER_FORM);
     }

@@ -23,11 +23,11 @@ import tidemark.sql.exec.Grouping;
 import tidemark.sql.exec.Ordering;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Selection;
 import tidemark.sql.exec.SetOperations;
 import tidemark.sql.exec.SortKey;
-import tidemark.sql.exec.Source;
 import tidemark.sql.exec.StoredNumber;
 import tidemark.sql.exec.TableScan;
 import tidemark.sql.exec.WindowCall;
@@ -199,9 +199,9 @@ final class SelectPlanner {
     }
     List<Expr> results = results();
     JoinPlan join = inputs.isEmpty() ? null : join(joinOrder(conditions), results);
-    Source rows = join == null ? Source.UNIT.filtered(where) : join.joined();
+    RowProducer rows = join == null ? RowProducer.UNIT.filtered(where) : join.joined();
     rows = groupsExpanded() ? expansion.appliedTo(rows) : rows;
-    Source source = isGrouped() ? group(rows, join, results).filtered(having) : rows;
+    RowProducer source = isGrouped() ? group(rows, join, results).filtered(having) : rows;
     boolean ordered = join != null && join.isOrdered();
     List<SortKey> sortKeys = ordered ? List.of() : order.stream().map(JoinOrder.Term::key).toList();
     if (!windows.isEmpty()) {
@@ -219,7 +219,7 @@ final class SelectPlanner {
         new Selection(columns, source, values, select.distinct(), sortKeys, limit, offset);
     if (join != null && !holdsRows() && suitsRanker(join, isGrouped(), !sortKeys.isEmpty())) {
       TableScan driver = (TableScan) join.sources().getFirst();
-      UnaryOperator<Source> rest =
+      UnaryOperator<RowProducer> rest =
           driving ->
               isGrouped() ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
       boolean joins = join.sources().size() > 1;
@@ -314,8 +314,8 @@ final class SelectPlanner {
         && (limited ? sorts : join.sources().size() > 1);
   }
 
-  private Source perDriverRow(Source driving, JoinPlan join) {
-    List<Source> sources = join.sources();
+  private RowProducer perDriverRow(RowProducer driving, JoinPlan join) {
+    List<RowProducer> sources = join.sources();
     return Grouping.perDriverRow(driving, sources.subList(1, sources.size()), aggregates);
   }
 
@@ -338,10 +338,10 @@ final class SelectPlanner {
         : new Aggregate(aggregate.kind(), false, StoredNumber.of(table, slot), aggregate.result());
   }
 
-  private Source group(Source rows, @Nullable JoinPlan join, List<Expr> results) {
+  private RowProducer group(RowProducer rows, @Nullable JoinPlan join, List<Expr> results) {
     if (groupKeys.isEmpty()) {
       // With HAVING alone there is one group whatever the rows are, so none is read.
-      return aggregates.isEmpty() ? Source.UNIT : Grouping.whole(rows, aggregates);
+      return aggregates.isEmpty() ? RowProducer.UNIT : Grouping.whole(rows, aggregates);
     }
     if (join != null && groupsByRowOf(join.driver())) {
       return perDriverRow(join.sources().getFirst(), join);

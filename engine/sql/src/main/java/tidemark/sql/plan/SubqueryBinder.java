@@ -10,10 +10,10 @@ import tidemark.sql.Errors;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.RowIn;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.Selection;
-import tidemark.sql.exec.Source;
 import tidemark.sql.syntax.Node;
 import tidemark.sql.syntax.Node.Subquery.Use;
 
@@ -44,7 +44,7 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
       values.add(sides.getLast());
     }
     int first = compilation.newSlots(values.size());
-    Source rows = query.build(List.of(), Expr.slotsOf(values)).computing(values, first);
+    RowProducer rows = query.build(List.of(), Expr.slotsOf(values)).computing(values, first);
     SavedSlots columns = new SavedSlots(IntStream.range(first, first + values.size()).toArray());
     return new RowIn(
         fields, compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences())));

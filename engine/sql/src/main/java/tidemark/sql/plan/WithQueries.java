@@ -11,9 +11,9 @@ import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.SetOperations;
-import tidemark.sql.exec.Source;
 import tidemark.sql.syntax.Command;
 
 /**
@@ -106,7 +106,7 @@ final class WithQueries {
     if (!recursion.all()) {
       relation.values().forEach(Coercion::requireComparable);
     }
-    Source rows =
+    RowProducer rows =
         SetOperations.recursive(
             into(relation, seed),
             into(relation, step),
@@ -119,11 +119,11 @@ final class WithQueries {
   JoinOrder.Input workingTable(String alias) {
     Working table = Objects.requireNonNull(working);
     Relation relation = compilation.relation(table.columns, alias);
-    Source rows = SetOperations.workingTable(table.slot, SavedSlots.of(relation.slots()));
+    RowProducer rows = SetOperations.workingTable(table.slot, SavedSlots.of(relation.slots()));
     return new JoinOrder.Input(relation, Derivation.of(rows, WORKING_ROWS), List.of());
   }
 
-  private Source into(Relation target, DerivedQuery query) {
+  private RowProducer into(Relation target, DerivedQuery query) {
     List<Expr> values = CombinedQueries.converted(compilation, query, target);
     return query.build(List.of(), Expr.slotsOf(values)).computing(values, target.firstSlot());
   }

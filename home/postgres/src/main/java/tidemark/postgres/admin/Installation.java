@@ -8,7 +8,7 @@ import tidemark.postgres.admin.Publisher.Step;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 
 /** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
@@ -25,7 +25,7 @@ public final class Installation {
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
     ServerCatalog server = CatalogReader.read(link, filter);
-    for (Step step : Publisher.steps(link, server, Verdict.afterSetUp(server), Set.of())) {
+    for (Step step : Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of())) {
       try {
         link.transact(step.sql());
         report.accept("done: " + step.purpose());

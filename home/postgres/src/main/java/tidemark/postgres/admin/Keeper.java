@@ -15,7 +15,7 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -86,7 +86,7 @@ public final class Keeper implements AutoCloseable {
       usage = slot.usage();
       nudges.drainPermits();
       ServerCatalog server = CatalogReader.read(link, filter);
-      List<Step> steps = Publisher.steps(link, server, Verdict.on(server), resting);
+      List<Step> steps = Publisher.steps(link, server, TableVerdict.on(server), resting);
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();
       }

@@ -15,7 +15,7 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
-import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -40,18 +40,18 @@ public final class Publisher {
    * @param resting tables to leave out for now
    */
   public static List<Step> steps(
-      Link link, ServerCatalog server, List<Verdict> verdicts, Set<Long> resting)
+      Link link, ServerCatalog server, List<TableVerdict> verdicts, Set<Long> resting)
       throws SQLException {
     Map<Long, Leaf> wanted = new TreeMap<>();
     Map<Long, Followable> roots = new HashMap<>();
-    for (Verdict verdict : verdicts) {
+    for (TableVerdict verdict : verdicts) {
       if (verdict instanceof Followable followable) {
         followable.leaves().forEach(leaf -> roots.put(leaf.table().oid(), followable));
         followable.leaves().forEach(leaf -> wanted.put(leaf.table().oid(), leaf));
       }
     }
-    Map<Long, Identity> outworn = new TreeMap<>();
-    for (Identity identity : Identity.values()) {
+    Map<Long, ReplicaIdentity> outworn = new TreeMap<>();
+    for (ReplicaIdentity identity : ReplicaIdentity.values()) {
       for (long oid : identity.tables(link)) {
         if (!identity.isNeededBy(roots.get(oid), wanted.get(oid))) {
           outworn.put(oid, identity);
@@ -83,7 +83,7 @@ public final class Publisher {
               "reset the publication's options",
               "ALTER PUBLICATION %s SET %s".formatted(PUBLICATION, OPTIONS)));
     }
-    for (Map.Entry<Long, Identity> entry : outworn.entrySet()) {
+    for (Map.Entry<Long, ReplicaIdentity> entry : outworn.entrySet()) {
       long oid = entry.getKey();
       Relation table = server.tables().get(oid);
       // Without its identity, a table that is still listed would refuse updates.
@@ -117,7 +117,7 @@ public final class Publisher {
     if (server.publication() != null) {
       steps.add(new Step("drop the publication " + PUBLICATION, "DROP PUBLICATION " + PUBLICATION));
     }
-    for (Identity identity : Identity.values()) {
+    for (ReplicaIdentity identity : ReplicaIdentity.values()) {
       for (long oid : identity.tables(link)) {
         steps.add(restoreIdentity(Objects.requireNonNull(server.tables().get(oid)), identity));
       }
@@ -129,7 +129,7 @@ public final class Publisher {
     return steps;
   }
 
-  private static Step restoreIdentity(Relation table, Identity ours) {
+  private static Step restoreIdentity(Relation table, ReplicaIdentity ours) {
     String restore =
         table.identity() == ours.code
             ? lock(table)
@@ -141,7 +141,7 @@ public final class Publisher {
   }
 
   /** Setup may have set it since the catalog was read, and then the record of that must stay. */
-  private static String failIfItNowHas(Relation table, Identity ours) {
+  private static String failIfItNowHas(Relation table, ReplicaIdentity ours) {
     return """
     DO $$BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = %d) = '%s' THEN
       RAISE 'its identity has just changed'; END IF; END$$;
@@ -150,7 +150,8 @@ public final class Publisher {
   }
 
   private static String setIdentity(Relation table, String index) {
-    Identity identity = index.equals(Followable.NO_INDEX) ? Identity.WHOLE_ROW : Identity.INDEX;
+    ReplicaIdentity identity =
+        index.equals(Followable.NO_INDEX) ? ReplicaIdentity.WHOLE_ROW : ReplicaIdentity.INDEX;
     return """
     DO $$BEGIN IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '%1$s') THEN
       CREATE PUBLICATION %1$s WITH (publish = ''); END IF; END$$;
@@ -160,7 +161,7 @@ public final class Publisher {
             identity.publication,
             lock(table),
             table.name().quoted(),
-            identity == Identity.WHOLE_ROW ? "FULL" : "USING INDEX " + Link.quote(index),
+            identity == ReplicaIdentity.WHOLE_ROW ? "FULL" : "USING INDEX " + Link.quote(index),
             alter(identity.publication, "ADD", table));
   }
 

@@ -46,11 +46,11 @@ final class DefinitionsBuilder {
   private void addRelations(List<Stored> served) {
     Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
     server.relations().forEach(name -> entries.put(name, other));
-    for (Verdict verdict : Verdict.on(server)) {
+    for (TableVerdict verdict : TableVerdict.on(server)) {
       entries.put(
           verdict.table().name(),
           new PassedThrough(
-              verdict instanceof Verdict.PassedThrough refused
+              verdict instanceof TableVerdict.PassedThrough refused
                   ? refused.reason()
                   : "it has not been copied yet"));
     }

@@ -20,7 +20,7 @@ public record Followable(
     List<IndexKey> keys,
     List<Leaf> leaves,
     @Nullable UUID shape)
-    implements Verdict {
+    implements TableVerdict {
   /** Columns, by their positions. */
   public record IndexKey(String name, List<Integer> columns) {}
 

@@ -53,7 +53,7 @@ final class Judge {
     own = server.rights(server.database().self());
   }
 
-  Verdict judge(Relation table) {
+  TableVerdict judge(Relation table) {
     try {
       require(table.isIncluded(), "it is excluded");
       require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
@@ -73,7 +73,7 @@ final class Judge {
       return new Followable(
           table, columns, keys(table, key, columns), leaves, shapeIfPublished(leaves, shape));
     } catch (Objection objection) {
-      return new Verdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
+      return new TableVerdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
     }
   }
 

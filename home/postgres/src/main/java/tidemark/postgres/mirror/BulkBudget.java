@@ -1,7 +1,7 @@
 package tidemark.postgres.mirror;
 
 import tidemark.core.Scheduler;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 
 /**
  * Limits the rows of bulk commits that go to the sites one by one. A backfill in batches would fill
@@ -20,7 +20,7 @@ final class BulkBudget {
     lastNanos = nowNanos;
   }
 
-  boolean admits(Commit commit, long nowNanos) {
+  boolean admits(StreamedCommit commit, long nowNanos) {
     if (commit.changes().size() < BULK_ROWS) {
       return true;
     }

@@ -18,7 +18,7 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.Demands;
-import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Sealer;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
@@ -156,7 +156,7 @@ final class Following implements Upstream.Follower {
     ServerCatalog server = CatalogReader.read(link, settings.filter());
     Slot slot = Slot.of(link);
     Slot.State state = takeOver(slot);
-    Place place = Place.decode(intake.position());
+    ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
       startOver("the slot is lost, or is not where it was left");
@@ -230,7 +230,7 @@ final class Following implements Upstream.Follower {
 
   /** Only a person can mend what is lacking, and until then the slot would only hold WAL. */
   private void standAside(Link link) throws SQLException, InterruptedException {
-    if (Place.decode(intake.position()).anchor() != null
+    if (ResumePoint.decode(intake.position()).anchor() != null
         && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
       Slot slot = Slot.of(link);
       takeOver(slot);
@@ -247,11 +247,11 @@ final class Following implements Upstream.Follower {
 
   private void forgetAll() throws InterruptedException {
     tables = null;
-    long walOffset = Place.decode(intake.position()).walOffset();
+    long walOffset = ResumePoint.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
     intake.startOver(
-        new Seal.Schema(empty, Kept.encode(List.of())), new Place(walOffset, null).encode());
+        new Seal.Schema(empty, Kept.encode(List.of())), new ResumePoint(walOffset, null).encode());
     setEmpty(true);
   }
 }

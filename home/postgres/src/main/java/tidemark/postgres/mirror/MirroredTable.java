@@ -22,7 +22,7 @@ import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Translation.Stored;
 import tidemark.postgres.stream.Change;
-import tidemark.postgres.stream.Layout;
+import tidemark.postgres.stream.ColumnLayout;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -33,7 +33,7 @@ final class MirroredTable {
   private static final int MAX_ROW_BYTES = 8 << 20;
 
   /** Where a leaf's columns go, for as long as the stream describes it in this way. */
-  private record Mapping(Layout layout, int[] positions) {}
+  private record Mapping(ColumnLayout layout, int[] positions) {}
 
   private final Intake intake;
   private final UUID shape;
@@ -216,7 +216,7 @@ final class MirroredTable {
 
   /** A schema change that is undone between two seals shows only here. */
   @SuppressWarnings("ReferenceEquality")
-  private int[] positions(Layout layout) {
+  private int[] positions(ColumnLayout layout) {
     Mapping known = mappings.get(layout.table());
     if (known != null && known.layout == layout) {
       return known.positions;

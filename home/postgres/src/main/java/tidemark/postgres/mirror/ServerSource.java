@@ -16,13 +16,13 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
-import tidemark.postgres.seal.Source;
+import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 
 /** A real server, through an ordinary connection and the stream. */
-final class ServerSource implements Source {
+final class ServerSource implements SealSource {
   private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
   private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
 
@@ -35,7 +35,7 @@ final class ServerSource implements Source {
         pg_current_xact_id()::text::int8, pg_current_snapshot()::text
       WHERE NOT %s
       """
-          .formatted(Commit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
+          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
 
   private final Link link;
   private final Slot slot;
@@ -75,8 +75,8 @@ final class ServerSource implements Source {
   }
 
   @Override
-  public @Nullable Commit poll() throws SQLException, InterruptedException {
-    Commit commit = stream.poll(POLL_NANOS);
+  public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
+    StreamedCommit commit = stream.poll(POLL_NANOS);
     watch();
     return commit;
   }

@@ -5,9 +5,9 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
-import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Target;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
 
@@ -29,7 +29,7 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
   }
 
   @Override
-  public void apply(Commit commit) {
+  public void apply(StreamedCommit commit) {
     tables.apply(commit);
   }
 
@@ -39,12 +39,12 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
   }
 
   @Override
-  public Place place() {
-    return Place.decode(intake.position());
+  public ResumePoint place() {
+    return ResumePoint.decode(intake.position());
   }
 
   @Override
-  public void seal(long ts, int commits, Place place, LongConsumer onDurable)
+  public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException {
     Tables.Batch batch = tables.gather(place.walOffset());
     intake.seal(

@@ -20,13 +20,13 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Translation;
-import tidemark.postgres.catalog.Verdict;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.Change;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -69,7 +69,7 @@ final class Tables {
 
   private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
   private ServerCatalog server;
-  private volatile List<Verdict> verdicts;
+  private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long bytes;
@@ -80,7 +80,7 @@ final class Tables {
     this.copier = copier;
     this.server = server;
     this.maxBytes = maxBytes;
-    verdicts = Verdict.on(server);
+    verdicts = TableVerdict.on(server);
     Map<UUID, Followable> sources = followableByShape();
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.shape());
@@ -96,7 +96,7 @@ final class Tables {
 
   void adopt(ServerCatalog newer) {
     server = newer;
-    verdicts = Verdict.on(newer);
+    verdicts = TableVerdict.on(newer);
     isRearranged = true;
     Map<UUID, Followable> sources = followableByShape();
     setbacks.keySet().retainAll(sources.keySet());
@@ -129,7 +129,7 @@ final class Tables {
     return micros;
   }
 
-  void apply(Commit commit) {
+  void apply(StreamedCommit commit) {
     latestMicros = Math.max(latestMicros, commit.anchor().micros());
     for (long leaf : commit.spoiled()) {
       for (MirroredTable table : holdersOf(leaf)) {
@@ -254,7 +254,7 @@ final class Tables {
 
   private Map<UUID, Followable> followableByShape() {
     Map<UUID, Followable> sources = new LinkedHashMap<>();
-    for (Verdict verdict : verdicts) {
+    for (TableVerdict verdict : verdicts) {
       if (verdict instanceof Followable source && source.shape() != null) {
         sources.put(source.shape(), source);
       }
@@ -308,9 +308,9 @@ final class Tables {
         .toList();
   }
 
-  private TableStatus status(Verdict verdict, Map<UUID, MirroredTable> tables) {
+  private TableStatus status(TableVerdict verdict, Map<UUID, MirroredTable> tables) {
     String name = verdict.table().name().toString();
-    if (verdict instanceof Verdict.PassedThrough passed) {
+    if (verdict instanceof TableVerdict.PassedThrough passed) {
       return new TableStatus(name, State.PASSED_THROUGH, passed.reason());
     }
     UUID shape = ((Followable) verdict).shape();

@@ -10,7 +10,7 @@ import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Anchor;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 
 /**
  * Closes timestamps. The stream alone cannot: it is silent about schema changes, it delivers
@@ -42,9 +42,9 @@ public final class Sealer {
   private static final long LEAP = 1L << 32;
 
   /** A heartbeat, and the demands that were made before it. */
-  private record Sent(Source.Heartbeat heartbeat, long taken, long nanos) {}
+  private record Sent(SealSource.Heartbeat heartbeat, long taken, long nanos) {}
 
-  private final Source source;
+  private final SealSource source;
   private final Target target;
   private final Demands demands;
 
@@ -65,7 +65,7 @@ public final class Sealer {
   private long readNanos;
   private long beatNanos;
 
-  public Sealer(Source source, Target target, Demands demands) {
+  public Sealer(SealSource source, Target target, Demands demands) {
     this.source = source;
     this.target = target;
     this.demands = demands;
@@ -80,7 +80,7 @@ public final class Sealer {
    */
   public boolean rejoin() throws SQLException, InterruptedException {
     Anchor anchor = target.place().anchor();
-    Commit first = null;
+    StreamedCommit first = null;
     while (anchor != null && first == null) {
       first = source.poll();
     }
@@ -106,10 +106,10 @@ public final class Sealer {
         beat();
       }
       Sent oldest = sent.remove();
-      Source.Heartbeat heartbeat = oldest.heartbeat;
+      SealSource.Heartbeat heartbeat = oldest.heartbeat;
       // The stream is on its way meanwhile, and mostly this one look is enough.
       Fingerprint.Sighting sighting = lookAfter(heartbeat);
-      Commit last = takeInUpTo(heartbeat, sighting.snapshot());
+      StreamedCommit last = takeInUpTo(heartbeat, sighting.snapshot());
       sighting = awaitVisible(sighting);
       if (sighting.hash().equals(target.fingerprint().hash())) {
         checked = sighting.snapshot();
@@ -131,7 +131,7 @@ public final class Sealer {
   private void beat() throws SQLException {
     long taken = demands.take();
     long startNanos = source.nanos();
-    Source.Heartbeat heartbeat = source.beat();
+    SealSource.Heartbeat heartbeat = source.beat();
     beatNanos = source.nanos();
     if (heartbeat != null) {
       sent.add(new Sent(heartbeat, taken, startNanos));
@@ -139,7 +139,7 @@ public final class Sealer {
   }
 
   /** The catalog cannot have changed if nothing but heartbeats has committed. */
-  private Fingerprint.Sighting lookAfter(Source.Heartbeat heartbeat) throws SQLException {
+  private Fingerprint.Sighting lookAfter(SealSource.Heartbeat heartbeat) throws SQLException {
     Snapshot earlier = checked;
     lookNanos = 0;
     if (earlier != null && isServerQuiet) {
@@ -160,13 +160,13 @@ public final class Sealer {
     return sighting;
   }
 
-  private Commit takeInUpTo(Source.Heartbeat heartbeat, Snapshot snapshot)
+  private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat, Snapshot snapshot)
       throws SQLException, InterruptedException {
     while (true) {
       if (source.nanos() - beatNanos > LAGGING_PERIOD_NANOS && sent.size() < MAX_HEARTBEATS) {
         beat();
       }
-      Commit commit = source.poll();
+      StreamedCommit commit = source.poll();
       if (commit == null) {
         continue;
       }
@@ -193,7 +193,7 @@ public final class Sealer {
     return look();
   }
 
-  private void close(Commit heartbeat, Sent sending) throws InterruptedException {
+  private void close(StreamedCommit heartbeat, Sent sending) throws InterruptedException {
     if (heartbeat.endPosition() + walOffset <= target.closedTs()) {
       walOffset = target.closedTs() + LEAP - heartbeat.endPosition();
     }
@@ -201,7 +201,7 @@ public final class Sealer {
     target.seal(
         heartbeat.endPosition() + walOffset,
         commits,
-        new Place(walOffset, anchor),
+        new ResumePoint(walOffset, anchor),
         closedTs -> {
           source.confirm(anchor);
           demands.onProved(sending.nanos);

@@ -3,7 +3,7 @@ package tidemark.postgres.seal;
 import java.sql.SQLException;
 import java.util.function.LongConsumer;
 import tidemark.postgres.catalog.Fingerprint;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 
 /** The mirrored tables, as a seal sees them. */
 public interface Target {
@@ -18,13 +18,14 @@ public interface Target {
    */
   void readCatalog(boolean isLast) throws SQLException;
 
-  void apply(Commit commit);
+  void apply(StreamedCommit commit);
 
   /** That of the last seal, durable or not. */
   long closedTs();
 
-  Place place();
+  ResumePoint place();
 
   /** Stores all that was applied, and later gives the closed timestamp once it is durable. */
-  void seal(long ts, int commits, Place place, LongConsumer onDurable) throws InterruptedException;
+  void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException;
 }

@@ -26,11 +26,11 @@ import tidemark.postgres.catalog.Snapshot;
 final class Assembler {
   private final StreamLimits limits;
   private final Consumer<Set<Long>> onShedding;
-  private final Map<Long, Layout> layouts = new HashMap<>();
-  private final Map<Integer, OpenTransaction> open = new HashMap<>();
+  private final Map<Long, ColumnLayout> layouts = new HashMap<>();
+  private final Map<Integer, UnfinishedChanges> open = new HashMap<>();
   private final Backlog backlog = new Backlog();
   private final Floods floods = new Floods();
-  private @Nullable OpenTransaction current;
+  private @Nullable UnfinishedChanges current;
   private boolean isInBlock;
   private long otherBytes;
 
@@ -41,7 +41,7 @@ final class Assembler {
   }
 
   /** Takes the next message, and gives the commit that it completes, if any. */
-  @Nullable Commit accept(ByteBuffer in) {
+  @Nullable StreamedCommit accept(ByteBuffer in) {
     byte kind = in.get();
     switch (kind) {
       case 'B' -> enter(in.getInt(in.position() + 2 * Long.BYTES), false);
@@ -56,7 +56,7 @@ final class Assembler {
       case 'A' -> abort(in.getInt(), in.getInt());
       case 'O', 'Y' -> {}
       default -> {
-        OpenTransaction transaction = current;
+        UnfinishedChanges transaction = current;
         // A message that is not transactional stands by itself.
         if (transaction != null) {
           acceptInside(kind, transaction, isInBlock ? in.getInt() : transaction.xid, in);
@@ -82,7 +82,7 @@ final class Assembler {
         backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
       reportShedding();
     }
-    for (OpenTransaction transaction : open.values()) {
+    for (UnfinishedChanges transaction : open.values()) {
       for (long table : transaction.endWindow()) {
         if (isBehind && backlog.isRunning(transaction.xid)) {
           shed(transaction, table);
@@ -92,30 +92,30 @@ final class Assembler {
   }
 
   private void enter(int xid, boolean isBlock) {
-    OpenTransaction transaction = open.computeIfAbsent(xid, OpenTransaction::new);
+    UnfinishedChanges transaction = open.computeIfAbsent(xid, UnfinishedChanges::new);
     current = transaction;
     isInBlock = isBlock;
     otherBytes = open.size() == 1 ? 0 : heldBytes() - transaction.bytes();
   }
 
-  private void acceptInside(byte kind, OpenTransaction transaction, int subxid, ByteBuffer in) {
-    Map<Long, Layout> known = isInBlock ? transaction.layouts : layouts;
+  private void acceptInside(byte kind, UnfinishedChanges transaction, int subxid, ByteBuffer in) {
+    Map<Long, ColumnLayout> known = isInBlock ? transaction.layouts : layouts;
     switch (kind) {
       case 'I', 'U', 'D' -> {
-        Layout layout = Objects.requireNonNull(known.get(oid(in)));
+        ColumnLayout layout = Objects.requireNonNull(known.get(oid(in)));
         int rows = transaction.add(subxid, layout, in.array(), in.position());
         if (rows > limits.tableRows()) {
           shed(transaction, layout.table());
         }
         while (otherBytes + transaction.bytes() > limits.heldBytes()) {
-          OpenTransaction largest =
-              Collections.max(open.values(), Comparator.comparingLong(OpenTransaction::bytes));
+          UnfinishedChanges largest =
+              Collections.max(open.values(), Comparator.comparingLong(UnfinishedChanges::bytes));
           shed(largest, largest.largestTable());
           otherBytes = heldBytes() - transaction.bytes();
         }
       }
       case 'R' -> {
-        Layout layout = layout(in);
+        ColumnLayout layout = layout(in);
         known.put(layout.table(), layout);
       }
       case 'T' -> {
@@ -127,7 +127,7 @@ final class Assembler {
       }
       case 'M' -> {
         in.position(in.position() + 1 + Long.BYTES);
-        if (string(in).equals(Commit.HEARTBEAT) && in.getInt() == Long.BYTES) {
+        if (string(in).equals(StreamedCommit.HEARTBEAT) && in.getInt() == Long.BYTES) {
           transaction.mark = in.getLong();
         }
       }
@@ -135,8 +135,8 @@ final class Assembler {
     }
   }
 
-  private Commit commit(int xid, ByteBuffer in) {
-    OpenTransaction transaction = finish(xid);
+  private StreamedCommit commit(int xid, ByteBuffer in) {
+    UnfinishedChanges transaction = finish(xid);
     layouts.putAll(transaction.layouts);
     in.get();
     transaction.forEachTable(floods::onRows);
@@ -144,7 +144,7 @@ final class Assembler {
   }
 
   private void abort(int xid, int subxid) {
-    OpenTransaction transaction = open.get(xid);
+    UnfinishedChanges transaction = open.get(xid);
     if (transaction != null && xid == subxid) {
       finish(xid);
     } else if (transaction != null) {
@@ -152,8 +152,8 @@ final class Assembler {
     }
   }
 
-  private OpenTransaction finish(int xid) {
-    OpenTransaction transaction = Objects.requireNonNull(open.remove(xid));
+  private UnfinishedChanges finish(int xid) {
+    UnfinishedChanges transaction = Objects.requireNonNull(open.remove(xid));
     current = null;
     if (!transaction.shed().isEmpty()) {
       reportShedding();
@@ -161,7 +161,7 @@ final class Assembler {
     return transaction;
   }
 
-  private void shed(OpenTransaction transaction, long table) {
+  private void shed(UnfinishedChanges transaction, long table) {
     transaction.shed(table);
     reportShedding();
   }
@@ -173,10 +173,10 @@ final class Assembler {
   }
 
   private long heldBytes() {
-    return open.values().stream().mapToLong(OpenTransaction::bytes).sum();
+    return open.values().stream().mapToLong(UnfinishedChanges::bytes).sum();
   }
 
-  private static Layout layout(ByteBuffer in) {
+  private static ColumnLayout layout(ByteBuffer in) {
     long table = oid(in);
     string(in);
     string(in);
@@ -191,7 +191,7 @@ final class Assembler {
       types.add(oid(in));
       in.getInt();
     }
-    return new Layout(table, types, isFull ? null : identity);
+    return new ColumnLayout(table, types, isFull ? null : identity);
   }
 
   private static long oid(ByteBuffer in) {

@@ -24,19 +24,19 @@ public final class Change {
    */
   public record Images(@Nullable Object @Nullable [] before, @Nullable Object @Nullable [] after) {}
 
-  private final Layout layout;
+  private final ColumnLayout layout;
   private final byte[] message;
   private final int offset;
   private final int number;
 
-  Change(Layout layout, byte[] message, int offset, int number) {
+  Change(ColumnLayout layout, byte[] message, int offset, int number) {
     this.layout = layout;
     this.message = message;
     this.offset = offset;
     this.number = number;
   }
 
-  public Layout layout() {
+  public ColumnLayout layout() {
     return layout;
   }
 

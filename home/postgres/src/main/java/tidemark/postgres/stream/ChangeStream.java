@@ -38,7 +38,7 @@ public final class ChangeStream implements AutoCloseable {
   private final int serverProcess;
   private final CopyDual wire;
   private final Assembler assembler;
-  private final BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
+  private final BlockingQueue<StreamedCommit> commits = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
       Thread.ofPlatform().name("postgres-stream").daemon().unstarted(this::run);
@@ -91,8 +91,8 @@ public final class ChangeStream implements AutoCloseable {
   }
 
   /** Null if no commit comes in time. */
-  public @Nullable Commit poll(long nanos) throws SQLException, InterruptedException {
-    Commit commit = commits.poll(nanos, TimeUnit.NANOSECONDS);
+  public @Nullable StreamedCommit poll(long nanos) throws SQLException, InterruptedException {
+    StreamedCommit commit = commits.poll(nanos, TimeUnit.NANOSECONDS);
     SQLException failed = failure;
     if (commit != null) {
       room.release(weight(commit));
@@ -136,7 +136,7 @@ public final class ChangeStream implements AutoCloseable {
   }
 
   private void take(ByteBuffer message) throws InterruptedException {
-    Commit commit = assembler.accept(message);
+    StreamedCommit commit = assembler.accept(message);
     assembler.onRead(message.getLong(1), System.nanoTime());
     if (commit != null) {
       room.acquire(weight(commit));
@@ -144,7 +144,7 @@ public final class ChangeStream implements AutoCloseable {
     }
   }
 
-  private static int weight(Commit commit) {
+  private static int weight(StreamedCommit commit) {
     return (int) Math.min(COMMIT_BYTES + commit.bytes(), MAX_QUEUED_BYTES);
   }
 

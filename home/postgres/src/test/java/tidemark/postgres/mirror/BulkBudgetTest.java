@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 
 class BulkBudgetTest {
   private static final long MIB = 1 << 20;
@@ -19,7 +19,7 @@ class BulkBudgetTest {
   private boolean admits(int rows, long bytes, long afterMillis) {
     nowNanos += afterMillis * Scheduler.MILLIS;
     return budget.admits(
-        new Commit(null, 0, 0, Collections.nCopies(rows, null), Set.of(), bytes), nowNanos);
+        new StreamedCommit(null, 0, 0, Collections.nCopies(rows, null), Set.of(), bytes), nowNanos);
   }
 
   @Test

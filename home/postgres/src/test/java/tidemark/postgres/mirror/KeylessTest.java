@@ -15,7 +15,7 @@ import tidemark.postgres.admin.Publisher;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.catalog.Verdict;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 
 /** Tables whose rows are told apart only by their values, or not at all. */
@@ -127,7 +127,7 @@ class KeylessTest extends MirrorTest {
     Link link = closing(Link.open(url()));
     ServerCatalog before = CatalogReader.read(link, TableFilter.ALL);
     setUp();
-    for (Publisher.Step step : Publisher.steps(link, before, Verdict.on(before), Set.of())) {
+    for (Publisher.Step step : Publisher.steps(link, before, TableVerdict.on(before), Set.of())) {
       try {
         link.transact(step.sql());
       } catch (SQLException _) {

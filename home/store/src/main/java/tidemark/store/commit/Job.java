@@ -14,13 +14,13 @@ import tidemark.origin.WriteOutcome;
 import tidemark.origin.WriteOutcome.StepResult;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Environment;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.View;
 import tidemark.store.txn.BulkRewrite;
 import tidemark.store.txn.Changes;
 import tidemark.store.txn.Commit;
-import tidemark.store.txn.Execution;
+import tidemark.store.txn.PartRun;
 import tidemark.store.txn.ReadIndex;
 import tidemark.store.txn.Reading;
 import tidemark.store.txn.Rebase;
@@ -37,7 +37,7 @@ import tidemark.store.txn.Transaction;
  * staged, and so on until what remains is little enough for the sequencer to check and commit in
  * one step.
  */
-final class Job extends OpenTransaction implements Execution.Observer, BulkRewrite.Host {
+final class Job extends OpenTransaction implements PartRun.Observer, BulkRewrite.Host {
   private static final long TIME_LIMIT_NANOS = 600 * Scheduler.SECONDS;
   private static final int ROWS_PER_CHECK = 256;
   private static final int BYTES_PER_CHECK = 1 << 20;
@@ -182,8 +182,8 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     transaction.adopt(view.plans());
     workingBytes = 0;
     resultBytes = 0;
-    Execution execution =
-        new Execution(part, transaction, view, view.layers(), pipeline.sequences(), this);
+    PartRun execution =
+        new PartRun(part, transaction, view, view.layers(), pipeline.sequences(), this);
     if (!execution.run()) {
       if (needsTurn) {
         return () -> awaitTurn(part);
@@ -202,7 +202,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     if (execution.error() == null && results.size() == 1) {
       rebase = Rebase.of(part.write, transaction, results.getFirst().rowCount());
     }
-    Run run = commits ? maybeFreeze() : null;
+    SortedChunks run = commits ? maybeFreeze() : null;
     long snapshotTs = view.closedTs();
     return () -> {
       if (!ledger.areCurrent(execution.earlier())) {
@@ -222,7 +222,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     };
   }
 
-  private void stageAndChase(@Nullable Run run) {
+  private void stageAndChase(@Nullable SortedChunks run) {
     if (run == null) {
       chase();
     } else {
@@ -247,7 +247,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
             if (!catchUp(head)) {
               return this::onConflict;
             }
-            Run run = maybeFreeze();
+            SortedChunks run = maybeFreeze();
             return () -> stageAndChase(run);
           });
     } else if (!catchUp(head)) {
@@ -319,7 +319,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     return at != null;
   }
 
-  private @Nullable Run maybeFreeze() {
+  private @Nullable SortedChunks maybeFreeze() {
     Changes changes = transaction.changes();
     return changes.needsStaging() ? changes.freeze(transaction.catalog()) : null;
   }
@@ -357,9 +357,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
       return work.get();
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error =
-          e instanceof Execution.Interrupted && isOver
-              ? SqlException.cancelled()
-              : StoreErrors.of(e);
+          e instanceof PartRun.Interrupted && isOver ? SqlException.cancelled() : StoreErrors.of(e);
       return () -> ledger.abort(part, List.of(), error);
     }
   }
@@ -384,7 +382,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
   public void onPulse() {
     commons.environment.writers().giveWay(() -> !isOver);
     if (isOver) {
-      throw new Execution.Interrupted();
+      throw new PartRun.Interrupted();
     }
   }
 
@@ -418,7 +416,7 @@ final class Job extends OpenTransaction implements Execution.Observer, BulkRewri
     }
     onPulse();
     if (needsTurn) {
-      throw new Execution.Interrupted();
+      throw new PartRun.Interrupted();
     }
     if (commons.environment.nanos().getAsLong() > deadlineNanos) {
       throw StoreErrors.timedOut();

@@ -8,7 +8,7 @@ import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
 import tidemark.origin.WriteOutcome;
 import tidemark.origin.WriteOutcome.StepResult;
-import tidemark.store.txn.Execution;
+import tidemark.store.txn.PartRun;
 import tidemark.store.txn.Request;
 
 /**
@@ -38,7 +38,7 @@ final class LargeResults {
 
   /** Whether a job may go on to give these results. */
   boolean admit(List<StepResult> results) {
-    return sizeOf(results) <= Execution.SMALL_RESULT_BYTES
+    return sizeOf(results) <= PartRun.SMALL_RESULT_BYTES
         || tryTake(made, MADE_BYTES_PER_SECOND, sizeOf(results));
   }
 

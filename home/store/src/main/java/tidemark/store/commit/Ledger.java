@@ -11,7 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.origin.WriteOutcome.StepResult;
-import tidemark.store.txn.Execution;
+import tidemark.store.txn.PartRun;
 import tidemark.store.txn.Request;
 import tidemark.store.txn.Stage;
 import tidemark.store.txn.Transaction;
@@ -80,8 +80,8 @@ final class Ledger {
   }
 
   /** Whether what a transaction read from caches is still so. */
-  boolean areCurrent(List<Execution.Earlier> reads) {
-    for (Execution.Earlier read : reads) {
+  boolean areCurrent(List<PartRun.Earlier> reads) {
+    for (PartRun.Earlier read : reads) {
       if (!pipeline.isUnchanged(read.reading(), read.label())
           || !pipeline.catalogs().meansTheSame(read.reading().shape(), read.label())) {
         return false;

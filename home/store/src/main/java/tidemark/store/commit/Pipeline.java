@@ -20,7 +20,7 @@ import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.TreeLayer;
 import tidemark.store.rows.View;
 import tidemark.store.state.KeptLog;
@@ -54,7 +54,7 @@ final class Pipeline {
   private static final class Draft {
     final List<LogRecord> records = new ArrayList<>();
     final TreeLayer writes = new TreeLayer();
-    final List<Run> runs = new ArrayList<>();
+    final List<SortedChunks> runs = new ArrayList<>();
     final List<Long> runIds = new ArrayList<>();
     final List<Long> abandonedRunIds = new ArrayList<>();
     final ByteWriter outcomes = new ByteWriter();
@@ -227,7 +227,7 @@ final class Pipeline {
   }
 
   /** Sends a run ahead of its commit, and gives its id. */
-  long stage(Run run, Runnable onSent) {
+  long stage(SortedChunks run, Runnable onSent) {
     sealSoon();
     return stager.add(run, onSent);
   }
@@ -338,7 +338,7 @@ final class Pipeline {
 
   private void stack(Draft draft) {
     layers.add(draft.writes);
-    for (Run run : draft.runs.reversed()) {
+    for (SortedChunks run : draft.runs.reversed()) {
       layers.add(run.asOf(0));
     }
   }

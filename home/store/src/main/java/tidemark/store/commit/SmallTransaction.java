@@ -6,12 +6,12 @@ import java.util.function.LongSupplier;
 import tidemark.core.Scheduler;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.StoreLimits;
-import tidemark.store.txn.Execution;
+import tidemark.store.txn.PartRun;
 import tidemark.store.txn.Reading;
 import tidemark.store.txn.Transaction;
 
 /** A transaction whose parts have all run in the sequencer. */
-final class SmallTransaction extends OpenTransaction implements Execution.Observer {
+final class SmallTransaction extends OpenTransaction implements PartRun.Observer {
   private static final int MAX_WRITTEN_BYTES = 128 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
   private static final int BYTES_PER_RANGE = 200;
@@ -74,7 +74,7 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
     if (--rowsLeft < 0
         || transaction.changes().rows().bytes() > MAX_WRITTEN_BYTES
         || readBytes > MAX_READ_BYTES) {
-      throw new Execution.Interrupted();
+      throw new PartRun.Interrupted();
     }
   }
 
@@ -84,23 +84,23 @@ final class SmallTransaction extends OpenTransaction implements Execution.Observ
     if (deadlineNanos == 0) {
       deadlineNanos = nowNanos + MAX_NANOS;
     } else if (nowNanos > deadlineNanos) {
-      throw new Execution.Interrupted();
+      throw new PartRun.Interrupted();
     }
   }
 
   @Override
   public void onCheckpoint() {
-    throw new Execution.Interrupted();
+    throw new PartRun.Interrupted();
   }
 
   @Override
   public void onWorkingBytes(long bytes) {
-    throw new Execution.Interrupted();
+    throw new PartRun.Interrupted();
   }
 
   @Override
   public void onResultBytes(long bytes) {
-    throw new Execution.Interrupted();
+    throw new PartRun.Interrupted();
   }
 
   @Override

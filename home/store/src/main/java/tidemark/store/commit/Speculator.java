@@ -27,7 +27,7 @@ final class Speculator {
     void runFirst(Request request);
 
     /** Takes an attempt that proved too large, or whose reads still hold. */
-    void settleFirst(Attempt attempt);
+    void settleFirst(SmallRun attempt);
   }
 
   private final Decider decider;
@@ -72,23 +72,23 @@ final class Speculator {
   }
 
   private void speculate(List<Request> requests, View view) {
-    List<Attempt> attempts = new ArrayList<>(requests.size());
+    List<SmallRun> attempts = new ArrayList<>(requests.size());
     for (Request request : requests) {
       SmallTransaction small = new SmallTransaction(view.plans(), limits, environment.nanos());
       small.checkedTs = view.closedTs();
-      attempts.add(Attempt.run(request, small, view, view.layers(), pipeline.sequences()));
+      attempts.add(SmallRun.run(request, small, view, view.layers(), pipeline.sequences()));
     }
     view.release();
     environment.sequencer().execute(() -> settle(attempts, view.plans().catalog().version()));
   }
 
-  private void settle(List<Attempt> attempts, long catalogVersion) {
+  private void settle(List<SmallRun> attempts, long catalogVersion) {
     helpersBusy--;
     if (decider.isOver()) {
       return;
     }
 
-    for (Attempt attempt : attempts) {
+    for (SmallRun attempt : attempts) {
       // A statement that failed has not said what it read, so its error cannot be checked.
       if (!attempt.isComplete()
           || (attempt.execution().error() == null

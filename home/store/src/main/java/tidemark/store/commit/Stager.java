@@ -6,7 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import tidemark.store.rows.Chunk;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.View;
 import tidemark.store.state.LogEntry;
 import tidemark.store.state.StagedRuns;
@@ -23,7 +23,7 @@ final class Stager {
     final Iterator<Chunk> chunks;
     final Runnable onSent;
 
-    Upload(long runId, Run run, Runnable onSent) {
+    Upload(long runId, SortedChunks run, Runnable onSent) {
       this.runId = runId;
       this.chunks = run.chunks().iterator();
       this.onSent = onSent;
@@ -39,7 +39,7 @@ final class Stager {
     this.lastRunId = lastRunId;
   }
 
-  long add(Run run, Runnable onSent) {
+  long add(SortedChunks run, Runnable onSent) {
     uploads.add(new Upload(++lastRunId, run, onSent));
     return lastRunId;
   }
@@ -52,7 +52,7 @@ final class Stager {
   boolean canSend(View view) {
     return !uploads.isEmpty()
         && view.runs().size() < StagedRuns.BACKLOG_RUNS
-        && view.runs().stream().mapToLong(Run::bytes).sum() < StagedRuns.BACKLOG_BYTES
+        && view.runs().stream().mapToLong(SortedChunks::bytes).sum() < StagedRuns.BACKLOG_BYTES
         && !isBacklogged.getAsBoolean();
   }
 

@@ -21,7 +21,7 @@ import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
 import tidemark.store.state.Outcomes;
-import tidemark.store.txn.Execution;
+import tidemark.store.txn.PartRun;
 import tidemark.store.txn.Request;
 import tidemark.store.txn.Stage;
 import tidemark.store.txn.Transaction;
@@ -154,7 +154,7 @@ final class Tenure implements Leadership, Speculator.Decider {
   }
 
   @Override
-  public void settleFirst(Attempt attempt) {
+  public void settleFirst(SmallRun attempt) {
     settle(attempt, null);
   }
 
@@ -170,16 +170,16 @@ final class Tenure implements Leadership, Speculator.Decider {
             : before.copy();
     small.transaction.adopt(pipeline.plans());
     settle(
-        Attempt.run(request, small, pipeline.view(), pipeline.layers(), pipeline.sequences()),
+        SmallRun.run(request, small, pipeline.view(), pipeline.layers(), pipeline.sequences()),
         before);
   }
 
   /** Acts on an attempt whose reads hold at the head. Before it, the transaction was as given. */
-  private void settle(Attempt attempt, @Nullable SmallTransaction before) {
+  private void settle(SmallRun attempt, @Nullable SmallTransaction before) {
     Request request = attempt.request();
     SmallTransaction small = attempt.small();
     Transaction transaction = small.transaction;
-    Execution execution = attempt.execution();
+    PartRun execution = attempt.execution();
     if (!attempt.isComplete()
         || (request.write.ending() == Write.Ending.STAY_OPEN && !ledger.hasRoomFor(small))) {
       startJob(request, before);

@@ -24,7 +24,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreErrors;
@@ -268,7 +268,7 @@ public final class Intake {
     }
   }
 
-  private long stage(Run run) throws InterruptedException {
+  private long stage(SortedChunks run) throws InterruptedException {
     long runId = ++lastRunId;
 
     List<Chunk> chunks = run.chunks();

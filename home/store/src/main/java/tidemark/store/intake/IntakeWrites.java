@@ -23,7 +23,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.CoveringRanges;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 
 /** What deltas mean for storage and for the log. */
@@ -106,14 +106,14 @@ final class IntakeWrites {
   }
 
   /** Packs the rows for staging, which completes the records. */
-  Run freeze(int chunkBytes) {
+  SortedChunks freeze(int chunkBytes) {
     Write[] sorted = writes.toArray(Write[]::new);
     Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
     Packer packer = new Packer(chunkBytes);
     for (Write write : sorted) {
       packer.add(write.key, write.row);
     }
-    Run run = packer.finish();
+    SortedChunks run = packer.finish();
     for (Outline outline : outlines) {
       List<KeyRange> ranges = new ArrayList<>();
       for (Index index : outline.table.indexes()) {

@@ -39,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.recovery.Identity;
+import tidemark.store.recovery.ClusterIdentity;
 import tidemark.store.recovery.Question;
 import tidemark.store.recovery.Reach;
 import tidemark.store.recovery.Recovery;
@@ -77,7 +77,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
-    Identity identity = Seeds.prepare(directory, settings.names());
+    ClusterIdentity identity = Seeds.prepare(directory, settings.names());
     segments = new LogSegments(directory.log());
     recovery = new Recovery(directory, identity, settings.self(), settings.names(), this::ask);
     machine =

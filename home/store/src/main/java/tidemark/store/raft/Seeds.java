@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.origin.History;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.recovery.Identity;
+import tidemark.store.recovery.ClusterIdentity;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;
@@ -44,11 +44,11 @@ public final class Seeds {
   private Seeds() {}
 
   /** Readies a folder to run as one of these replicas, whose names are sorted. */
-  static Identity prepare(DataDirectory directory, List<String> listed) throws IOException {
+  static ClusterIdentity prepare(DataDirectory directory, List<String> listed) throws IOException {
     if (!Files.exists(directory.restored())) {
       List<String> members = members(directory);
       if (members.isEmpty() || members.equals(listed)) {
-        Identity stored = Identity.read(directory);
+        ClusterIdentity stored = ClusterIdentity.read(directory);
         return stored != null ? stored : unnamed(directory);
       }
       if (members.size() > 1) {
@@ -63,7 +63,7 @@ public final class Seeds {
       whileLocked(directory, () -> sow(directory, Seeds::restartLog));
     }
     whileLocked(directory, directory::clearForSeed);
-    Identity identity = Identity.ofSeed(read(directory, Seeds::fingerprint));
+    ClusterIdentity identity = ClusterIdentity.ofSeed(read(directory, Seeds::fingerprint));
     identity.write(directory);
     return identity;
   }
@@ -88,16 +88,16 @@ public final class Seeds {
     return read(directory, Meta::progress).closedTs();
   }
 
-  private static Identity unnamed(DataDirectory directory) throws IOException {
+  private static ClusterIdentity unnamed(DataDirectory directory) throws IOException {
     boolean hasData =
         Files.exists(directory.log())
             && (!segments(directory).isEmpty() || !directory.listSnapshots().isEmpty());
-    return Identity.unsettled(hasData ? Identity.RELEASE_0_1 : Identity.EMPTY);
+    return ClusterIdentity.unsettled(hasData ? ClusterIdentity.RELEASE_0_1 : ClusterIdentity.EMPTY);
   }
 
   /** Empty if the folder has never been part of a cluster. */
   private static List<String> members(DataDirectory directory) throws IOException {
-    Identity identity = Identity.read(directory);
+    ClusterIdentity identity = ClusterIdentity.read(directory);
     if (identity != null) {
       return identity.members();
     }

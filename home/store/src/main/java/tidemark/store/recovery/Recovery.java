@@ -42,7 +42,7 @@ public final class Recovery {
   private final Answerer others;
   private final Passes passes = new Passes();
   private final UUID run = UUID.randomUUID();
-  private volatile Identity identity;
+  private volatile ClusterIdentity identity;
   private boolean isJoining;
   private volatile @Nullable Reach promised;
   private volatile String obstacle = "it has not yet heard from the other replicas";
@@ -51,7 +51,7 @@ public final class Recovery {
   /** The members' names are sorted. */
   public Recovery(
       DataDirectory directory,
-      Identity identity,
+      ClusterIdentity identity,
       String self,
       List<String> members,
       Answerer others)
@@ -146,8 +146,8 @@ public final class Recovery {
       endJoining();
     }
     if (identity.cluster() == null && (roll.cluster().isPresent() || self.equals(members.get(0)))) {
-      Identity agreed =
-          new Identity(roll.origin(), roll.cluster().orElseGet(UUID::randomUUID), members);
+      ClusterIdentity agreed =
+          new ClusterIdentity(roll.origin(), roll.cluster().orElseGet(UUID::randomUUID), members);
       agreed.write(directory);
       identity = agreed;
       LOG.info("This replica belongs to the cluster {}", agreed.cluster());

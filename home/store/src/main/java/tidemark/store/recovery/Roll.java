@@ -42,11 +42,11 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
 
   /** The first replica by name chooses the cluster's id, and the others take it over. */
   Optional<UUID> cluster() {
-    return identities().map(Identity::cluster).filter(Objects::nonNull).findAny();
+    return identities().map(ClusterIdentity::cluster).filter(Objects::nonNull).findAny();
   }
 
   String origin() {
-    return identities().map(Identity::origin).findAny().orElse(Identity.EMPTY);
+    return identities().map(ClusterIdentity::origin).findAny().orElse(ClusterIdentity.EMPTY);
   }
 
   /** The replicas that have not yet recorded the cluster's id. */
@@ -66,8 +66,9 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
   }
 
   private boolean isDivided() {
-    return identities().map(Identity::origin).distinct().count() > 1
-        || identities().map(Identity::cluster).filter(Objects::nonNull).distinct().count() > 1
+    return identities().map(ClusterIdentity::origin).distinct().count() > 1
+        || identities().map(ClusterIdentity::cluster).filter(Objects::nonNull).distinct().count()
+            > 1
         || (!isNew() && !names(Roll::isFreshSeed).isEmpty());
   }
 
@@ -85,7 +86,7 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
   }
 
   private static String describe(Standing standing) {
-    Identity identity = standing.identity();
+    ClusterIdentity identity = standing.identity();
     if (identity.cluster() != null) {
       return "cluster " + identity.cluster();
     }
@@ -116,7 +117,7 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
 
   private @Nullable String lostDisks() {
     if (isNew()) {
-      return origin().equals(Identity.EMPTY) || newest().isPresent()
+      return origin().equals(ClusterIdentity.EMPTY) || newest().isPresent()
           ? null
           : "no replica holds the data that the cluster was to start from. Put that folder back";
     }
@@ -139,7 +140,7 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
     return Objects.requireNonNull(present.get(caller));
   }
 
-  private Stream<Identity> identities() {
+  private Stream<ClusterIdentity> identities() {
     return present.values().stream().filter(each -> !each.isBlank()).map(Standing::identity);
   }
 

@@ -15,7 +15,7 @@ import tidemark.store.files.Backups;
  *     it knows
  */
 record Standing(
-    Identity identity,
+    ClusterIdentity identity,
     List<String> listed,
     boolean isJoining,
     Reach reach,
@@ -47,7 +47,7 @@ record Standing(
 
   static Standing readFrom(ByteReader in) {
     return new Standing(
-        Identity.readFrom(in),
+        ClusterIdentity.readFrom(in),
         in.list(ByteReader::string),
         in.bool(),
         Reach.readFrom(in),

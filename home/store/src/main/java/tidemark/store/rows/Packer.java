@@ -20,7 +20,7 @@ public final class Packer {
     int entry;
     byte[] key;
 
-    Head(Run run) {
+    Head(SortedChunks run) {
       rest = run.chunks().iterator();
       chunk = rest.next();
       key = chunk.key(0);
@@ -45,14 +45,14 @@ public final class Packer {
     this.chunkBytes = chunkBytes;
   }
 
-  public static Run pack(TreeLayer rows, int chunkBytes) {
+  public static SortedChunks pack(TreeLayer rows, int chunkBytes) {
     Packer packer = new Packer(chunkBytes);
     rows.forEach(packer::add);
     return packer.finish();
   }
 
   /** Of runs that share no key. A well-filled chunk that no other run cuts into is not copied. */
-  public static Run merge(List<Run> runs, int chunkBytes) {
+  public static SortedChunks merge(List<SortedChunks> runs, int chunkBytes) {
     Packer packer = new Packer(chunkBytes);
     PriorityQueue<Head> heads =
         new PriorityQueue<>(Comparator.comparing(head -> head.key, StorageKeys.ORDER));
@@ -94,8 +94,8 @@ public final class Packer {
     }
   }
 
-  public Run finish() {
+  public SortedChunks finish() {
     endChunk();
-    return new Run(chunks);
+    return new SortedChunks(chunks);
   }
 }

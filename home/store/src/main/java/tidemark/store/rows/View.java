@@ -14,7 +14,7 @@ public final class View {
   private final Progress progress;
   private final @Nullable History history;
   private final Plans plans;
-  private final List<Run> runs;
+  private final List<SortedChunks> runs;
   private final List<Layer> layers = new ArrayList<>();
   private final AtomicInteger users = new AtomicInteger(1);
 
@@ -24,13 +24,13 @@ public final class View {
       Progress progress,
       @Nullable History history,
       Plans plans,
-      List<Run> runs) {
+      List<SortedChunks> runs) {
     this.stored = stored;
     this.progress = progress;
     this.history = history;
     this.plans = plans;
     this.runs = runs;
-    for (Run run : runs.reversed()) {
+    for (SortedChunks run : runs.reversed()) {
       layers.add(run.asOf(progress.closedTs()));
     }
     layers.add(new StoredRows(stored));
@@ -56,7 +56,7 @@ public final class View {
     return plans;
   }
 
-  public List<Run> runs() {
+  public List<SortedChunks> runs() {
     return runs;
   }
 

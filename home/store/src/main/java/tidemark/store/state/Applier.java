@@ -9,7 +9,7 @@ import tidemark.origin.History;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Progress;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
@@ -104,7 +104,7 @@ public final class Applier {
 
   private void commit(long index, Batch batch) {
     long closedTs = batch.frame().closedTs();
-    List<Run> promoted = new ArrayList<>();
+    List<SortedChunks> promoted = new ArrayList<>();
     runs.keepUp();
     try (Storage.Edits edits = storage.edit()) {
       if (batch.catalog().length > 0) {

@@ -3,7 +3,7 @@ package tidemark.store.state;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.View;
 
 /**
@@ -27,7 +27,7 @@ public final class PastViews {
 
   public void add(@Nullable View previous, View view, long micros, boolean isLandmark) {
     if (previous != null) {
-      for (Run run : previous.runs()) {
+      for (SortedChunks run : previous.runs()) {
         retiredBytes += view.runs().contains(run) ? 0 : run.bytes();
       }
     }

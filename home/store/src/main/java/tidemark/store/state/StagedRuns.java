@@ -18,7 +18,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Progress;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
@@ -47,12 +47,12 @@ public final class StagedRuns {
   private final Storage storage;
   private final Executor folder;
   private final Map<Long, List<Chunk>> uncommitted = new TreeMap<>();
-  private final Map<Long, Run> committed = new LinkedHashMap<>();
+  private final Map<Long, SortedChunks> committed = new LinkedHashMap<>();
 
   /** Fair, so that the applier waits for one slice at most. It guards the fields below. */
   private final ReentrantLock lock = new ReentrantLock(true);
 
-  private final ArrayDeque<Run> unfolded = new ArrayDeque<>();
+  private final ArrayDeque<SortedChunks> unfolded = new ArrayDeque<>();
   private int nextChunk;
   private int nextEntry;
   private boolean folding;
@@ -80,9 +80,9 @@ public final class StagedRuns {
     progress.unfoldedRuns().forEach(this::promote);
     for (byte[] mark : marks) {
       ByteReader key = new ByteReader(mark);
-      Run run = Objects.requireNonNull(committed.get(key.int64()));
+      SortedChunks run = Objects.requireNonNull(committed.get(key.int64()));
       key.int8();
-      Run.Position at = Objects.requireNonNull(run.find(key.bytes()));
+      SortedChunks.Position at = Objects.requireNonNull(run.find(key.bytes()));
       at.chunk().replace(at.entry(), progress.closedTs());
     }
     committed.values().forEach(this::fold);
@@ -105,16 +105,16 @@ public final class StagedRuns {
   }
 
   /** Lays a run over the storage. It is to be given to {@link #fold} once its commit is stored. */
-  Run promote(long runId) {
-    Run run = new Run(Objects.requireNonNull(uncommitted.remove(runId)));
+  SortedChunks promote(long runId) {
+    SortedChunks run = new SortedChunks(Objects.requireNonNull(uncommitted.remove(runId)));
     committed.put(runId, run);
     return run;
   }
 
   /** Marks the row of this key, which is about to be written, in every run that has it. */
   void replace(Storage.Edits edits, byte[] key, long ts) {
-    for (Map.Entry<Long, Run> entry : committed.entrySet()) {
-      Run.Position at = entry.getValue().find(key);
+    for (Map.Entry<Long, SortedChunks> entry : committed.entrySet()) {
+      SortedChunks.Position at = entry.getValue().find(key);
       if (at != null && !at.chunk().isReplaced(at.entry(), ts)) {
         if (!lock.isHeldByCurrentThread()) {
           lock.lock();
@@ -147,11 +147,11 @@ public final class StagedRuns {
     return List.copyOf(committed.keySet());
   }
 
-  List<Run> committed() {
+  List<SortedChunks> committed() {
     return List.copyOf(committed.values());
   }
 
-  void fold(Run run) {
+  void fold(SortedChunks run) {
     lock.lock();
     try {
       unfolded.add(run);
@@ -176,7 +176,8 @@ public final class StagedRuns {
     int waiting = committed.size() - (foldedRuns - retiredRuns);
     if (waiting > 4 * BACKLOG_RUNS
         || (waiting > 3
-            && committed.values().stream().mapToLong(Run::bytes).sum() > 4 * BACKLOG_BYTES)) {
+            && committed.values().stream().mapToLong(SortedChunks::bytes).sum()
+                > 4 * BACKLOG_BYTES)) {
       foldAll();
     }
   }
@@ -207,7 +208,7 @@ public final class StagedRuns {
   private boolean foldSlice() {
     lock.lock();
     try {
-      Run run = unfolded.peek();
+      SortedChunks run = unfolded.peek();
       if (run == null) {
         return false;
       }

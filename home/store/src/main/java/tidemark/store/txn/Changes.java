@@ -15,7 +15,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.TreeLayer;
@@ -36,10 +36,10 @@ public final class Changes {
   /** By the id of the primary index. */
   private final Map<Integer, TableChanges> tables = new TreeMap<>();
 
-  private final List<Run> runs = new ArrayList<>();
+  private final List<SortedChunks> runs = new ArrayList<>();
 
   /** Rows that await the first {@link #freeze}, and that no statement sees. No key is in two. */
-  private final List<Run> packed = new ArrayList<>();
+  private final List<SortedChunks> packed = new ArrayList<>();
 
   private long packedBytes;
   private TreeLayer rows = new TreeLayer();
@@ -70,7 +70,7 @@ public final class Changes {
   }
 
   /** Oldest first. */
-  public List<Run> runs() {
+  public List<SortedChunks> runs() {
     return runs;
   }
 
@@ -101,7 +101,7 @@ public final class Changes {
 
   public long memoryBytes() {
     long bytes = packedBytes + rows.bytes() + (long) BYTES_PER_ENTRY * rows.size();
-    for (Run run : runs) {
+    for (SortedChunks run : runs) {
       bytes += run.bytes();
     }
     return bytes;
@@ -167,9 +167,9 @@ public final class Changes {
   }
 
   /** Packs the rows written so far into a run. No statement may follow. */
-  public Run freeze(Catalog catalog) {
+  public SortedChunks freeze(Catalog catalog) {
     pack();
-    Run run = Packer.merge(packed, limits.chunkBytes());
+    SortedChunks run = Packer.merge(packed, limits.chunkBytes());
     packed.clear();
     packedBytes = 0;
     tables.forEach((id, table) -> table.cover(table(catalog, id), run.asOf(0)));
@@ -179,7 +179,7 @@ public final class Changes {
 
   /** Makes the rows written so far compact. No statement may follow. */
   void pack() {
-    Run run = Packer.pack(rows, limits.chunkBytes());
+    SortedChunks run = Packer.pack(rows, limits.chunkBytes());
     packed.add(run);
     packedBytes += run.bytes();
     rows = new TreeLayer();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.log.LogRecord;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Packer;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 
 /**
  * A link in the chain of a tenure's commits. A worker holds the link at which its snapshot stands
@@ -15,7 +15,7 @@ import tidemark.store.rows.Run;
  */
 public final class Commit {
   private final List<LogRecord> records;
-  private final List<Run> runs;
+  private final List<SortedChunks> runs;
   private final @Nullable Plans newPlans;
   private final long rowsSoFar;
   private final long bytesSoFar;
@@ -27,7 +27,11 @@ public final class Commit {
   }
 
   private Commit(
-      List<LogRecord> records, List<Run> runs, @Nullable Plans newPlans, long rows, long bytes) {
+      List<LogRecord> records,
+      List<SortedChunks> runs,
+      @Nullable Plans newPlans,
+      long rows,
+      long bytes) {
     this.records = records;
     this.runs = runs;
     this.newPlans = newPlans;
@@ -39,13 +43,13 @@ public final class Commit {
   public Commit followedBy(Transaction transaction, long commitTs) {
     Changes changes = transaction.changes();
     List<LogRecord> listed = changes.records(transaction.plans(), commitTs);
-    List<Run> unlisted = List.of();
+    List<SortedChunks> unlisted = List.of();
     if (changes.isBulk()) {
       unlisted = new ArrayList<>(changes.runs());
       unlisted.add(Packer.pack(changes.rows(), Integer.MAX_VALUE));
     }
     long rows = rowsSoFar + listed.size();
-    for (Run run : unlisted) {
+    for (SortedChunks run : unlisted) {
       rows += run.rows();
     }
     long bytes = bytesSoFar + changes.memoryBytes() + 300L * listed.size();
@@ -66,7 +70,7 @@ public final class Commit {
   }
 
   /** Every key written, if the commit is a bulk one; otherwise nothing. */
-  List<Run> runs() {
+  List<SortedChunks> runs() {
     return runs;
   }
 

@@ -14,7 +14,7 @@ import tidemark.log.RowChange;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.store.rows.Cursor;
-import tidemark.store.rows.Run;
+import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 
 /**
@@ -85,7 +85,7 @@ public final class ReadIndex {
   }
 
   boolean conflictsWithRuns(Commit commit) {
-    for (Run run : commit.runs()) {
+    for (SortedChunks run : commit.runs()) {
       for (Map.Entry<Integer, Hull> entry : hulls.entrySet()) {
         int indexId = entry.getKey();
         byte[] low = StorageKeys.of(indexId, entry.getValue().low);

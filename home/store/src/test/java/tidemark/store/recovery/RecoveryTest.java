@@ -26,15 +26,16 @@ import tidemark.store.recovery.Question.Answer;
 /** The rules by which the replica b takes part, given what a and c say. */
 class RecoveryTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
-  private static final Identity OURS = new Identity(Identity.EMPTY, new UUID(1, 1), NAMES);
-  private static final Identity NONE = Identity.unsettled(Identity.EMPTY);
+  private static final ClusterIdentity OURS =
+      new ClusterIdentity(ClusterIdentity.EMPTY, new UUID(1, 1), NAMES);
+  private static final ClusterIdentity NONE = ClusterIdentity.unsettled(ClusterIdentity.EMPTY);
   private static final Standing BLANK = new Standing(NONE, NAMES, true, Reach.NOTHING, null);
 
   @TempDir Path root;
   private final Map<String, Standing> others = new HashMap<>();
   private final Map<String, Passes> passes = new HashMap<>();
 
-  private Recovery start(Identity identity) throws IOException {
+  private Recovery start(ClusterIdentity identity) throws IOException {
     DataDirectory directory = DataDirectory.open(root);
     Files.createDirectories(directory.raft());
     if (identity.cluster() != null && directory.isJoining()) {
@@ -171,7 +172,7 @@ class RecoveryTest {
     assertWaits(b, "b, c have lost their data");
     others.put("c", running(reach(2, 2, 90)));
     b.callRoll(Reach.NOTHING);
-    assertEquals(OURS, Identity.read(new DataDirectory(root)));
+    assertEquals(OURS, ClusterIdentity.read(new DataDirectory(root)));
     assertTrue(DataDirectory.open(root).isJoining());
     assertTrue(b.catchesUpAt(TermIndex.valueOf(2, 90)));
     assertFalse(DataDirectory.open(root).isJoining());
@@ -182,7 +183,7 @@ class RecoveryTest {
     Recovery b = start(NONE);
     others.putAll(Map.of("a", new Standing(OURS, NAMES, false, Reach.NOTHING, null), "c", BLANK));
     b.callRoll(Reach.NOTHING);
-    assertNotNull(Identity.read(new DataDirectory(root)));
+    assertNotNull(ClusterIdentity.read(new DataDirectory(root)));
     assertWaits(b, "c must first hear");
     others.put("c", running(Reach.NOTHING));
     b.callRoll(Reach.NOTHING);
@@ -192,7 +193,8 @@ class RecoveryTest {
   @Test
   void foundersThatHaveLostTheirSeedFoundNothing() throws IOException {
     Recovery b = start(NONE);
-    Identity seeded = new Identity(Identity.ofSeed("x").origin(), new UUID(1, 1), NAMES);
+    ClusterIdentity seeded =
+        new ClusterIdentity(ClusterIdentity.ofSeed("x").origin(), new UUID(1, 1), NAMES);
     Standing empty = new Standing(seeded, NAMES, false, Reach.NOTHING, null);
     others.putAll(Map.of("a", empty, "c", empty));
     b.callRoll(Reach.NOTHING);
@@ -201,9 +203,9 @@ class RecoveryTest {
 
   @Test
   void seedsFromDifferentBackupsAndDifferentListsAreRefused() throws IOException {
-    Recovery b = start(Identity.ofSeed("monday"));
+    Recovery b = start(ClusterIdentity.ofSeed("monday"));
     Reach seed = new Reach(0, Backups.RESTORED);
-    others.put("a", new Standing(Identity.ofSeed("tuesday"), NAMES, false, seed, null));
+    others.put("a", new Standing(ClusterIdentity.ofSeed("tuesday"), NAMES, false, seed, null));
     others.put("c", BLANK);
     b.callRoll(seed);
     assertWaits(b, "different databases");

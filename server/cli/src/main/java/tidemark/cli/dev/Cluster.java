@@ -20,7 +20,7 @@ import tidemark.cli.dev.DevOptions.Site;
 import tidemark.cli.dev.NodeProcess.Place;
 import tidemark.node.NodeFaults;
 import tidemark.store.files.DataDirectory;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkEmulator;
 
 /** The processes of a development cluster, and the emulated links between its sites. */
@@ -43,7 +43,7 @@ final class Cluster {
   private final Ports ports;
   private final List<Site> sites;
   private final LinkEmulator emulator = new LinkEmulator();
-  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<String, EmulatedLink> links = new LinkedHashMap<>();
 
   /** Each site's {@code --db} flag. A far site's goes through its link. */
   private final Map<String, String> replicasBySite = new HashMap<>();
@@ -216,8 +216,8 @@ final class Cluster {
   }
 
   /** The links whose loss leaves the site alone: its own, or for home all of them. */
-  Collection<Link> links(String site) {
-    Link link = links.get(site);
+  Collection<EmulatedLink> links(String site) {
+    EmulatedLink link = links.get(site);
     return link == null ? links.values() : List.of(link);
   }
 

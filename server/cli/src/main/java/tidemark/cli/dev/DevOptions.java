@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import tidemark.cli.ByteSize;
-import tidemark.cli.Names;
+import tidemark.cli.NodeNames;
 import tidemark.cli.TableOptions;
 import tidemark.cli.UserError;
 import tidemark.transport.emulator.LinkConditions;
@@ -193,7 +193,7 @@ final class DevOptions {
     if (!site.matches()) {
       throw new UserError("--sites takes SITE=MS, as in eu=80, which '%s' is not", text);
     }
-    return site(Names.check(site.group(1)), Double.parseDouble(site.group(2)));
+    return site(NodeNames.check(site.group(1)), Double.parseDouble(site.group(2)));
   }
 
   private Site site(String name, double roundTripMillis) {

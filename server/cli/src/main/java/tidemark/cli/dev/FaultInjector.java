@@ -12,7 +12,7 @@ import tidemark.cli.UserError;
 import tidemark.core.Keys;
 import tidemark.feed.FeedFault;
 import tidemark.node.NodeFaults;
-import tidemark.transport.emulator.Link;
+import tidemark.transport.emulator.EmulatedLink;
 
 /** Carries out {@code tidemark fault}, and remembers what is broken for nodes that start later. */
 final class FaultInjector {
@@ -86,7 +86,7 @@ final class FaultInjector {
 
   private synchronized void cut(String target) throws InterruptedException {
     if (cluster.hasSite(target)) {
-      cluster.links(target).forEach(Link::cut);
+      cluster.links(target).forEach(EmulatedLink::cut);
     } else {
       cutNodes.add(node(target).place().name());
       publish();
@@ -100,7 +100,7 @@ final class FaultInjector {
   }
 
   private synchronized void heal() throws InterruptedException {
-    cluster.links(DevOptions.HOME).forEach(Link::heal);
+    cluster.links(DevOptions.HOME).forEach(EmulatedLink::heal);
     cutNodes.clear();
     feedBySite.clear();
     publish();

@@ -15,9 +15,9 @@ import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.Splitter;
 
@@ -36,13 +36,13 @@ final class Admissions {
 
   private record Role(String user, String database) {}
 
-  private record Waiter(Runnable onEnd, Reply<Admission> reply) {}
+  private record Waiter(Runnable onEnd, Reply<LoginShare> reply) {}
 
   private final Gateway gateway;
   private final Scheduler scheduler;
 
   /** The least recently used first. */
-  private final SequencedMap<Login, Known> logins = new LinkedHashMap<>();
+  private final SequencedMap<PostgresLogin, Known> logins = new LinkedHashMap<>();
 
   /** When PostgreSQL last asked each role for its password. */
   private final Map<Role, Long> passwordsSeen = new HashMap<>();
@@ -56,7 +56,7 @@ final class Admissions {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
-  void logIn(Login login, Runnable onEnd, Reply<Admission> reply) {
+  void logIn(PostgresLogin login, Runnable onEnd, Reply<LoginShare> reply) {
     if (login.password().isEmpty() && passwordsSeen.containsKey(roleOf(login))) {
       reply.fail(Note.PasswordWanted.error());
       return;
@@ -72,7 +72,7 @@ final class Admissions {
     }
   }
 
-  private static Role roleOf(Login login) {
+  private static Role roleOf(PostgresLogin login) {
     return new Role(login.user(), login.database());
   }
 
@@ -101,20 +101,20 @@ final class Admissions {
   }
 
   final class Known {
-    final Login login;
+    final PostgresLogin login;
     volatile @Nullable Profile profile;
     volatile @Nullable SqlException refusal;
-    private final Set<Admission> sessions = new HashSet<>();
+    private final Set<LoginShare> sessions = new HashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private long acceptedNanos;
     private long usedNanos;
     private boolean isBeingChecked;
 
-    private Known(Login login) {
+    private Known(PostgresLogin login) {
       this.login = login;
     }
 
-    void leave(Admission session) {
+    void leave(LoginShare session) {
       scheduler.execute(() -> sessions.remove(session));
     }
 
@@ -132,7 +132,7 @@ final class Admissions {
     private void admitWaiters() {
       SharedToken shared = sharedTokens.computeIfAbsent(roleOf(login), _ -> new SharedToken());
       for (Waiter waiter : waiters) {
-        Admission admission = new Admission(this, shared, waiter.onEnd);
+        LoginShare admission = new LoginShare(this, shared, waiter.onEnd);
         sessions.add(admission);
         waiter.reply.succeed(admission);
       }
@@ -185,7 +185,7 @@ final class Admissions {
     public void onBytes(byte[] bytes) {
       answer.add(bytes);
       try {
-        Message message = answer.next();
+        FramedMessage message = answer.next();
         if (message != null) {
           heed(Note.read(message));
         }

@@ -11,7 +11,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.SiteEnd;
-import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.PostgresLogin;
 
 /** Its public methods may be called on any thread. */
 public final class Gateway {
@@ -78,13 +78,13 @@ public final class Gateway {
   }
 
   /**
-   * Finds out whether PostgreSQL takes a login. The caller has to {@link Admission#leave} in the
+   * Finds out whether PostgreSQL takes a login. The caller has to {@link LoginShare#leave} in the
    * end.
    *
    * @param onEnd called on the loop when the login has ended
    */
-  public void logIn(Login login, Executor loop, Runnable onEnd, Reply<Admission> reply) {
-    Reply<Admission> onLoop =
+  public void logIn(PostgresLogin login, Executor loop, Runnable onEnd, Reply<LoginShare> reply) {
+    Reply<LoginShare> onLoop =
         Reply.of(
             admission -> loop.execute(() -> reply.succeed(admission)),
             error -> loop.execute(() -> reply.fail(error)));

@@ -180,7 +180,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     try {
       work.run();
     } catch (SqlException error) {
-      respond(Json.error(error, 0));
+      respond(QueryJson.error(error, 0));
     } catch (RuntimeException bug) {
       LOG.error("Closing {} after an internal error", this, bug);
       Sockets.close(channel);
@@ -220,7 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
     String problem = pathExists ? "this path does not take " + method : "no such path";
     respond(
-        Json.error(
+        QueryJson.error(
             pathExists ? 405 : 404, new SqlException(SqlState.PROTOCOL_VIOLATION, problem), 0));
   }
 
@@ -293,7 +293,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
             () -> later(this::continueQuery),
             new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop()));
     if (body.length < Parsers.LEAST_BYTES) {
-      startQuery(session, QueryRun.Asked.read(body, null));
+      startQuery(session, HttpQuery.Asked.read(body, null));
       return;
     }
     Groundwork groundwork = new Groundwork(session);
@@ -308,7 +308,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       return () -> {};
     }
     try {
-      QueryRun.Asked asked = QueryRun.Asked.read(body, groundwork);
+      HttpQuery.Asked asked = HttpQuery.Asked.read(body, groundwork);
       return () -> startQuery(session, asked);
     } catch (RuntimeException error) {
       return () -> {
@@ -317,8 +317,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
   }
 
-  private void startQuery(Session session, QueryRun.Asked asked) {
-    query = new QueryRun(session, asked);
+  private void startQuery(Session session, HttpQuery.Asked asked) {
+    query = new HttpQuery(session, asked);
     continueQuery();
   }
 
@@ -328,7 +328,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       port.names.require(headers.get(HttpHeaderNames.HOST));
     }
     BasicLogin login = BasicLogin.parse(headers.get(HttpHeaderNames.AUTHORIZATION));
-    Json.QueryRequest asked = Json.readRequest(request.body());
+    QueryJson.QueryRequest asked = QueryJson.readRequest(request.body());
     RoutedQuery.check(asked);
     String database = routing.database();
     if (database == null) {
@@ -350,7 +350,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         login.password(),
         parameters,
         () -> later(this::continueQuery),
-        Reply.of(start, refusal -> later(() -> respond(Json.error(refusal, 0)))));
+        Reply.of(start, refusal -> later(() -> respond(QueryJson.error(refusal, 0)))));
   }
 
   private void continueQuery() {

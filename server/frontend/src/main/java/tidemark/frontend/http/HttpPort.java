@@ -64,12 +64,13 @@ public final class HttpPort extends ChannelInitializer<Channel> {
         && (security == null || security.users().isReadable())
         && backend.isReady()) {
       return backend.isCold()
-          ? Json.error(new SqlException("57P03", "the node is still copying rows from its site"), 0)
+          ? QueryJson.error(
+              new SqlException("57P03", "the node is still copying rows from its site"), 0)
           : Response.text(200, "ok");
     }
     String obstacle = backend.obstacle();
     String message = "the node cannot answer reads" + (obstacle == null ? "" : ". " + obstacle);
-    return Json.error(new SqlException("57P03", message), 0);
+    return QueryJson.error(new SqlException("57P03", message), 0);
   }
 
   @Override

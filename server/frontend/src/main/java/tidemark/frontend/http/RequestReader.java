@@ -77,7 +77,7 @@ final class RequestReader extends ChannelInboundHandlerAdapter {
   private void refuse(ChannelHandlerContext context, int status, String state, String problem) {
     refused = true;
     body = new ByteWriter();
-    HttpRoute.Response refusal = Json.error(status, new SqlException(state, problem), 0);
+    HttpRoute.Response refusal = QueryJson.error(status, new SqlException(state, problem), 0);
     context.fireChannelRead(new Received(Objects.requireNonNull(head), new byte[0], refusal));
   }
 }

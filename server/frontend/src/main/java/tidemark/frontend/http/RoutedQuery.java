@@ -16,7 +16,7 @@ import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.Traits;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.wire.Output;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Limits;
 import tools.jackson.core.JsonGenerator;
@@ -31,7 +31,7 @@ final class RoutedQuery implements HttpConnection.Query {
   private static final class Result {
     final List<String> names = new ArrayList<>();
     final List<Integer> types = new ArrayList<>();
-    final List<Message> rows = new ArrayList<>();
+    final List<FramedMessage> rows = new ArrayList<>();
     long count = -1;
 
     /**
@@ -51,41 +51,41 @@ final class RoutedQuery implements HttpConnection.Query {
   private @Nullable SqlException error;
   private long receivedBytes;
 
-  RoutedQuery(Router session, Json.QueryRequest request) {
+  RoutedQuery(Router session, QueryJson.QueryRequest request) {
     this.session = session;
     session.ready(out);
     takeReplies();
-    String sql = Message.fromText(request.sql());
+    String sql = FramedMessage.fromText(request.sql());
     if (request.params().isEmpty()) {
-      session.offer(Message.query(sql).bytes());
+      session.offer(FramedMessage.query(sql).bytes());
     } else {
       List.of(
-              Message.parse("", sql, List.of()),
+              FramedMessage.parse("", sql, List.of()),
               bind(request.params()),
-              Message.about('D', 'P', ""),
-              Message.of('E', body -> body.int8(0).bigEndian(0, Integer.BYTES)),
-              Message.SYNC)
+              FramedMessage.about('D', 'P', ""),
+              FramedMessage.of('E', body -> body.int8(0).bigEndian(0, Integer.BYTES)),
+              FramedMessage.SYNC)
           .forEach(message -> session.offer(message.bytes()));
     }
   }
 
   /** Refuses up front, so that the error never follows a commit. */
-  static void check(Json.QueryRequest request) {
-    Traits traits = Traits.of(Message.fromText(request.sql()));
+  static void check(QueryJson.QueryRequest request) {
+    Traits traits = Traits.of(FramedMessage.fromText(request.sql()));
     if (traits.copies()) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the SQL port");
     }
     if (traits.leavesOpen(false)) {
-      throw QueryRun.leftOpen();
+      throw HttpQuery.leftOpen();
     }
     var _ = bind(request.params());
   }
 
-  private static Message bind(List<JsonNode> values) {
+  private static FramedMessage bind(List<JsonNode> values) {
     if (values.size() > Limits.PARAMETERS) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
     }
-    return Message.of(
+    return FramedMessage.of(
         'B',
         body -> {
           body.int8(0).int8(0).bigEndian(0, Short.BYTES).bigEndian(values.size(), Short.BYTES);
@@ -104,7 +104,7 @@ final class RoutedQuery implements HttpConnection.Query {
   /** A JSON array is an SQL array, and an object is its JSON text. */
   private static String textOf(JsonNode value) {
     if (!value.isArray()) {
-      return value.isContainer() || value.isNull() ? value.toString() : Json.text(value);
+      return value.isContainer() || value.isNull() ? value.toString() : QueryJson.text(value);
     }
     return value
         .valueStream()
@@ -119,25 +119,25 @@ final class RoutedQuery implements HttpConnection.Query {
   @Override
   public @Nullable Response proceed() {
     boolean isReady = false;
-    while (!isReady && receivedBytes <= Json.MAX_RESPONSE_BYTES && session.step(out)) {
+    while (!isReady && receivedBytes <= QueryJson.MAX_RESPONSE_BYTES && session.step(out)) {
       isReady = takeReplies();
     }
     if (!isReady && session.isOver()) {
-      Message lastWord = session.lastWord();
+      FramedMessage lastWord = session.lastWord();
       error =
           lastWord != null
               ? lastWord.asError()
               : new SqlException(SqlState.OUTCOME_UNKNOWN, "the connection to PostgreSQL was lost");
-    } else if (!isReady && receivedBytes > Json.MAX_RESPONSE_BYTES) {
-      error = session.explain(Json.tooLarge(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    } else if (!isReady && receivedBytes > QueryJson.MAX_RESPONSE_BYTES) {
+      error = session.explain(QueryJson.tooLarge(SqlState.PROGRAM_LIMIT_EXCEEDED));
     } else if (!isReady) {
       return null;
     } else if (error == null && !session.isIdle()) {
-      error = QueryRun.leftOpen();
+      error = HttpQuery.leftOpen();
     }
     session.close();
     String token = parameters.getOrDefault(Parameters.TOKEN, "0");
-    return error != null ? Json.error(error, Long.parseLong(token)) : result(token);
+    return error != null ? QueryJson.error(error, Long.parseLong(token)) : result(token);
   }
 
   @Override
@@ -150,13 +150,13 @@ final class RoutedQuery implements HttpConnection.Query {
     receivedBytes += out.size();
     replies.add(out.since(0));
     out.clear();
-    for (Message reply; (reply = replies.next()) != null; ) {
+    for (FramedMessage reply; (reply = replies.next()) != null; ) {
       ByteBuffer body = reply.body();
       switch (reply.type()) {
-        case 'S' -> parameters.put(Message.string(body), Message.string(body));
+        case 'S' -> parameters.put(FramedMessage.string(body), FramedMessage.string(body));
         case 'T' -> describe(body);
         case 'D' -> current.rows.add(reply);
-        case 'C' -> complete(Message.string(body));
+        case 'C' -> complete(FramedMessage.string(body));
         case 'E' -> error = reply.asError();
         case 'Z' -> {
           return true;
@@ -169,7 +169,7 @@ final class RoutedQuery implements HttpConnection.Query {
 
   private void describe(ByteBuffer body) {
     for (int left = body.getShort(); left > 0; left--) {
-      current.names.add(Message.toText(Message.string(body)));
+      current.names.add(FramedMessage.toText(FramedMessage.string(body)));
       current.types.add(body.getInt(body.position() + 6));
       body.position(body.position() + 18);
     }
@@ -183,7 +183,7 @@ final class RoutedQuery implements HttpConnection.Query {
   }
 
   private Response result(String token) {
-    return Json.object(
+    return QueryJson.object(
         json -> {
           json.writeArrayPropertyStart("columns");
           shown.names.forEach(json::writeString);

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.session.Prepared;
-import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
@@ -83,7 +83,7 @@ final class ClientStatement {
   }
 
   /** What to answer a Describe with, or null while it waits for the catalog at the token. */
-  @Nullable Prepared describe(Scope scope) {
+  @Nullable Prepared describe(StatementContext scope) {
     if (!isDescribed && (description == null || !scope.hasGoneHome())) {
       Prepared current = scope.prepare(prepared.command());
       if (current == null) {

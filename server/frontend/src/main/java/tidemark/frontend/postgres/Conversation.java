@@ -6,10 +6,10 @@ import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.Schemas;
-import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Setting;
+import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
@@ -278,7 +278,7 @@ final class Conversation implements Script {
   }
 
   private boolean describe(Message.Describe message) {
-    Scope scope = session.scope();
+    StatementContext scope = session.scope();
     if (!message.ofPortal) {
       Prepared prepared = namespace.statement(message.name).describe(scope);
       if (prepared == null) {

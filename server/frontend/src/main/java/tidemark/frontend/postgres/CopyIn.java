@@ -11,7 +11,7 @@ import tidemark.frontend.copy.LineReader;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
-import tidemark.frontend.wire.Arguments;
+import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
 import tidemark.sql.ResultColumn;
@@ -102,7 +102,7 @@ final class CopyIn implements Transfer {
     lineNumbers.add(lines.lineNumber());
     rowBytes += row.length;
     rowCount++;
-    Arguments.requireModestGrowth(dataBytes, rowBytes);
+    ArgumentBounds.requireModestGrowth(dataBytes, rowBytes);
   }
 
   @Override

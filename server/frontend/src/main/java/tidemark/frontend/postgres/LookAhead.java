@@ -2,8 +2,8 @@ package tidemark.frontend.postgres;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.session.Scope;
 import tidemark.frontend.session.Script;
+import tidemark.frontend.session.StatementContext;
 
 /**
  * Plays the queued messages on a fork of the namespace, to learn which statements they will run. It
@@ -26,7 +26,7 @@ final class LookAhead implements Script.Cursor {
   }
 
   @Override
-  public Script.Next next(Scope scope) {
+  public Script.Next next(StatementContext scope) {
     while (query == null) {
       Message message = inbox.peek(nextMessage++);
       if (message == Message.SYNC) {
@@ -57,14 +57,14 @@ final class LookAhead implements Script.Cursor {
     }
   }
 
-  private Script.Next endGroup(Scope scope) {
+  private Script.Next endGroup(StatementContext scope) {
     if (!scope.isExplicit() && inbox.peek(nextMessage) != null) {
       namespace().closePortals();
     }
     return Script.Gap.END_OF_GROUP;
   }
 
-  private boolean play(Message message, Scope scope) {
+  private boolean play(Message message, StatementContext scope) {
     switch (message) {
       case Message.Bind bind -> {
         return namespace().bind(bind, scope);

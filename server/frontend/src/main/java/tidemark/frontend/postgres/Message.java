@@ -8,13 +8,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
-import tidemark.frontend.session.Command;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Groundwork;
 import tidemark.frontend.session.Prepared;
-import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.SentCommand;
+import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.session.Values;
-import tidemark.frontend.wire.Arguments;
+import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 
@@ -45,7 +45,8 @@ abstract sealed class Message {
   }
 
   /** Throws if the transaction has failed, or else what a look ahead kept for the command. */
-  private static void rethrow(@Nullable SqlException kept, Scope scope, Command command) {
+  private static void rethrow(
+      @Nullable SqlException kept, StatementContext scope, SentCommand command) {
     scope.requireUsable(command);
     if (kept != null) {
       throw kept;
@@ -76,7 +77,7 @@ abstract sealed class Message {
     abstract String sql();
 
     /** Parses the text, and keeps its commands. */
-    abstract List<Command> parse(String sql);
+    abstract List<SentCommand> parse(String sql);
 
     /** Does the parsing and planning that its turn would do, and keeps any error for then. */
     final void prepareAhead(Groundwork work) {
@@ -105,7 +106,7 @@ abstract sealed class Message {
 
   static final class SimpleQuery extends Text {
     private final byte[] body;
-    private @Nullable List<Command> commands;
+    private @Nullable List<SentCommand> commands;
     private @Nullable Portal[] portals = {};
     private @Nullable SqlException failure;
     private int failingIndex;
@@ -127,8 +128,8 @@ abstract sealed class Message {
     }
 
     @Override
-    List<Command> parse(String sql) {
-      commands = Command.allOf(sql);
+    List<SentCommand> parse(String sql) {
+      commands = SentCommand.allOf(sql);
       portals = new Portal[commands.size()];
       return commands;
     }
@@ -139,7 +140,7 @@ abstract sealed class Message {
       return portals.length;
     }
 
-    @Nullable Portal portal(int index, Scope scope) {
+    @Nullable Portal portal(int index, StatementContext scope) {
       if (index == failingIndex) {
         rethrow(failure, scope, Objects.requireNonNull(commands).get(index));
       }
@@ -171,7 +172,7 @@ abstract sealed class Message {
     final String name;
     final String sql;
     private final int[] typeOids;
-    private @Nullable Command command;
+    private @Nullable SentCommand command;
     private @Nullable ClientStatement statement;
     @Nullable SqlException failure;
 
@@ -189,14 +190,14 @@ abstract sealed class Message {
     }
 
     @Override
-    List<Command> parse(String text) {
-      command = Command.of(text, parameterTypes());
+    List<SentCommand> parse(String text) {
+      command = SentCommand.of(text, parameterTypes());
       return List.of(command);
     }
 
-    @Nullable ClientStatement statement(Scope scope) {
+    @Nullable ClientStatement statement(StatementContext scope) {
       requireParsed(command != null);
-      Command parsed = Objects.requireNonNull(command);
+      SentCommand parsed = Objects.requireNonNull(command);
       rethrow(failure, scope, parsed);
       if (statement == null) {
         Prepared prepared = scope.prepare(parsed);
@@ -240,7 +241,7 @@ abstract sealed class Message {
       resultFormats = Formats.read(fields);
     }
 
-    @Nullable Portal portal(ClientStatement statement, Scope scope) {
+    @Nullable Portal portal(ClientStatement statement, StatementContext scope) {
       rethrow(failure, scope, statement.prepared().command());
       if (portal == null || !statement.equals(portal.statement) || !portal.suits(scope)) {
         Execution execution = scope.bind(statement.prepared(), valuesFor(statement));
@@ -272,7 +273,8 @@ abstract sealed class Message {
       @Override
       public Supplier<byte[]> encoder(Prepared prepared, ZoneId zone) {
         Fields values = bind.checkedValues(statement, prepared);
-        return () -> Arguments.read(values, bind.parameterFormats, prepared.parameterTypes(), zone);
+        return () ->
+            ArgumentBounds.read(values, bind.parameterFormats, prepared.parameterTypes(), zone);
       }
     }
 
@@ -285,7 +287,7 @@ abstract sealed class Message {
 
     /** The values as one row. Throws if the message does not fit the statement. */
     byte[] arguments(ClientStatement statement, Prepared prepared, ZoneId zone) {
-      return Arguments.read(
+      return ArgumentBounds.read(
           checkedValues(statement, prepared), parameterFormats, prepared.parameterTypes(), zone);
     }
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.StatementContext;
 import tidemark.sql.syntax.Statement;
 
 /** A connection's prepared statements and portals. The empty name is the unnamed one of each. */
@@ -43,7 +43,7 @@ final class Namespace {
   }
 
   /** Gives false while it waits for a catalog. */
-  boolean parse(Message.Parse message, Scope scope) {
+  boolean parse(Message.Parse message, StatementContext scope) {
     String name = message.name;
     if (name.isEmpty()) {
       unnamedStatement = null;
@@ -73,7 +73,7 @@ final class Namespace {
   }
 
   /** Gives false while it waits for a catalog. */
-  boolean bind(Message.Bind message, Scope scope) {
+  boolean bind(Message.Bind message, StatementContext scope) {
     String name = message.portalName;
     if (!name.isEmpty() && portals.containsKey(name)) {
       throw new SqlException("42P03", "portal \"" + name + "\" already exists");

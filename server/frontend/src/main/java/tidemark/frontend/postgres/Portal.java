@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
-import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
 
@@ -53,7 +53,7 @@ final class Portal {
   }
 
   /** Whether binding it now would give the same arguments. */
-  boolean suits(Scope scope) {
+  boolean suits(StatementContext scope) {
     return execution.zone().equals(scope.zone());
   }
 

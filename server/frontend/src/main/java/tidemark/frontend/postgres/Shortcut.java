@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
-import tidemark.frontend.session.Scope;
+import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
@@ -45,7 +45,7 @@ final class Shortcut {
   private final byte[] received = new byte[MAX_BYTES];
 
   /** Answers what it can from the front of the bytes, and skips that. */
-  void take(ByteBuf in, Conversation conversation, Scope scope, Output out, Turn turn) {
+  void take(ByteBuf in, Conversation conversation, StatementContext scope, Output out, Turn turn) {
     if (in.getByte(in.readerIndex()) != 'B') {
       return;
     }
@@ -119,7 +119,7 @@ final class Shortcut {
     }
   }
 
-  private static void announce(List<Step> steps, Scope scope) {
+  private static void announce(List<Step> steps, StatementContext scope) {
     if (steps.size() > 2) {
       List<Call> calls = new ArrayList<>(steps.size());
       for (Step step : steps) {
@@ -129,7 +129,7 @@ final class Shortcut {
     }
   }
 
-  private static @Nullable Execution bind(Step step, Scope scope) {
+  private static @Nullable Execution bind(Step step, StatementContext scope) {
     Execution execution =
         scope.bindIfCurrent(step.prepared, step.bind.valuesFor(step.statement), step.arguments);
     if (execution != null) {

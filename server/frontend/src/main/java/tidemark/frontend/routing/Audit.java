@@ -17,9 +17,9 @@ import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
-import tidemark.passthrough.wire.Login;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
@@ -40,9 +40,9 @@ final class Audit implements Pipe.Listener {
 
   /** What the client asked, and in what form it was answered. */
   record Question(
-      Login login,
+      PostgresLogin login,
       Map<String, String> settings,
-      List<Message> messages,
+      List<FramedMessage> messages,
       Verdict verdict,
       byte[] arguments,
       RowFormat format) {}
@@ -68,14 +68,15 @@ final class Audit implements Pipe.Listener {
   }
 
   /** What runs a portal on a connection that has nothing of the session's. */
-  static List<Message> messagesOf(ClientStatement statement, Request bind, Request execute) {
+  static List<FramedMessage> messagesOf(
+      RoutedStatement statement, WaitingMessage bind, WaitingMessage execute) {
     Note prepare = new Note.Prepare(statement.id, statement.parse().bytes(), false, 0);
     return List.of(
         prepare.message(),
         bind.message,
-        Message.about('D', 'P', bind.portal),
+        FramedMessage.about('D', 'P', bind.portal),
         execute.message,
-        Message.SYNC);
+        FramedMessage.SYNC);
   }
 
   /** Does nothing if the result is large or depends on the time, or enough audits are running. */
@@ -109,7 +110,7 @@ final class Audit implements Pipe.Listener {
   @Override
   public void onBytes(byte[] bytes) {
     replies.add(bytes);
-    for (Message reply; pipe != null && (reply = replies.next()) != null; ) {
+    for (FramedMessage reply; pipe != null && (reply = replies.next()) != null; ) {
       take(reply);
     }
     if (replies.consumedBytes() > MAX_BYTES) {
@@ -124,7 +125,7 @@ final class Audit implements Pipe.Listener {
     end(Outcome.UNDECIDED);
   }
 
-  private void take(Message reply) {
+  private void take(FramedMessage reply) {
     if (!reply.isFirst() || !reply.isLast()) {
       end(Outcome.UNDECIDED);
       return;

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.origin.LogSight;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Origin;
 
 /**
@@ -21,7 +21,7 @@ final class Descriptions {
   private final Routing routing;
 
   /** The settings in PostgreSQL's transaction; null once it may have changed them, or a table. */
-  private @Nullable Settings settings;
+  private @Nullable PostgresSettings settings;
 
   private @Nullable Asked asked;
   private KeptAnswers.@Nullable Question lastAnswered;
@@ -31,7 +31,7 @@ final class Descriptions {
   }
 
   /** Whether a group is a Parse of a query or a write, its Describe, and nothing else. */
-  static boolean isAskedBy(List<Request> group) {
+  static boolean isAskedBy(List<WaitingMessage> group) {
     if (group.size() != 3 || group.get(0).type != 'P' || group.get(1).type != 'D') {
       return false;
     }
@@ -43,7 +43,7 @@ final class Descriptions {
         && !traits.namesOurs;
   }
 
-  private static KeptAnswers.Question question(Text text, Settings settings) {
+  private static KeptAnswers.Question question(Text text, PostgresSettings settings) {
     return new KeptAnswers.Question(
         KeptAnswers.Part.PARSE_AND_DESCRIPTION,
         settings.bearingOnAnswers(),
@@ -63,8 +63,8 @@ final class Descriptions {
    *
    * @param isFirst whether the next replies will be to this
    */
-  void onSend(List<Request> group, boolean isFirst) {
-    Settings known = settings;
+  void onSend(List<WaitingMessage> group, boolean isFirst) {
+    PostgresSettings known = settings;
     if (isFirst) {
       asked = null;
     }
@@ -87,7 +87,7 @@ final class Descriptions {
     }
   }
 
-  void onReply(Message reply) {
+  void onReply(FramedMessage reply) {
     if (reply.type() == 'E' && lastAnswered != null && reply.field('C').matches("0A000|42...")) {
       // A trigger may have changed a table in a transaction that was then rolled back.
       routing.kept.remove(lastAnswered);
@@ -110,9 +110,9 @@ final class Descriptions {
   }
 
   /** Answers the first two messages of a group that {@link #isAskedBy} accepts, or throws. */
-  void answer(Request parse, LocalRun run, Passage passage) {
+  void answer(WaitingMessage parse, LocalRun run, Passage passage) {
     State state = run.state;
-    Settings known = passage.isInTransaction() ? settings : state.settings;
+    PostgresSettings known = passage.isInTransaction() ? settings : state.settings;
     LogSight sight = routing.backend.sight(state.token, state.staleness.nanos());
     if (known == null
         || sight == null

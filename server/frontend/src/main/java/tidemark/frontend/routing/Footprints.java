@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Footprint;
@@ -37,7 +37,7 @@ final class Footprints {
     this.verdicts = verdicts;
   }
 
-  Finding on(Text text, Settings settings, Catalog catalog) {
+  Finding on(Text text, PostgresSettings settings, Catalog catalog) {
     Traits traits = text.traits();
     if (!traits.onlyReads || !traits.isData || traits.namesOurs || !settings.readsAsWeDo) {
       return Finding.NO_QUERY;
@@ -65,7 +65,10 @@ final class Footprints {
 
   /** Adds to why the site does not run a query why it keeps no answer to it either. */
   SqlException explain(
-      SqlException cause, @Nullable Text text, Settings settings, @Nullable Catalog catalog) {
+      SqlException cause,
+      @Nullable Text text,
+      PostgresSettings settings,
+      @Nullable Catalog catalog) {
     String reason = text == null || catalog == null ? "" : on(text, settings, catalog).reason;
     return reason.isEmpty()
             || cause.getMessage().contains(reason)
@@ -75,7 +78,7 @@ final class Footprints {
   }
 
   /** Whether PostgreSQL may read one of a Bind's values from its clock. */
-  static boolean mayReadClock(Request bind) {
+  static boolean mayReadClock(WaitingMessage bind) {
     // Longer values would keep the event loop for too long to search.
     return bind.message.bytes().length > Shape.LONG_WEIGHT
         || Mentions.CLOCK_WORD
@@ -92,9 +95,9 @@ final class Footprints {
 
   private static Finding find(Question question, Catalog catalog) {
     try {
-      String sql = Message.toText(question.sql);
+      String sql = FramedMessage.toText(question.sql);
       // Texts that are not UTF-8 would be decoded alike.
-      return Message.fromText(sql).equals(question.sql)
+      return FramedMessage.fromText(sql).equals(question.sql)
           ? new Finding(Footprint.of(sql, question.view.viewer, catalog), "")
           : Finding.NO_QUERY;
     } catch (SqlException reason) {

@@ -42,7 +42,7 @@ public final class KeptAnswers {
   /**
    * All that a client and its session put into a reply.
    *
-   * @param settings as {@link Settings#bearingOnAnswers} gives them, with the role
+   * @param settings as {@link PostgresSettings#bearingOnAnswers} gives them, with the role
    * @param resultType what PostgreSQL has checked the statement's against, or 0
    * @param values the end of a Bind: its formats and values
    */
@@ -57,10 +57,10 @@ public final class KeptAnswers {
 
     static Question of(
         Part part,
-        Settings settings,
+        PostgresSettings settings,
         Footprint footprint,
-        @Nullable ClientStatement statement,
-        @Nullable Request bind) {
+        @Nullable RoutedStatement statement,
+        @Nullable WaitingMessage bind) {
       ByteBuffer values = NO_VALUES;
       if (bind != null) {
         values = bind.message.body().position(bind.valuesStart);
@@ -75,7 +75,7 @@ public final class KeptAnswers {
     }
 
     /** As it would be now that the client may have been told more of its statement. */
-    Question later(ClientStatement statement) {
+    Question later(RoutedStatement statement) {
       return new Question(part, settings, query, statement.types(), statement.resultType, values);
     }
   }

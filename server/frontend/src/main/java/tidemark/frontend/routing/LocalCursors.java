@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.sql.ResultRows;
 
 /**
- * Opens, moves and closes a session's {@link Cursor}s. Only a cursor that is held, and is declared
- * outside a transaction, stays in the site: PostgreSQL too reads all of its rows at once, and no
- * write can name its current row. Methods throw {@link LocalRun#because} if it takes PostgreSQL.
+ * Opens, moves and closes a session's {@link LocalCursor}s. Only a cursor that is held, and is
+ * declared outside a transaction, stays in the site: PostgreSQL too reads all of its rows at once,
+ * and no write can name its current row. Methods throw {@link LocalRun#because} if it takes
+ * PostgreSQL.
  */
 final class LocalCursors {
   private LocalCursors() {}
@@ -17,23 +18,23 @@ final class LocalCursors {
     if (state.status != 'I' || passage.isOpen()) {
       throw LocalRun.because("it declares a cursor in a transaction, or on a pinned connection");
     }
-    if (state.cursors.containsKey(name) || state.cursors.size() == Cursor.MAX_OPEN) {
+    if (state.cursors.containsKey(name) || state.cursors.size() == LocalCursor.MAX_OPEN) {
       throw LocalRun.because("its session has many cursors, or one of that name");
     }
-    if (verdict.isOwn() || !Cursor.canHandOver(verdict.query.columns())) {
+    if (verdict.isOwn() || !LocalCursor.canHandOver(verdict.query.columns())) {
       throw LocalRun.because("its cursor has a column of a type of the database's own");
     }
   }
 
   static void open(String name, Verdict verdict, ResultRows rows, State state) {
-    if (rows.bytes().length > Cursor.MAX_BYTES) {
+    if (rows.bytes().length > LocalCursor.MAX_BYTES) {
       throw LocalRun.because("its cursor has over 256 KiB of rows");
     }
-    put(name, new Cursor(verdict, rows, 0), state);
+    put(name, new LocalCursor(verdict, rows, 0), state);
   }
 
-  static Cursor require(String name, State state, Verdicts.View view) {
-    Cursor cursor = state.cursors.get(name);
+  static LocalCursor require(String name, State state, Verdicts.View view) {
+    LocalCursor cursor = state.cursors.get(name);
     if (cursor == null || !cursor.verdict().view.equals(view)) {
       throw LocalRun.because(
           "its cursor is in PostgreSQL, or a setting has changed since it opened");
@@ -42,8 +43,8 @@ final class LocalCursors {
   }
 
   /** Closes it, if given null. */
-  static void put(String name, @Nullable Cursor cursor, State state) {
-    Map<String, Cursor> cursors = new HashMap<>(state.cursors);
+  static void put(String name, @Nullable LocalCursor cursor, State state) {
+    Map<String, LocalCursor> cursors = new HashMap<>(state.cursors);
     cursors.compute(name, (_, _) -> cursor);
     state.cursors = Map.copyOf(cursors);
   }

@@ -91,7 +91,7 @@ final class LocalReads {
   }
 
   /** Throws the reason if the site may not answer. */
-  Verdict verdictOn(Statement.Plannable query, @Nullable ClientStatement statement) {
+  Verdict verdictOn(Statement.Plannable query, @Nullable RoutedStatement statement) {
     Catalog catalog = requireCatalog();
     Verdicts.View view = state.settings.view(routing.verdicts);
     Verdict verdict = statement == null ? null : statement.verdict;
@@ -123,7 +123,7 @@ final class LocalReads {
   }
 
   /** The rows, or null if they have not come. */
-  @Nullable ResultRows read(Verdict verdict, byte[] arguments, Request request, int index) {
+  @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
     Fetch<?> fetch = request.fetch(index);
     shareToken(verdict.tables, fetch);
     long token = Math.max(state.token, verdict.catalogVersion);
@@ -172,7 +172,7 @@ final class LocalReads {
   }
 
   /** The rows of {@code tidemark.queries}, or null if they have not come. */
-  @Nullable List<Figures> figures(Request request, int index) {
+  @Nullable List<Figures> figures(WaitingMessage request, int index) {
     record Gathered(List<Figures> figures) {}
     Fetch<?> fetch = request.fetch(index);
     if (fetch == null) {
@@ -189,7 +189,7 @@ final class LocalReads {
    * PostgreSQL's time, no staler than the read may be and no earlier than any commit that the
    * session has seen. It is -1 while the run waits for the log.
    */
-  private long nowMicros(Request request) {
+  private long nowMicros(WaitingMessage request) {
     LogSight sight = routing.backend.sight(0, state.staleness.nanos());
     if (sight != null && sight.isFloorProved() && sight.closedTs() < state.token) {
       awaitLog(state.token, request);
@@ -212,7 +212,7 @@ final class LocalReads {
   }
 
   /** A group that described a query but ran none has yet to show that its catalog is fresh. */
-  void endGroup(Request last) {
+  void endGroup(WaitingMessage last) {
     if (usesCatalog && !hasProvedCatalog) {
       Fetch<?> fetch = last.fetch(0);
       if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
@@ -230,7 +230,7 @@ final class LocalReads {
   }
 
   /** Has the run wait until the node's log has reached a timestamp. */
-  void awaitLog(long ts, Request request) {
+  void awaitLog(long ts, WaitingMessage request) {
     // The first place may hold the outcome of an earlier run's read.
     Fetch<?> fetch = request.fetch(1);
     if (fetch == null || fetch.token < ts) {

@@ -13,18 +13,18 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
-import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.session.Answer;
-import tidemark.frontend.wire.Arguments;
+import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
@@ -66,11 +66,11 @@ final class LocalRun {
   }
 
   private record Portal(
-      ClientStatement statement,
+      RoutedStatement statement,
       Planned planned,
       byte[] arguments,
       Formats formats,
-      Request bind) {}
+      WaitingMessage bind) {}
 
   private record Answered(String sql, Place place) {}
 
@@ -83,18 +83,18 @@ final class LocalRun {
   @Nullable Text current;
 
   private final Routing routing;
-  private final Namespace namespace;
+  private final RoutedNamespace namespace;
   private final Passage passage;
-  private final Reporter reporter;
-  private final Admission admission;
+  private final ParameterReporter reporter;
+  private final LoginShare admission;
   private final SessionStatements session;
-  private final Map<String, Cursor> cursorsAtStart;
+  private final Map<String, LocalCursor> cursorsAtStart;
 
   /** As they were when the group began, or its last transaction ended. */
-  private Settings settingsAtStart;
+  private PostgresSettings settingsAtStart;
 
   /** The statements that the group makes, and as null those that it closes. */
-  private final Map<String, @Nullable ClientStatement> changed = new HashMap<>();
+  private final Map<String, @Nullable RoutedStatement> changed = new HashMap<>();
 
   private final Map<String, Portal> unexecuted = new HashMap<>();
 
@@ -131,8 +131,8 @@ final class LocalRun {
   }
 
   /** Throws the reason if the group has to be passed through. */
-  void run(List<Request> group) {
-    for (Request request : group) {
+  void run(List<WaitingMessage> group) {
+    for (WaitingMessage request : group) {
       if (reads.isSaturated()) {
         return;
       }
@@ -152,7 +152,7 @@ final class LocalRun {
     }
   }
 
-  private static boolean endsInSync(List<Request> group) {
+  private static boolean endsInSync(List<WaitingMessage> group) {
     return group.getLast().type == 'S';
   }
 
@@ -168,7 +168,7 @@ final class LocalRun {
     onCommit.forEach(Runnable::run);
   }
 
-  private void fail(SqlException error, Request request) {
+  private void fail(SqlException error, WaitingMessage request) {
     steps.add(Step.of(out -> out.error(error)));
     unexecuted.clear();
     if (state.status == 'I') {
@@ -189,7 +189,7 @@ final class LocalRun {
     }
   }
 
-  private void take(Request request) {
+  private void take(WaitingMessage request) {
     switch (request.type) {
       case 'Q' -> query(request);
       case 'P' -> parse(request);
@@ -224,7 +224,7 @@ final class LocalRun {
     changed.put("", null);
   }
 
-  private void query(Request request) {
+  private void query(WaitingMessage request) {
     current = request.text();
     closeUnnamed();
     List<Parsed> statements = statementsOf(request.text());
@@ -259,33 +259,33 @@ final class LocalRun {
     return text.statements();
   }
 
-  private void parse(Request request) {
+  private void parse(WaitingMessage request) {
     plan(prepare(request));
     steps.add(SIGNALS.get(0));
   }
 
-  ClientStatement prepare(Request request) {
+  RoutedStatement prepare(WaitingMessage request) {
     if (!request.statement.isEmpty() && statement(request.statement) != null) {
       throw because("the statement's name is taken");
     }
-    ClientStatement statement = namespace.create(request.statement, request.text());
+    RoutedStatement statement = namespace.create(request.statement, request.text());
     changed.put(statement.name, statement);
     return statement;
   }
 
-  @Nullable ClientStatement statement(String name) {
+  @Nullable RoutedStatement statement(String name) {
     return changed.containsKey(name) ? changed.get(name) : namespace.get(name);
   }
 
-  private ClientStatement requireStatement(String name) {
-    ClientStatement statement = statement(name);
+  private RoutedStatement requireStatement(String name) {
+    RoutedStatement statement = statement(name);
     if (statement == null) {
       throw because("the site does not know the prepared statement");
     }
     return statement;
   }
 
-  private Planned plan(ClientStatement statement) {
+  private Planned plan(RoutedStatement statement) {
     current = statement.text;
     Planned planned = plan(statement.text, 0, statement);
     Verdict verdict = planned.verdict;
@@ -301,7 +301,7 @@ final class LocalRun {
     return planned;
   }
 
-  private Planned plan(Text text, int index, @Nullable ClientStatement prepared) {
+  private Planned plan(Text text, int index, @Nullable RoutedStatement prepared) {
     Planned planned = plan(statementsOf(text).get(index), text, prepared);
     Phrase phrase = text.phrase(index);
     if (phrase == null) {
@@ -318,11 +318,11 @@ final class LocalRun {
     return new Planned(planned.parsed, planned.verdict, columns, phrase);
   }
 
-  private Cursor cursor(String name) {
+  private LocalCursor cursor(String name) {
     return LocalCursors.require(name, state, state.settings.view(routing.verdicts));
   }
 
-  private Planned plan(Parsed parsed, Text text, @Nullable ClientStatement prepared) {
+  private Planned plan(Parsed parsed, Text text, @Nullable RoutedStatement prepared) {
     Statement statement = parsed.statement();
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     if (state.status == 'E' && !ends) {
@@ -350,7 +350,7 @@ final class LocalRun {
   }
 
   private Verdict verdictOn(
-      Statement.Plannable query, Text text, @Nullable ClientStatement prepared) {
+      Statement.Plannable query, Text text, @Nullable RoutedStatement prepared) {
     hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
     QueriesView view = text.traits().namesOurs ? viewIn(query.shape()) : null;
     if (view != null) {
@@ -410,8 +410,8 @@ final class LocalRun {
     }
   }
 
-  private void bind(Request request) {
-    ClientStatement statement = requireStatement(request.statement);
+  private void bind(WaitingMessage request) {
+    RoutedStatement statement = requireStatement(request.statement);
     Planned planned = plan(statement);
     admitPortal(request.portal);
     byte[] message = request.message.bytes();
@@ -424,7 +424,7 @@ final class LocalRun {
     steps.add(SIGNALS.get(1));
   }
 
-  private byte[] arguments(Request bind, Fields fields, @Nullable Verdict verdict) {
+  private byte[] arguments(WaitingMessage bind, Fields fields, @Nullable Verdict verdict) {
     if (verdict == null || fields.remaining() < LONG_VALUES_BYTES) {
       return arguments(fields, verdict);
     }
@@ -435,7 +435,8 @@ final class LocalRun {
     if (bind.decoded != null && bind.decoded.verdict().equals(verdict)) {
       fields.skip(bind.decoded.end() - fields.position());
     } else {
-      bind.decoded = new Request.Decoded(verdict, arguments(fields, verdict), fields.position());
+      bind.decoded =
+          new WaitingMessage.Decoded(verdict, arguments(fields, verdict), fields.position());
     }
     return bind.decoded.arguments();
   }
@@ -448,7 +449,7 @@ final class LocalRun {
       throw because("it has the wrong number of values");
     }
     try {
-      return Arguments.read(
+      return ArgumentBounds.read(
           fields, formats, types, zone(), verdict == null ? null : verdict.served);
     } catch (SqlException quotesTheValue) {
       throw because("only PostgreSQL can read one of its values");
@@ -459,14 +460,14 @@ final class LocalRun {
     return Objects.requireNonNullElse(state.settings.view(routing.verdicts).zone, ZoneOffset.UTC);
   }
 
-  private void describe(Request request) {
+  private void describe(WaitingMessage request) {
     if (request.isOfPortal && state.cursors.containsKey(request.portal) && state.status != 'E') {
       List<ResultColumn> columns = cursor(request.portal).columns();
       steps.add(Step.of(routing.formats.of(columns, Formats.TEXT, zone())::describe));
       return;
     }
     Portal portal = request.isOfPortal ? portal(request.portal) : null;
-    ClientStatement statement =
+    RoutedStatement statement =
         portal != null ? portal.statement : requireStatement(request.statement);
     Planned planned = portal != null ? portal.planned : plan(statement);
     Verdict verdict = planned.verdict;
@@ -499,7 +500,7 @@ final class LocalRun {
     return portal;
   }
 
-  private void execute(Request request) {
+  private void execute(WaitingMessage request) {
     Portal portal = portal(request.portal);
     unexecuted.remove(request.portal);
     current = portal.statement.text;
@@ -519,7 +520,11 @@ final class LocalRun {
   }
 
   private void audit(
-      List<Message> messages, Planned planned, byte[] arguments, Formats formats, ResultRows rows) {
+      List<FramedMessage> messages,
+      Planned planned,
+      byte[] arguments,
+      Formats formats,
+      ResultRows rows) {
     Verdict verdict = Objects.requireNonNull(planned.verdict);
     byte[] all = verdict.served.withSettings(arguments, state.settings::get);
     Audit.Question question =
@@ -534,7 +539,7 @@ final class LocalRun {
     onCommit.add(() -> Audit.start(routing, question, rows, label));
   }
 
-  private void close(Request request) {
+  private void close(WaitingMessage request) {
     if (!request.isOfPortal) {
       changed.put(request.statement, null);
     } else if (unexecuted.remove(request.portal) == null
@@ -546,7 +551,7 @@ final class LocalRun {
 
   /** Gives the rows if it has read them from tables. */
   private @Nullable ResultRows run(
-      Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+      Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
     state.takeToken(routing.resolve(planned.parsed.token()));
     statementsRun++;
     Statement statement = planned.parsed.statement();
@@ -574,7 +579,7 @@ final class LocalRun {
   }
 
   private void follow(
-      Planned planned, byte[] arguments, Formats formats, Request request, int index) {
+      Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
     String tag =
         switch (Objects.requireNonNull(planned.phrase)) {
           case Phrase.Declare(String name, String _) -> {
@@ -590,7 +595,7 @@ final class LocalRun {
             yield "DECLARE CURSOR";
           }
           case Phrase.FetchRows(String name, long count) -> {
-            Cursor cursor = cursor(name);
+            LocalCursor cursor = cursor(name);
             if (!cursor.columns().equals(planned.columns)) {
               throw because("its cursor has been declared again");
             }
@@ -634,7 +639,7 @@ final class LocalRun {
   }
 
   private @Nullable ResultRows select(
-      Verdict verdict, byte[] arguments, Request request, int index) {
+      Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
     if (verdict.isOwn() && verdict.query.readsTables()) {
       List<Figures> figures = reads.figures(request, index);
       return figures == null
@@ -676,7 +681,8 @@ final class LocalRun {
     steps.add(Step.of(out -> reporter.reportLabels(snapshot, token, source, out)));
   }
 
-  private void answer(ResultRows rows, RowFormat format, Request request, String tag, long count) {
+  private void answer(
+      ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {
     long maxRows = request.type == 'E' ? request.maxRows : Long.MAX_VALUE;
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
@@ -727,7 +733,7 @@ final class LocalRun {
           deallocateAll();
           return "DEALLOCATE ALL";
         }
-        changed.put(requireStatement(Message.fromText(name)).name, null);
+        changed.put(requireStatement(FramedMessage.fromText(name)).name, null);
         return "DEALLOCATE";
       }
       default -> throw because("only PostgreSQL runs it");

@@ -61,8 +61,8 @@ final class LocalTransaction {
     State.Outcomes before =
         Objects.requireNonNullElse(
             state.outcomes, new State.Outcomes(state.settings, state.settings));
-    Settings rolledBack = before.rolledBack().knowing(name);
-    Settings committed =
+    PostgresSettings rolledBack = before.rolledBack().knowing(name);
+    PostgresSettings committed =
         before.committed().equals(before.rolledBack())
             ? rolledBack
             : before.committed().knowing(name);
@@ -72,8 +72,8 @@ final class LocalTransaction {
     defer(sql);
   }
 
-  static Settings with(Settings settings, String name, String value) {
-    Settings changed = settings.with(name, value);
+  static PostgresSettings with(PostgresSettings settings, String name, String value) {
+    PostgresSettings changed = settings.with(name, value);
     if (changed == null) {
       throw LocalRun.because("only PostgreSQL can check the setting");
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.queries.Kind;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
@@ -30,27 +30,27 @@ final class Outbound {
    */
   record Sent(
       @Nullable Traits traits,
-      @Nullable ClientStatement described,
+      @Nullable RoutedStatement described,
       boolean leavesOpen,
-      List<Namespace.Change> changes,
+      List<RoutedNamespace.Change> changes,
       @Nullable Runnable onAnswer,
       boolean isOurs) {}
 
   private final Routing routing;
-  private final Namespace namespace;
+  private final RoutedNamespace namespace;
   private final Awaited<Sent> awaited;
   private final OwnSettings ownSettings;
-  private final Map<String, ClientStatement> portals = new HashMap<>();
+  private final Map<String, RoutedStatement> portals = new HashMap<>();
 
   /** The statements that this group has had the connection hold. */
-  private final Set<ClientStatement> ensured = new HashSet<>();
+  private final Set<RoutedStatement> ensured = new HashSet<>();
 
   private final ByteWriter bytes = new ByteWriter();
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
 
-  Outbound(Routing routing, Namespace namespace, Awaited<Sent> awaited) {
+  Outbound(Routing routing, RoutedNamespace namespace, Awaited<Sent> awaited) {
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
@@ -69,7 +69,7 @@ final class Outbound {
   }
 
   /** Brings PostgreSQL up to date with what the site has answered since the last group. */
-  void beginGroup(List<Request> group, State state) {
+  void beginGroup(List<WaitingMessage> group, State state) {
     ensured.clear();
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
@@ -85,18 +85,20 @@ final class Outbound {
                 .filter(name -> name.contains("."))
                 .toList());
       }
-      note(new Note.Replay(Message.fromText(state.handOver()), state.status));
+      note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
   }
 
   /** Gives a connection that the session has just taken the cursors that the site holds. */
-  void handOver(Map<String, Cursor> cursors) {
+  void handOver(Map<String, LocalCursor> cursors) {
     cursors.forEach(
         (name, cursor) -> {
           foreseeChange(List.of());
-          note(new Note.Replay(Message.fromText(cursor.declaration(name, routing.formats)), 'I'));
+          note(
+              new Note.Replay(
+                  FramedMessage.fromText(cursor.declaration(name, routing.formats)), 'I'));
         });
   }
 
@@ -105,18 +107,18 @@ final class Outbound {
   }
 
   /** The text that a message parses or binds. */
-  @Nullable Text textOf(Request request) {
+  @Nullable Text textOf(WaitingMessage request) {
     if (request.type == 'Q' || request.type == 'P') {
       return request.text();
     }
-    ClientStatement statement = request.type == 'B' ? namespace.get(request.statement) : null;
+    RoutedStatement statement = request.type == 'B' ? namespace.get(request.statement) : null;
     return statement == null ? null : statement.text;
   }
 
   /**
    * @param why it is not answered in the site
    */
-  void send(Request request, Departure why, State state) {
+  void send(WaitingMessage request, Departure why, State state) {
     switch (request.type) {
       case 'Q' -> query(request, why, state);
       case 'P' -> parse(request);
@@ -132,36 +134,36 @@ final class Outbound {
   }
 
   /** Where one CopyData ends means nothing, so each piece can be a message of its own. */
-  private static Message copyData(Message piece) {
-    int start = piece.isFirst() ? Message.HEADER_BYTES : 0;
+  private static FramedMessage copyData(FramedMessage piece) {
+    int start = piece.isFirst() ? FramedMessage.HEADER_BYTES : 0;
     return piece.isFirst() && piece.isLast()
         ? piece
-        : Message.of('d', out -> out.raw(piece.bytes(), start, piece.bytes().length - start));
+        : FramedMessage.of('d', out -> out.raw(piece.bytes(), start, piece.bytes().length - start));
   }
 
   private void pass(
-      Request request,
+      WaitingMessage request,
       @Nullable Traits traits,
-      @Nullable ClientStatement described,
-      List<Namespace.Change> changes) {
+      @Nullable RoutedStatement described,
+      List<RoutedNamespace.Change> changes) {
     bytes.raw(request.message.bytes());
     awaited.add(
         request.type, new Sent(traits, described, expectsTransaction, changes, null, false));
   }
 
-  private void query(Request request, Departure why, State state) {
+  private void query(WaitingMessage request, Departure why, State state) {
     Text text = request.text();
     namespace.settle(namespace.propose("", null), true);
-    List<Namespace.Change> changes = prepareFor(text);
+    List<RoutedNamespace.Change> changes = prepareFor(text);
     foresee(text.traits(), text.traits().customSettings, text.traits().copies());
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
-    bytes.raw((sql.equals(text.sql) ? request.message : Message.query(sql)).bytes());
+    bytes.raw((sql.equals(text.sql) ? request.message : FramedMessage.query(sql)).bytes());
     awaited.add('Q', running(text, changes, why));
   }
 
-  private void parse(Request request) {
-    ClientStatement statement = namespace.create(request.statement, request.text());
-    List<Namespace.Change> changes = List.of();
+  private void parse(WaitingMessage request) {
+    RoutedStatement statement = namespace.create(request.statement, request.text());
+    List<RoutedNamespace.Change> changes = List.of();
     if (statement.name.isEmpty() || !occupy(statement.name)) {
       changes = List.of(namespace.propose(statement.name, statement));
       ensured.add(statement);
@@ -171,8 +173,8 @@ final class Outbound {
     awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
   }
 
-  private void bind(Request request) {
-    ClientStatement statement = ensure(request.statement);
+  private void bind(WaitingMessage request) {
+    RoutedStatement statement = ensure(request.statement);
     if (portals.size() >= MAX_PORTALS) {
       portals.clear();
     }
@@ -190,16 +192,16 @@ final class Outbound {
     pass(request, null, null, List.of());
   }
 
-  private void describe(Request request) {
-    ClientStatement statement =
+  private void describe(WaitingMessage request) {
+    RoutedStatement statement =
         request.isOfPortal ? portals.get(request.portal) : ensure(request.statement);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
     pass(request, null, matters ? statement : null, List.of());
   }
 
-  private void execute(Request request, Departure why, State state) {
-    ClientStatement statement = portals.get(request.portal);
+  private void execute(WaitingMessage request, Departure why, State state) {
+    RoutedStatement statement = portals.get(request.portal);
     if (statement == null) {
       pass(request, Traits.of("fetch"), null, List.of());
       return;
@@ -209,7 +211,7 @@ final class Outbound {
     if (update != null) {
       runUnseen(update);
     }
-    List<Namespace.Change> changes = prepareFor(statement.text);
+    List<RoutedNamespace.Change> changes = prepareFor(statement.text);
     if (traits.copies()) {
       foresee(traits, Set.of(), true);
     }
@@ -220,21 +222,22 @@ final class Outbound {
   /** It closes its statement first as well, since an error skips the closing afterwards. */
   private void runUnseen(String sql) {
     String name = OwnSettings.UPDATE;
-    Message closeStatement = Message.about('C', 'S', name);
-    for (Message message :
+    FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
+    for (FramedMessage message :
         List.of(
             closeStatement,
-            Message.parse(name, sql, List.of()),
-            Message.of('B', out -> Message.put(Message.put(out, name), name).raw(new byte[6])),
-            Message.of('E', out -> Message.put(out, name).bigEndian(0, Integer.BYTES)),
-            Message.about('C', 'P', name),
+            FramedMessage.parse(name, sql, List.of()),
+            FramedMessage.of(
+                'B', out -> FramedMessage.put(FramedMessage.put(out, name), name).raw(new byte[6])),
+            FramedMessage.of('E', out -> FramedMessage.put(out, name).bigEndian(0, Integer.BYTES)),
+            FramedMessage.about('C', 'P', name),
             closeStatement)) {
       bytes.raw(message.bytes());
       awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
     }
   }
 
-  private Sent running(Text text, List<Namespace.Change> changes, Departure why) {
+  private Sent running(Text text, List<RoutedNamespace.Change> changes, Departure why) {
     // A token that is handed in beside a write reads nothing in PostgreSQL.
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
@@ -247,7 +250,7 @@ final class Outbound {
         false);
   }
 
-  private void close(Request request) {
+  private void close(WaitingMessage request) {
     pass(
         request,
         null,
@@ -256,7 +259,7 @@ final class Outbound {
   }
 
   /** Readies the prepared statements that a text names, and gives what it does to them. */
-  private List<Namespace.Change> prepareFor(Text text) {
+  private List<RoutedNamespace.Change> prepareFor(Text text) {
     Traits traits = text.traits();
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     traits.executed.forEach(this::ensure);
@@ -266,8 +269,8 @@ final class Outbound {
   }
 
   /** Whether a group has to wait for the answers to earlier ones. */
-  boolean isInDoubt(List<Request> group) {
-    for (Request request : group) {
+  boolean isInDoubt(List<WaitingMessage> group) {
+    for (WaitingMessage request : group) {
       Text text = textOf(request);
       boolean namesStatement = "PBD".indexOf(request.type) >= 0 && !request.isOfPortal;
       if ((namesStatement && namespace.isInDoubt(request.statement, request.type != 'P'))
@@ -278,8 +281,8 @@ final class Outbound {
     return false;
   }
 
-  private @Nullable ClientStatement ensure(String name) {
-    ClientStatement statement = namespace.get(name);
+  private @Nullable RoutedStatement ensure(String name) {
+    RoutedStatement statement = namespace.get(name);
     if (statement != null && ensured.add(statement)) {
       statement.wasSent = true;
       note(new Note.Prepare(statement.id, statement.parse().bytes(), false, statement.resultType));
@@ -292,9 +295,9 @@ final class Outbound {
    * cannot fail. That is enough for PostgreSQL to drop it, or to say that the name is taken.
    */
   private boolean occupy(String name) {
-    ClientStatement taken = namespace.get(name);
+    RoutedStatement taken = namespace.get(name);
     if (taken != null) {
-      ClientStatement empty = namespace.create(name, new Text("", List.of()));
+      RoutedStatement empty = namespace.create(name, new Text("", List.of()));
       note(new Note.Prepare(empty.id, empty.parse().bytes(), false, 0));
       taken.wasSent = true;
       ensured.remove(taken);

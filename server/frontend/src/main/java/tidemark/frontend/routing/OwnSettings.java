@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * Keeps Tidemark's settings current in PostgreSQL, which takes any name with a dot and so can
@@ -94,10 +94,11 @@ final class OwnSettings {
   }
 
   /** Whether a reply is the first to an update in a Query. */
-  static boolean beginsUpdate(Message reply) {
+  static boolean beginsUpdate(FramedMessage reply) {
     return reply.type() == 'T'
         && reply.body().getShort() == 1
-        && Message.string(reply.body().position(Message.HEADER_BYTES + Short.BYTES)).equals(UPDATE);
+        && FramedMessage.string(reply.body().position(FramedMessage.HEADER_BYTES + Short.BYTES))
+            .equals(UPDATE);
   }
 
   /** A query of no rows. The WAL's end covers every commit, and every token that is handed in. */

@@ -13,7 +13,7 @@ import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
 
@@ -118,11 +118,11 @@ final class Passage implements Pipe.Listener {
     return recorder.heldBytes() + replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
   }
 
-  @Nullable Text textOf(Request request) {
+  @Nullable Text textOf(WaitingMessage request) {
     return outbound.textOf(request);
   }
 
-  boolean isInDoubt(List<Request> group) {
+  boolean isInDoubt(List<WaitingMessage> group) {
     return outbound.isInDoubt(group);
   }
 
@@ -137,7 +137,7 @@ final class Passage implements Pipe.Listener {
    *
    * @param why it is not answered in the site
    */
-  void send(List<Request> requests, Departure why, boolean isFallback, long patienceNanos) {
+  void send(List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = router.state;
     if (!isBusy() && !isInTransaction) {
       recorder.begin(state, !isFallback && !hasTemporaries);
@@ -158,7 +158,7 @@ final class Passage implements Pipe.Listener {
               state.token));
       outbound.handOver(state.cursors);
     }
-    for (Request request : requests) {
+    for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
         outbound.beginGroup(requests, state);
         isInGroup = true;
@@ -177,7 +177,7 @@ final class Passage implements Pipe.Listener {
     pipe.write(outbound.take());
   }
 
-  private boolean onlyReads(List<Request> requests) {
+  private boolean onlyReads(List<WaitingMessage> requests) {
     return router.state.status == 'I'
         && requests.stream()
             .map(outbound::textOf)
@@ -226,7 +226,7 @@ final class Passage implements Pipe.Listener {
     if (current == null) {
       return false;
     }
-    Message reply = replies.next();
+    FramedMessage reply = replies.next();
     if (replies.consumedBytes() - reportedBytes >= REPORT_BYTES) {
       reportedBytes = replies.consumedBytes();
       current.consumed(reportedBytes);
@@ -246,12 +246,12 @@ final class Passage implements Pipe.Listener {
     return true;
   }
 
-  private void forward(Message reply, Output out) {
+  private void forward(FramedMessage reply, Output out) {
     isInMessage = !reply.isLast();
     out.raw(reply.bytes());
   }
 
-  private void take(Message reply, Output out) {
+  private void take(FramedMessage reply, Output out) {
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     Outbound.Sent sent = request == null ? null : request.remark();
     if (sent != null && isUnseen(sent, reply)) {
@@ -269,7 +269,7 @@ final class Passage implements Pipe.Listener {
       request.remark().onAnswer().run();
     }
     if (request != null && !request.remark().changes().isEmpty()) {
-      String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
+      String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
       boolean isDone =
           "13".indexOf(reply.type()) >= 0
               || tag.startsWith("DEALLOCATE")
@@ -303,7 +303,7 @@ final class Passage implements Pipe.Listener {
   }
 
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
-  private boolean isUnseen(Outbound.Sent sent, Message reply) {
+  private boolean isUnseen(Outbound.Sent sent, FramedMessage reply) {
     boolean mayUpdate = sent.traits() != null && sent.traits().showsOurs;
     if (mayUpdate && OwnSettings.beginsUpdate(reply)) {
       isInUpdate = true;
@@ -314,7 +314,7 @@ final class Passage implements Pipe.Listener {
     return isUnseen;
   }
 
-  static void remember(ClientStatement statement, Message reply) {
+  static void remember(RoutedStatement statement, FramedMessage reply) {
     if (reply.type() == 't') {
       ByteBuffer body = reply.body();
       Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
@@ -328,9 +328,9 @@ final class Passage implements Pipe.Listener {
   }
 
   /** A read's labels come before its first row. */
-  private void label(Traits traits, Message reply, Output out) {
+  private void label(Traits traits, FramedMessage reply, Output out) {
     State state = router.state;
-    String tag = reply.type() == 'C' ? Message.string(reply.body()) : "";
+    String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
     if (traits.reads && !traits.writes && isOfRows(traits, reply, tag)) {
       state.snapshot = State.NO_SNAPSHOT;
       state.source = State.POSTGRES;
@@ -351,7 +351,7 @@ final class Passage implements Pipe.Listener {
     }
   }
 
-  private boolean isOfRows(Traits traits, Message reply, String tag) {
+  private boolean isOfRows(Traits traits, FramedMessage reply, String tag) {
     // Among other statements, a read must not replace the label of an earlier write's commit.
     return (traits.onlyReads || !hasChanged)
         && (reply.type() == 'T' || reply.type() == 'D' || tag.startsWith("SELECT"));
@@ -398,7 +398,7 @@ final class Passage implements Pipe.Listener {
     String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
     changed.keySet().removeIf(SessionStatements::isOwn);
     if (!changed.equals(state.settings.changed)) {
-      state.settings = new Settings(state.settings.profile, Map.copyOf(changed));
+      state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
     }
     if (staleness != null) {
       state.setStaleness(stalenessOf(staleness), false);
@@ -437,12 +437,12 @@ final class Passage implements Pipe.Listener {
   }
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
-  private void onFatal(Message error, Awaited.@Nullable Request<Outbound.Sent> request) {
+  private void onFatal(FramedMessage error, Awaited.@Nullable Request<Outbound.Sent> request) {
     boolean mayHaveCommitted =
         request != null
             && mayCommit(request)
             && (hasChanged || writes(request) || (request.type() == 'S' && hasWritten));
-    router.end(mayHaveCommitted ? Message.error("FATAL", unknown(error.field('M'))) : error);
+    router.end(mayHaveCommitted ? FramedMessage.error("FATAL", unknown(error.field('M'))) : error);
   }
 
   /** Whether all that is under way only reads. */
@@ -470,7 +470,7 @@ final class Passage implements Pipe.Listener {
           !isHarmless && (isInGroup || awaited.anyMatch(Passage::mayCommit))
               ? unknown(cause)
               : new SqlException("08006", cause);
-      router.end(Message.error("FATAL", error));
+      router.end(FramedMessage.error("FATAL", error));
     } else {
       failUnanswered(
           isHarmless ? new SqlException(SqlState.READ_REFUSED, cause) : unknown(cause), out);

@@ -9,7 +9,7 @@ import tidemark.frontend.routing.KeptAnswers.Answer;
 import tidemark.frontend.routing.KeptAnswers.Part;
 import tidemark.frontend.routing.KeptAnswers.Question;
 import tidemark.origin.LogSight;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.Footprint;
 
 /**
@@ -18,7 +18,10 @@ import tidemark.sql.plan.Footprint;
  */
 final class Recall {
   private record Portal(
-      ClientStatement statement, Footprint footprint, Settings settings, Request bind) {}
+      RoutedStatement statement,
+      Footprint footprint,
+      PostgresSettings settings,
+      WaitingMessage bind) {}
 
   private final Routing routing;
   private final LocalRun run;
@@ -36,7 +39,7 @@ final class Recall {
   }
 
   /** Gives false if the message is not of a query whose answers are kept. */
-  boolean take(Request request) {
+  boolean take(WaitingMessage request) {
     Portal portal = portals.get(request.portal);
     if (portal != null && (request.type == 'E' || request.isOfPortal)) {
       takeOfPortal(request, portal);
@@ -46,7 +49,7 @@ final class Recall {
       throw missing();
     }
     boolean namesStatement = request.type == 'B' || (request.type == 'D' && !request.isOfPortal);
-    ClientStatement statement = namesStatement ? run.statement(request.statement) : null;
+    RoutedStatement statement = namesStatement ? run.statement(request.statement) : null;
     Text text =
         request.type == 'Q' || request.type == 'P'
             ? request.text()
@@ -75,11 +78,11 @@ final class Recall {
     return true;
   }
 
-  private void takeOfPortal(Request request, Portal portal) {
+  private void takeOfPortal(WaitingMessage request, Portal portal) {
     if (request.type == 'C' || !portal.settings.equals(state.settings)) {
       throw missing();
     }
-    ClientStatement statement = portal.statement;
+    RoutedStatement statement = portal.statement;
     run.admitQuery(statement.text);
     if (request.type == 'E') {
       portals.remove(request.portal);
@@ -102,9 +105,9 @@ final class Recall {
   private Answer find(
       Part part,
       Footprint footprint,
-      @Nullable ClientStatement statement,
-      @Nullable Request bind,
-      Request request) {
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind,
+      WaitingMessage request) {
     state.takeToken(routing.resolve(footprint.token()));
     if (part.hasRows()) {
       run.reads.shareToken(footprint.tables(), request.fetch(1));
@@ -135,19 +138,19 @@ final class Recall {
     return sight;
   }
 
-  void describe(Answer answer, ClientStatement statement) {
+  void describe(Answer answer, RoutedStatement statement) {
     send(answer);
     run.onCommit.add(
         () -> {
           for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
             byte[] bytes = new byte[lengthOfNext(rest)];
             rest.get(bytes);
-            Passage.remember(statement, new Message((char) bytes[0], bytes, true, true));
+            Passage.remember(statement, new FramedMessage((char) bytes[0], bytes, true, true));
           }
         });
   }
 
-  private void sendRows(Answer answer, Text text, Request request) {
+  private void sendRows(Answer answer, Text text, WaitingMessage request) {
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }

@@ -12,7 +12,7 @@ import tidemark.frontend.routing.KeptAnswers.Part;
 import tidemark.frontend.routing.KeptAnswers.Question;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.Footprint;
 import tidemark.sql.syntax.Statement;
 
@@ -30,21 +30,21 @@ final class Recorder {
    */
   record Basis(String settings, UUID history, long redefinedTs) {}
 
-  private record Start(Settings settings, LogSight sight, Basis basis) {}
+  private record Start(PostgresSettings settings, LogSight sight, Basis basis) {}
 
-  private record Portal(ClientStatement statement, Request bind) {}
+  private record Portal(RoutedStatement statement, WaitingMessage bind) {}
 
   private static final class Capture {
     final Question question;
     final List<Integer> tables;
-    final @Nullable ClientStatement statement;
+    final @Nullable RoutedStatement statement;
     final Basis basis;
     final long sinceTs;
     final ByteWriter messages = new ByteWriter();
     int rows;
 
     Capture(
-        Question question, Footprint footprint, @Nullable ClientStatement statement, Start start) {
+        Question question, Footprint footprint, @Nullable RoutedStatement statement, Start start) {
       this.question = question;
       this.statement = statement;
       tables = question.part().hasRows() ? footprint.tables() : List.of();
@@ -58,7 +58,7 @@ final class Recorder {
   }
 
   private final Routing routing;
-  private final Namespace namespace;
+  private final RoutedNamespace namespace;
   private final Awaited<Remark> awaited = new Awaited<>(_ -> {});
   private final Map<String, Portal> portals = new HashMap<>();
 
@@ -72,7 +72,7 @@ final class Recorder {
   private long token;
   private long bytes;
 
-  Recorder(Routing routing, Namespace namespace) {
+  Recorder(Routing routing, RoutedNamespace namespace) {
     this.routing = routing;
     this.namespace = namespace;
   }
@@ -97,8 +97,8 @@ final class Recorder {
   }
 
   /** Takes a message, and sends it by the given means. */
-  void send(Request request, Runnable send) {
-    ClientStatement named = namespace.get(request.statement);
+  void send(WaitingMessage request, Runnable send) {
+    RoutedStatement named = namespace.get(request.statement);
     Start current = start;
     if (current != null && !follows(request, named, current)) {
       stop();
@@ -112,14 +112,14 @@ final class Recorder {
     }
     send.run();
     if (request.type == 'P' && basis != null) {
-      ClientStatement parsed = namespace.get(request.statement);
+      RoutedStatement parsed = namespace.get(request.statement);
       if (parsed != null) {
         parsed.basis = basis;
       }
     } else if (request.type == 'Q' || request.type == 'P') {
       // EXECUTE may prepare them again, under settings that the site does not know.
       for (String name : request.text().traits().executed) {
-        ClientStatement executed = namespace.get(name);
+        RoutedStatement executed = namespace.get(name);
         if (executed != null) {
           executed.basis = null;
         }
@@ -127,7 +127,7 @@ final class Recorder {
     }
   }
 
-  private boolean follows(Request request, @Nullable ClientStatement named, Start current) {
+  private boolean follows(WaitingMessage request, @Nullable RoutedStatement named, Start current) {
     if (captures >= MAX_CAPTURES || !request.message.isLast()) {
       return false;
     }
@@ -140,7 +140,7 @@ final class Recorder {
                   request,
                   Part.PARSE,
                   request.text(),
-                  new ClientStatement(0, "", request.text()),
+                  new RoutedStatement(0, "", request.text()),
                   null,
                   current);
       case 'B' -> named != null && bind(request, named, current);
@@ -175,7 +175,7 @@ final class Recorder {
     };
   }
 
-  private boolean bind(Request request, ClientStatement statement, Start current) {
+  private boolean bind(WaitingMessage request, RoutedStatement statement, Start current) {
     if (Footprints.mayReadClock(request)
         || !Footprints.allowsTypes(statement.text, current.sight.catalog())
         || (footprint(statement.text, current) == null && !begins(statement.text))) {
@@ -187,11 +187,11 @@ final class Recorder {
   }
 
   private boolean expect(
-      Request request,
+      WaitingMessage request,
       Part part,
       Text text,
-      @Nullable ClientStatement statement,
-      @Nullable Request bind,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind,
       Start current) {
     Footprint footprint = footprint(text, current);
     if (footprint != null) {
@@ -229,7 +229,7 @@ final class Recorder {
     token = newToken;
   }
 
-  void onReply(Message reply) {
+  void onReply(FramedMessage reply) {
     char type = reply.type();
     Awaited.Request<Remark> request = awaited.onReply(type);
     Capture capture = request == null ? null : request.remark().capture;

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Output;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
 
 /**
@@ -35,18 +35,18 @@ public final class Router {
   private static final int MAX_GROUPS_AHEAD = 64;
 
   final Routing routing;
-  final Admission admission;
+  final LoginShare admission;
   final State initial;
   final Runnable wake;
-  final Namespace namespace = new Namespace();
-  final Reporter reporter = new Reporter();
+  final RoutedNamespace namespace = new RoutedNamespace();
+  final ParameterReporter reporter = new ParameterReporter();
   final Passage passage;
   State state;
 
   /** When the turn came of the group that is being tried in the site. */
   long triedNanos;
 
-  private final Inbox inbox;
+  private final RoutedInbox inbox;
   private List<Step> steps = List.of();
   private int nextStep;
 
@@ -65,15 +65,15 @@ public final class Router {
   private boolean willLook;
   private boolean isCancelled;
   private boolean isOver;
-  private @Nullable Message lastWord;
+  private @Nullable FramedMessage lastWord;
 
-  Router(Routing routing, Admission admission, State initial, Runnable wake) {
+  Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
     this.routing = routing;
     this.admission = admission;
     this.initial = initial;
     this.wake = wake;
     state = initial.copy();
-    inbox = new Inbox(routing);
+    inbox = new RoutedInbox(routing);
     passage = new Passage(this);
   }
 
@@ -115,7 +115,7 @@ public final class Router {
   }
 
   /** The error with which the session is over, if it has one. */
-  public @Nullable Message lastWord() {
+  public @Nullable FramedMessage lastWord() {
     return lastWord;
   }
 
@@ -134,7 +134,7 @@ public final class Router {
         + unsentBytes
         + fetchedBytes
         + state.settings.heldBytes
-        + (long) state.cursors.size() * Cursor.MAX_BYTES;
+        + (long) state.cursors.size() * LocalCursor.MAX_BYTES;
   }
 
   public void cancel() {
@@ -154,7 +154,7 @@ public final class Router {
     end(null);
   }
 
-  void end(@Nullable Message error) {
+  void end(@Nullable FramedMessage error) {
     if (!isOver) {
       isOver = true;
       lastWord = error;
@@ -190,7 +190,7 @@ public final class Router {
   }
 
   private boolean route() {
-    List<Request> requests = inbox.requests();
+    List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
     if ((!passage.isBusy() || (passage.isInGroup() && requests.isEmpty()))
         && hasToEnd(requests, length)) {
@@ -204,7 +204,7 @@ public final class Router {
     if (length == 0 || passage.isFull()) {
       return false;
     }
-    List<Request> group = requests.subList(0, length);
+    List<WaitingMessage> group = requests.subList(0, length);
     if (!passage.isBusy()) {
       return tryHere(requests, group);
     }
@@ -219,7 +219,7 @@ public final class Router {
   }
 
   /** 0 if its end has not come. */
-  private static int groupLength(List<Request> requests, int start) {
+  private static int groupLength(List<WaitingMessage> requests, int start) {
     for (int i = start; i < requests.size(); i++) {
       if (requests.get(i).endsGroup()) {
         return i + 1 - start;
@@ -228,23 +228,23 @@ public final class Router {
     return 0;
   }
 
-  private boolean hasToEnd(List<Request> requests, int groupLength) {
+  private boolean hasToEnd(List<WaitingMessage> requests, int groupLength) {
     SqlException violation = inbox.violation();
     SqlException refusal = admission.whyEnded();
     if (groupLength > 0 && requests.get(groupLength - 1).type == 'X') {
       end(null);
     } else if (groupLength == 0 && violation != null) {
-      end(Message.error("FATAL", violation));
+      end(FramedMessage.error("FATAL", violation));
     } else if (refusal != null && !passage.isOpen()) {
       // One that has a connection keeps it, as it would without Tidemark.
       String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
-      end(Message.error("FATAL", new SqlException("28000", reason)));
+      end(FramedMessage.error("FATAL", new SqlException("28000", reason)));
     }
     return isOver;
   }
 
-  private boolean looksLocal(List<Request> requests) {
-    for (Request request : requests) {
+  private boolean looksLocal(List<WaitingMessage> requests) {
+    for (WaitingMessage request : requests) {
       Text text = passage.textOf(request);
       if (request.isOfCopy()
           || request.type == 'F'
@@ -255,7 +255,7 @@ public final class Router {
     return true;
   }
 
-  private boolean tryHere(List<Request> requests, List<Request> group) {
+  private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group) {
     if (!group.getLast().endsGroup() && !state.skipsToSync) {
       passThrough(group, LocalRun.because("its pipeline is too long"), null, false);
       return true;
@@ -304,7 +304,7 @@ public final class Router {
   }
 
   /** A second try at a group whose query the site cannot run. Null if that fails too. */
-  private @Nullable LocalRun recall(LocalRun failed, List<Request> group) {
+  private @Nullable LocalRun recall(LocalRun failed, List<WaitingMessage> group) {
     boolean wantsDescription = Descriptions.isAskedBy(group) && !state.skipsToSync;
     if (failed.reads.hasFallenBack
         || failed.current == null
@@ -330,7 +330,7 @@ public final class Router {
   private void followProfile() {
     Profile profile = admission.profile();
     if (profile != state.settings.profile && !passage.isOpen() && state.status == 'I') {
-      state.settings = new Settings(profile, state.settings.changed);
+      state.settings = new PostgresSettings(profile, state.settings.changed);
     }
   }
 
@@ -362,7 +362,7 @@ public final class Router {
   }
 
   /** Has the groups behind a waiting one ask for their rows too. */
-  private void awaitSite(LocalRun run, List<Request> requests, int start) {
+  private void awaitSite(LocalRun run, List<WaitingMessage> requests, int start) {
     if (waitingSinceNanos == 0) {
       waitingSinceNanos = System.nanoTime() | 1;
     }
@@ -389,7 +389,7 @@ public final class Router {
   }
 
   private void passThrough(
-      List<Request> group,
+      List<WaitingMessage> group,
       @Nullable SqlException cause,
       @Nullable Text culprit,
       boolean isFallback) {
@@ -403,7 +403,7 @@ public final class Router {
     overdue = inbox.requests().size();
   }
 
-  private void finish(List<Request> group) {
+  private void finish(List<WaitingMessage> group) {
     overdue = Math.max(0, overdue - group.size());
     inbox.remove(group.size());
     waitingSinceNanos = 0;

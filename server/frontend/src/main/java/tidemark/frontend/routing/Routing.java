@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.frontend.gateway.Admission;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
-import tidemark.passthrough.wire.Login;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.syntax.GivenToken;
@@ -109,14 +109,14 @@ public final class Routing {
       return;
     }
     gateway.logIn(
-        new Login(user, database, password, Map.copyOf(shared)),
+        new PostgresLogin(user, database, password, Map.copyOf(shared)),
         loop,
         wake,
         Reply.of(admission -> start(admission, own, wake, reply), reply::fail));
   }
 
   private void start(
-      Admission admission, Map<String, String> own, Runnable wake, Reply<Router> reply) {
+      LoginShare admission, Map<String, String> own, Runnable wake, Reply<Router> reply) {
     Router router;
     try {
       router = new Router(this, admission, SessionStatements.start(this, admission, own), wake);

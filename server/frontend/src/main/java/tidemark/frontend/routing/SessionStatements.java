@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Setting;
 import tidemark.sql.SessionFunctions;
@@ -57,7 +57,7 @@ final class SessionStatements implements SessionFunctions {
   }
 
   /** A session's first state, from those start-up parameters that are not in its login. */
-  static State start(Routing routing, Admission admission, Map<String, String> parameters) {
+  static State start(Routing routing, LoginShare admission, Map<String, String> parameters) {
     Map<String, String> rest = new HashMap<>(parameters);
     String name = rest.remove("application_name");
     String staleness = rest.remove(STALENESS);
@@ -73,7 +73,7 @@ final class SessionStatements implements SessionFunctions {
                 name.substring(0, Math.min(name.length(), 63)).replaceAll("[^ -~]", "?"));
     State state =
         new State(
-            new Settings(admission.profile(), changed),
+            new PostgresSettings(admission.profile(), changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness));
     state.token = token == null ? 0 : routing.parseToken(token);
     state.sharesToken = token == null;
@@ -211,7 +211,7 @@ final class SessionStatements implements SessionFunctions {
     if (!state.settings.isEasilyReset()) {
       throw LocalRun.because("the session has changed its role");
     }
-    state.settings = new Settings(state.settings.profile, initial.settings.changed);
+    state.settings = new PostgresSettings(state.settings.profile, initial.settings.changed);
     state.token = 0;
     state.sharesToken = initial.sharesToken;
     state.setStaleness(initial.staleness, false);

@@ -28,7 +28,7 @@ final class State {
   }
 
   /** What the settings become at the end of a transaction in which the site has changed some. */
-  record Outcomes(Settings committed, Settings rolledBack) {}
+  record Outcomes(PostgresSettings committed, PostgresSettings rolledBack) {}
 
   /**
    * @param before the session just before it was made
@@ -42,7 +42,7 @@ final class State {
 
   long snapshot;
   String source = "node";
-  Settings settings;
+  PostgresSettings settings;
   Staleness staleness;
   Staleness stalenessAfterCommit;
   Staleness stalenessAfterRollback;
@@ -62,12 +62,12 @@ final class State {
   boolean hasQueried;
 
   /** By name. It is replaced, never changed. */
-  Map<String, Cursor> cursors = Map.of();
+  Map<String, LocalCursor> cursors = Map.of();
 
   /** Whether the site has reported an error, and ignores messages until a Sync. */
   boolean skipsToSync;
 
-  State(Settings settings, Staleness staleness) {
+  State(PostgresSettings settings, Staleness staleness) {
     this.settings = settings;
     this.staleness = staleness;
     stalenessAfterCommit = staleness;
@@ -115,7 +115,7 @@ final class State {
   }
 
   /** The settings with which its transaction began, if that is still the site's. */
-  Settings settingsOutside() {
+  PostgresSettings settingsOutside() {
     return outcomes == null ? settings : outcomes.rolledBack;
   }
 

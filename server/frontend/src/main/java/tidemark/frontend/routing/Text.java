@@ -11,7 +11,7 @@ import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
@@ -22,7 +22,7 @@ import tidemark.sql.syntax.Redaction;
 final class Text {
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
-  /** A byte to a character, as {@link Message} reads it. */
+  /** A byte to a character, as {@link FramedMessage} reads it. */
   final String sql;
 
   /** The types that a Parse declares; null for a Query. */
@@ -56,7 +56,7 @@ final class Text {
   /** Its shape, for {@code tidemark.queries}. Clients number their cursors and savepoints. */
   String shown() {
     if (shown == null) {
-      shown = Redaction.shapeOf(Message.toText(sql));
+      shown = Redaction.shapeOf(FramedMessage.toText(sql));
       shown = kind() == Kind.OTHER ? DIGITS.matcher(shown).replaceAll("?") : shown;
     }
     return shown;

@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
 import tidemark.sql.plan.SteadyFunctions;
 import tidemark.sql.syntax.Lexer;
@@ -119,7 +119,7 @@ public final class Traits {
   /**
    * Reads a text of any number of statements.
    *
-   * @param sql a byte to a character, as {@link Message} reads it
+   * @param sql a byte to a character, as {@link FramedMessage} reads it
    */
   public static Traits of(String sql) {
     Traits traits = new Traits();
@@ -272,7 +272,7 @@ public final class Traits {
       if (isName) {
         traits.writesUnnamed |= token.isEmpty() || traits.targets.size() == MAX_NAMES;
         if (!traits.writesUnnamed) {
-          traits.targets.add(Message.toText(token));
+          traits.targets.add(FramedMessage.toText(token));
         }
       }
     }
@@ -302,7 +302,7 @@ public final class Traits {
         setsConfig |= last.equals("set_config");
       } else {
         traits.readsSequences |= last.equals("lastval") || last.equals("currval");
-        traits.routines.add(Message.toText(last));
+        traits.routines.add(FramedMessage.toText(last));
       }
     }
 

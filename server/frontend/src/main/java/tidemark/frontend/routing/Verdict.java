@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
@@ -22,7 +22,7 @@ final class Verdict {
   final List<Integer> parameterOids;
   final List<SqlType> parameterTypes;
 
-  /** The {@link Message#resultType} of its rows. */
+  /** The {@link FramedMessage#resultType} of its rows. */
   final long resultType;
 
   /** The ids of the primary indexes of its tables; null if they are not known. */
@@ -41,7 +41,7 @@ final class Verdict {
     parameterTypes = List.copyOf(query.parameterTypes().subList(0, parameterOids.size()));
     Output description = new Output(256);
     format.describe(description);
-    resultType = new Message('T', description.since(0), true, true).resultType();
+    resultType = new FramedMessage('T', description.since(0), true, true).resultType();
   }
 
   /** Whether the query is about Tidemark or the session, and not about the database. */

@@ -87,7 +87,7 @@ final class Verdicts {
             : Plans.bytesOf(question.shape, answer.verdict.query));
   }
 
-  View viewOf(Settings settings) {
+  View viewOf(PostgresSettings settings) {
     Map<String, String> all = new HashMap<>(settings.profile.settings());
     all.putAll(settings.changed);
     all.keySet().removeIf(name -> NO_MATTER.matcher(name).matches());

@@ -3,7 +3,7 @@ package tidemark.frontend.routing;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.gateway.Admission;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.passthrough.wire.Profile;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
@@ -40,7 +40,7 @@ final class WrittenTables {
   }
 
   /** Has the role's other sessions read up to a transaction that has ended. */
-  void share(long token, Admission admission) {
+  void share(long token, LoginShare admission) {
     if (token != 0 && (isAnything || !tables.isEmpty())) {
       admission.sharedToken().raise(isAnything ? null : tables, token, System.nanoTime());
     }

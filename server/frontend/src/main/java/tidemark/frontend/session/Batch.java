@@ -41,9 +41,9 @@ final class Batch {
   static final class Gathering {
     private final Batch batch = new Batch();
     private final Script.Cursor cursor;
-    private final Scope fork;
+    private final StatementContext fork;
 
-    Gathering(Execution first, Script script, Scope fork) {
+    Gathering(Execution first, Script script, StatementContext fork) {
       this.fork = fork;
       batch.add(first, fork);
       cursor = script.lookAhead();
@@ -110,7 +110,7 @@ final class Batch {
   }
 
   /** Gives false at the end of the batch. */
-  private boolean take(Script.Next next, Scope fork) {
+  private boolean take(Script.Next next, StatementContext fork) {
     if (!(next instanceof Execution execution)) {
       if (next == Script.Gap.END_OF_GROUP && !fork.explicit) {
         ending = Ending.COMMIT;
@@ -133,10 +133,10 @@ final class Batch {
         if (!fork.makeReady(execution)) {
           return false;
         }
-        if (execution.prepared.access == Command.Access.NONE && foresee(execution, fork)) {
+        if (execution.prepared.access == SentCommand.Access.NONE && foresee(execution, fork)) {
           return true;
         }
-        if (execution.prepared.access != Command.Access.NONE) {
+        if (execution.prepared.access != SentCommand.Access.NONE) {
           add(execution, fork);
           return true;
         }
@@ -146,7 +146,7 @@ final class Batch {
   }
 
   /** Gives false while the statement waits, or if it has become a read. */
-  private static boolean foresee(Execution local, Scope fork) {
+  private static boolean foresee(Execution local, StatementContext fork) {
     SystemQuery system = local.prepared.command.systemQuery();
     // Each look ahead would otherwise wait for it anew, and never get past the second such query.
     boolean isKnown = local.isForeseen && system != null && !system.changesSession();
@@ -154,8 +154,8 @@ final class Batch {
     return local.isForeseen;
   }
 
-  private void add(Execution step, Scope fork) {
-    if (step.prepared.access == Command.Access.WRITE) {
+  private void add(Execution step, StatementContext fork) {
+    if (step.prepared.access == SentCommand.Access.WRITE) {
       fork.parameters.requireWritable();
       writes = true;
       fork.writes = true;

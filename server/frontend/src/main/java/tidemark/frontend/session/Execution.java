@@ -35,7 +35,7 @@ public final class Execution implements Script.Next {
 
   private int mismatches;
 
-  /** The catalog that answers it, if it {@link Command#showsSchema}. */
+  /** The catalog that answers it, if it {@link SentCommand#showsSchema}. */
   @Nullable Catalog shown;
 
   /** Whether a batch has passed over it, and counts on what it then gave. */

@@ -43,7 +43,7 @@ public final class Groundwork {
 
   /** Call it on the session's thread. */
   public Groundwork(Session session) {
-    Scope scope = session.scope();
+    StatementContext scope = session.scope();
     nanoTime = session::nowNanos;
     untilNanos = session.nowNanos() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
     Catalog catalog = scope.backend.catalogAt(0);
@@ -52,14 +52,14 @@ public final class Groundwork {
   }
 
   /** Parses and plans a text. Throws if it is malformed, or has waited too long for this thread. */
-  public List<Command> prepare(String sql, Function<String, List<Command>> parser) {
+  public List<SentCommand> prepare(String sql, Function<String, List<SentCommand>> parser) {
     if (nanoTime.getAsLong() - untilNanos > 0) {
       throw Parser.tooManyLong();
     }
     for (int i = 0; i < MAX_PAUSES && sql.length() >= HUGE_CHARS && Heap.isShort(); i++) {
       LockSupport.parkNanos(PAUSE_NANOS);
     }
-    List<Command> commands = parser.apply(sql);
+    List<SentCommand> commands = parser.apply(sql);
     commands.forEach(this::plan);
     bytes =
         (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql) + (long) COPIES * sql.length();
@@ -71,7 +71,7 @@ public final class Groundwork {
     return bytes;
   }
 
-  private void plan(Command command) {
+  private void plan(SentCommand command) {
     Statement.Plannable statement = command.plannable();
     Schema schema = command.needsSchema() ? current : empty;
     if (statement != null

@@ -63,7 +63,7 @@ final class HomeTransaction {
   }
 
   /** Takes the outcome of the part in flight, or gives false if it has not come. */
-  boolean receive(Scope scope, Runnable wake) {
+  boolean receive(StatementContext scope, Runnable wake) {
     Pending<WriteOutcome> sent = Objects.requireNonNull(inFlight);
     Batch answered = Objects.requireNonNull(batch);
     Write part = Objects.requireNonNull(write);

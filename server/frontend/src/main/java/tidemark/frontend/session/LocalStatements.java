@@ -42,7 +42,7 @@ final class LocalStatements {
   }
 
   /** Null while it waits, or if the statement has turned out so costly that it is now a read. */
-  static @Nullable Answer run(Execution execution, Scope scope) {
+  static @Nullable Answer run(Execution execution, StatementContext scope) {
     Prepared prepared = execution.prepared;
     Parameters parameters = scope.parameters;
     SystemQuery system = prepared.command.systemQuery();
@@ -80,7 +80,7 @@ final class LocalStatements {
     };
   }
 
-  private static @Nullable Answer select(Execution execution, Scope scope) {
+  private static @Nullable Answer select(Execution execution, StatementContext scope) {
     Query query = (Query) execution.prepared.plan();
     try {
       return Answer.selected(
@@ -117,7 +117,7 @@ final class LocalStatements {
     return Answer.listed("SHOW", columns, rows);
   }
 
-  private static Answer begin(Statement.Begin begin, Scope scope) {
+  private static Answer begin(Statement.Begin begin, StatementContext scope) {
     boolean nested = scope.explicit;
     setModes(begin.modes(), false, scope.parameters);
     scope.explicit = true;
@@ -151,7 +151,7 @@ final class LocalStatements {
     return Answer.done("RESET");
   }
 
-  private static Answer discard(String what, Scope scope) {
+  private static Answer discard(String what, StatementContext scope) {
     if (what.equals("ALL")) {
       if (scope.explicit) {
         throw new SqlException("25001", "DISCARD ALL cannot run inside a transaction block");

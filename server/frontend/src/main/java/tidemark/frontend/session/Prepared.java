@@ -18,8 +18,8 @@ import tidemark.sql.syntax.Statement;
  * and sessions may share it.
  */
 public final class Prepared {
-  final Command command;
-  final Command.Access access;
+  final SentCommand command;
+  final SentCommand.Access access;
   private final boolean isQuery;
   private final List<SqlType> parameterTypes;
   private final List<ResultColumn> columns;
@@ -28,11 +28,11 @@ public final class Prepared {
   /** Where the types come from; null if they depend on no catalog. */
   final @Nullable Catalog catalog;
 
-  Prepared(Command command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
+  Prepared(SentCommand command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
     this(command, command.access(), parameterTypes, columns, null, null);
   }
 
-  Prepared(Command command, Schema.Planned planned, @Nullable Catalog catalog) {
+  Prepared(SentCommand command, Schema.Planned planned, @Nullable Catalog catalog) {
     this(
         command,
         command.access(),
@@ -45,8 +45,8 @@ public final class Prepared {
   }
 
   private Prepared(
-      Command command,
-      Command.Access access,
+      SentCommand command,
+      SentCommand.Access access,
       List<SqlType> parameterTypes,
       List<ResultColumn> columns,
       Schema.@Nullable Planned planned,
@@ -54,7 +54,7 @@ public final class Prepared {
     this.command = command;
     this.access = access;
     this.isQuery =
-        command.statement() instanceof Statement.Plannable && access != Command.Access.WRITE;
+        command.statement() instanceof Statement.Plannable && access != SentCommand.Access.WRITE;
     this.parameterTypes = parameterTypes;
     this.columns = columns;
     this.planned = planned;
@@ -63,10 +63,11 @@ public final class Prepared {
 
   /** A query that names no table, to be run wherever reads are. */
   Prepared asRead() {
-    return new Prepared(command, Command.Access.READ, parameterTypes, columns, planned, catalog);
+    return new Prepared(
+        command, SentCommand.Access.READ, parameterTypes, columns, planned, catalog);
   }
 
-  public Command command() {
+  public SentCommand command() {
     return command;
   }
 

@@ -31,7 +31,7 @@ final class Reader {
 
   private static final long MAX_REMEMBERED_BYTES = 8 << 20;
 
-  private final Scope scope;
+  private final StatementContext scope;
   private final WaitClock clock;
   private final Runnable wake;
   private final List<Write.EarlierRead> remembered = new ArrayList<>();
@@ -102,7 +102,7 @@ final class Reader {
     }
   }
 
-  Reader(Scope scope, WaitClock clock, Runnable wake) {
+  Reader(StatementContext scope, WaitClock clock, Runnable wake) {
     this.clock = clock;
     this.scope = scope;
     this.wake = wake;
@@ -178,7 +178,7 @@ final class Reader {
     return true;
   }
 
-  private Attempt issue(Execution execution, Scope in, boolean early) {
+  private Attempt issue(Execution execution, StatementContext in, boolean early) {
     if (execution.attempt != null) {
       execution.attempt.claim();
       execution.attempt.abandon();
@@ -202,12 +202,12 @@ final class Reader {
     if (pinnedTs == 0 && scope.parameters.settings().sharesSnapshot()) {
       return;
     }
-    Scope fork = scope.fork();
+    StatementContext fork = scope.fork();
     Script.Cursor cursor = script.lookAhead();
     try {
       for (int reads = 0; reads < MAX_READS_AHEAD; ) {
         Script.Next next = cursor.next(fork);
-        if (next instanceof Execution read && read.prepared.access == Command.Access.READ) {
+        if (next instanceof Execution read && read.prepared.access == SentCommand.Access.READ) {
           issueEarly(read, fork);
           reads++;
         } else if (next != Script.Gap.END_OF_GROUP) {
@@ -219,7 +219,7 @@ final class Reader {
     }
   }
 
-  private void issueEarly(Execution execution, Scope fork) {
+  private void issueEarly(Execution execution, StatementContext fork) {
     Parameters parameters = fork.parameters;
     parameters.raiseToken(execution.prepared.command.parsed().token());
     // A volatile read's time is that of a transaction which may not have begun.

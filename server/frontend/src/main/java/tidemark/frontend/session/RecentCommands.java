@@ -13,12 +13,14 @@ final class RecentCommands {
   private static final int SLOTS = 256;
   private static final int MAX_CHARS = 2048;
 
-  private record Known(String sql, List<SqlType> parameterTypes, Command command) {}
+  private record Known(String sql, List<SqlType> parameterTypes, SentCommand command) {}
 
   private final @Nullable Known[] slots = new Known[SLOTS];
 
-  Command get(
-      String sql, List<SqlType> parameterTypes, BiFunction<String, List<SqlType>, Command> parse) {
+  SentCommand get(
+      String sql,
+      List<SqlType> parameterTypes,
+      BiFunction<String, List<SqlType>, SentCommand> parse) {
     if (sql.length() > MAX_CHARS || parameterTypes.size() > MAX_CHARS) {
       return parse.apply(sql, parameterTypes);
     }
@@ -27,7 +29,7 @@ final class RecentCommands {
     if (known != null && known.sql.equals(sql) && known.parameterTypes.equals(parameterTypes)) {
       return known.command;
     }
-    Command command = parse.apply(sql, parameterTypes);
+    SentCommand command = parse.apply(sql, parameterTypes);
     slots[slot] = new Known(sql, List.copyOf(parameterTypes), command);
     return command;
   }

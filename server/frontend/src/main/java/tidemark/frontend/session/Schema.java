@@ -86,7 +86,7 @@ final class Schema {
   }
 
   /** Prepares a command that names a table. */
-  Prepared prepare(Command command) {
+  Prepared prepare(SentCommand command) {
     Planned known =
         plan(
             command.statement() instanceof Statement.CopyIn copy

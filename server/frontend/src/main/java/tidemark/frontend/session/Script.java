@@ -18,7 +18,7 @@ public interface Script {
      * What comes next, prepared in the given scope. It vouches that nothing before it will fail,
      * and throws {@code SqlException} if something will.
      */
-    Next next(Scope scope);
+    Next next(StatementContext scope);
 
     /**
      * Has the statement at which {@link #next} threw fail so in its turn, whatever the schema is by

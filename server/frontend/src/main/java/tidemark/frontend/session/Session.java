@@ -43,7 +43,7 @@ public final class Session {
   private final Runnable wake;
   private final Courtesy courtesy;
   private final Parameters parameters;
-  private final Scope scope;
+  private final StatementContext scope;
   private final Reader reader;
   private @Nullable HomeTransaction home;
 
@@ -63,7 +63,7 @@ public final class Session {
     clock = new WaitClock(sessions.nanoTime);
     parameters = new Parameters(identity);
     scope =
-        new Scope(
+        new StatementContext(
             sessions.backend,
             sessions.wallMicros,
             sessions.schemas,
@@ -73,7 +73,7 @@ public final class Session {
     reader = new Reader(scope, clock, wake);
   }
 
-  public Scope scope() {
+  public StatementContext scope() {
     return scope;
   }
 
@@ -144,10 +144,10 @@ public final class Session {
   }
 
   private @Nullable Answer run(Execution execution, Script script) {
-    Command command = execution.prepared.command;
+    SentCommand command = execution.prepared.command;
     scope.requireUsable(command);
     parameters.raiseToken(command.parsed().token());
-    if (execution.prepared.access != Command.Access.NONE) {
+    if (execution.prepared.access != SentCommand.Access.NONE) {
       parameters.noteQuery();
       return accessAndCount(execution, script);
     }
@@ -181,7 +181,7 @@ public final class Session {
 
   private @Nullable Answer accessAndCount(Execution execution, Script script) {
     boolean hasWaited = execution.startNanos != 0;
-    boolean isRead = execution.prepared.access == Command.Access.READ;
+    boolean isRead = execution.prepared.access == SentCommand.Access.READ;
     Tally tally =
         sessions.tallies.of(execution.prepared.shape().sql(), isRead ? Kind.READ : Kind.WRITE);
     long startNanos = hasWaited ? execution.startNanos : tally.wantsTime() ? nowNanos() : 0;
@@ -211,7 +211,7 @@ public final class Session {
     boolean isReady = (home != null && execution.isForeseen) || scope.makeReady(execution);
     Answer answer =
         isReady && isExplained(execution) ? LocalStatements.run(execution, scope) : null;
-    return execution.prepared.access == Command.Access.NONE ? answer : run(execution, script);
+    return execution.prepared.access == SentCommand.Access.NONE ? answer : run(execution, script);
   }
 
   /** False while an {@code EXPLAIN} waits for the backend. */
@@ -414,7 +414,7 @@ public final class Session {
     WriteOutcome.StepResult result = Objects.requireNonNull(execution.result);
     execution.result = null;
     parameters.label(Objects.requireNonNull(home).label());
-    Command command = execution.prepared.command;
+    SentCommand command = execution.prepared.command;
     Statement.Plannable plannable = command.plannable();
     String tag = plannable == null ? "COPY" : plannable.tag();
     if (tag.equals("SELECT")) {

@@ -112,10 +112,10 @@ public record Overview(
   }
 
   public byte[] toJson() {
-    return Json.MAPPER.writeValueAsBytes(this);
+    return StatusJson.MAPPER.writeValueAsBytes(this);
   }
 
   public static Overview fromJson(byte[] json) {
-    return Json.MAPPER.readValue(json, Overview.class);
+    return StatusJson.MAPPER.readValue(json, Overview.class);
   }
 }

@@ -38,7 +38,7 @@ public final class RosterFile implements Roster.Store {
     }
     try {
       return Files.readAllLines(file).stream()
-          .map(line -> Json.STRICT.readValue(line, Roster.Entry.class))
+          .map(line -> StatusJson.STRICT.readValue(line, Roster.Entry.class))
           .filter(Objects::nonNull)
           .toList();
     } catch (IOException | JacksonException e) {
@@ -67,7 +67,7 @@ public final class RosterFile implements Roster.Store {
   private void write() {
     StringBuilder text = new StringBuilder();
     Objects.requireNonNull(unsaved.getAndSet(null))
-        .forEach(entry -> text.append(Json.STRICT.writeValueAsString(entry)).append('\n'));
+        .forEach(entry -> text.append(StatusJson.STRICT.writeValueAsString(entry)).append('\n'));
     try {
       DataDirectory.replace(file, text.toString());
     } catch (IOException e) {

@@ -46,7 +46,7 @@ public final class StatusExchange {
   private final Reporter reporter;
 
   /** Null on a cache. */
-  private final @Nullable RollCall roll;
+  private final @Nullable Attendance roll;
 
   private final Map<Long, Consumer<Forgetting>> forgetters = new HashMap<>();
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
@@ -59,7 +59,7 @@ public final class StatusExchange {
     this.network = network;
     this.node = node;
     reporter = new Reporter(network.self(), node, meters, queries, scheduler.nowNanos());
-    roll = node.isReplica() ? new RollCall(scheduler, node, meters, this::sendRoster) : null;
+    roll = node.isReplica() ? new Attendance(scheduler, node, meters, this::sendRoster) : null;
     ownReport = reporter.next(scheduler.nowNanos()).encode();
     lastForgetId = scheduler.wallMicros();
     network.listen(Service.STATUS, this::onMessage);
@@ -182,7 +182,7 @@ public final class StatusExchange {
     return out.int8(outcome.ordinal());
   }
 
-  private RollCall requireRoll() {
+  private Attendance requireRoll() {
     if (roll == null) {
       throw ByteReader.malformed();
     }

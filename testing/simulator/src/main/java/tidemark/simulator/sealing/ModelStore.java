@@ -10,9 +10,9 @@ import java.util.function.LongConsumer;
 import tidemark.core.Reply;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.seal.Demands;
-import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Target;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 import tidemark.simulator.Promise;
 import tidemark.simulator.sealing.ModelServer.Kind;
 import tidemark.simulator.sealing.ModelServer.Transaction;
@@ -22,7 +22,7 @@ final class ModelStore implements Target {
   /** A table as of one migration. */
   record Served(long migration, Set<Long> rows) {}
 
-  record State(long closedTs, Place place, Map<Integer, Served> tables) {}
+  record State(long closedTs, ResumePoint place, Map<Integer, Served> tables) {}
 
   private record InFlight(State state, LongConsumer onDurable) {}
 
@@ -41,7 +41,7 @@ final class ModelStore implements Target {
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
   private final Map<Integer, Copy> copies = new HashMap<>();
   private List<Long> catalog = List.of();
-  State durable = new State(0, new Place(0, null), Map.of());
+  State durable = new State(0, new ResumePoint(0, null), Map.of());
   long seals;
   long servedTables;
   long catalogReads;
@@ -83,7 +83,7 @@ final class ModelStore implements Target {
   }
 
   void startOver() {
-    State empty = new State(closedTs() + 1, new Place(place().walOffset(), null), Map.of());
+    State empty = new State(closedTs() + 1, new ResumePoint(place().walOffset(), null), Map.of());
     inFlight.add(new InFlight(empty, _ -> {}));
   }
 
@@ -100,7 +100,7 @@ final class ModelStore implements Target {
   }
 
   @Override
-  public void apply(Commit commit) {
+  public void apply(StreamedCommit commit) {
     for (Transaction each : server.wal) {
       if (each.id == commit.anchor().micros()
           && each.kind == Kind.WRITE
@@ -116,12 +116,12 @@ final class ModelStore implements Target {
   }
 
   @Override
-  public Place place() {
+  public ResumePoint place() {
     return head().place;
   }
 
   @Override
-  public void seal(long ts, int commits, Place place, LongConsumer onDurable) {
+  public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable) {
     Promise.ONE_HISTORY.require(ts > closedTs(), () -> ts + " is not above " + closedTs());
     Map<Integer, Served> served = new HashMap<>();
     copies.forEach(

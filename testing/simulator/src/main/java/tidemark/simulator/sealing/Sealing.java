@@ -15,11 +15,11 @@ import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.seal.Demands;
-import tidemark.postgres.seal.Place;
+import tidemark.postgres.seal.ResumePoint;
+import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.seal.Sealer;
-import tidemark.postgres.seal.Source;
 import tidemark.postgres.stream.Anchor;
-import tidemark.postgres.stream.Commit;
+import tidemark.postgres.stream.StreamedCommit;
 import tidemark.simulator.Promise;
 import tidemark.simulator.sealing.ModelServer.Kind;
 import tidemark.simulator.sealing.ModelServer.Transaction;
@@ -94,7 +94,7 @@ public final class Sealing {
 
   private void follow() throws SQLException, InterruptedException {
     store.connect();
-    Place place = store.place();
+    ResumePoint place = store.place();
     if (place.anchor() == null) {
       server.makeSlot();
     } else if (!place.isWithinReach(server.slot(), server.position())) {
@@ -209,7 +209,7 @@ public final class Sealing {
     counts.merge(Objects.requireNonNull(what), 1L, Long::sum);
   }
 
-  private final class Connection implements Source {
+  private final class Connection implements SealSource {
     private final int era = faults;
     private long position;
 
@@ -232,7 +232,7 @@ public final class Sealing {
     }
 
     @Override
-    public @Nullable Commit poll() throws SQLException {
+    public @Nullable StreamedCommit poll() throws SQLException {
       if (random.nextInt(3) == 0) {
         turn();
         return null;
@@ -240,7 +240,7 @@ public final class Sealing {
       for (Transaction next : server.wal) {
         if (next.start >= position && (next.kind == Kind.WRITE || next.kind == Kind.MESSAGE)) {
           position = next.end;
-          return new Commit(next.anchor(), next.end, next.mark, List.of(), Set.of(), 0);
+          return new StreamedCommit(next.anchor(), next.end, next.mark, List.of(), Set.of(), 0);
         }
       }
       return null;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.SteadyFunctions;
 
 /** The races and protocols of kept answers. {@link ProofTest} has which queries may have them. */
@@ -32,7 +32,7 @@ class KeptAnswersTest {
       CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
       """;
 
-  private static final Message SYNC = Message.SYNC;
+  private static final FramedMessage SYNC = FramedMessage.SYNC;
   private static Fronted fronted;
 
   @BeforeAll
@@ -152,7 +152,7 @@ class KeptAnswersTest {
   void aStatementFromOtherSettingsSpoilsNothing() throws Exception {
     String sql = "SELECT same('2020-01-01'::timestamptz)";
     String zone = "SET TimeZone = 'Asia/Tokyo'";
-    Message[] run = {RawClient.bind("", "s"), RawClient.execute("", 0), SYNC};
+    FramedMessage[] run = {RawClient.bind("", "s"), RawClient.execute("", 0), SYNC};
     try (RawClient early = far();
         RawClient late = far();
         RawClient direct = direct()) {
@@ -170,15 +170,15 @@ class KeptAnswersTest {
 
   @Test
   void preparingApartIsLocalToo() throws Exception {
-    List<Message[]> steps =
+    List<FramedMessage[]> steps =
         List.of(
-            new Message[] {
+            new FramedMessage[] {
               RawClient.parse("s", "SELECT same(id) FROM item WHERE id <= $1 ORDER BY 1"),
-              Message.about('D', 'S', "s"),
+              FramedMessage.about('D', 'S', "s"),
               SYNC
             },
-            new Message[] {RawClient.bind("", "s", "2"), RawClient.execute("", 0), SYNC});
-    Message[] inParts = {
+            new FramedMessage[] {RawClient.bind("", "s", "2"), RawClient.execute("", 0), SYNC});
+    FramedMessage[] inParts = {
       RawClient.bind("", "s", "2"),
       RawClient.execute("", 1),
       RawClient.execute("", 1),
@@ -193,7 +193,7 @@ class KeptAnswersTest {
               RawClient direct = direct()) {
             String token = far.parameters.get("tidemark.token");
             double before = fronted.cluster().metric(Fronted.FAR, passed);
-            for (Message[] step : steps) {
+            for (FramedMessage[] step : steps) {
               assertEquals(direct.exchange(step), far.exchange(step));
             }
             boolean isLocal = fronted.cluster().metric(Fronted.FAR, passed) == before;

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.SteadyFunctions;
 import tidemark.testkit.Postgres;
 
@@ -71,9 +71,9 @@ class MixedTypesTest {
         String filled = forms.fill(form);
         boolean isQuery = forms.sections.get("queries").contains(form);
         String sql = isQuery ? filled : "SELECT " + filled + " FROM wide ORDER BY id";
-        Message[] messages =
+        FramedMessage[] messages =
             random.nextBoolean()
-                ? new Message[] {RawClient.query(sql)}
+                ? new FramedMessage[] {RawClient.query(sql)}
                 : withParameters(sql, random.nextInt(2));
         List<String> actual = ours.exchange(messages);
         if (actual.stream().anyMatch(line -> line.startsWith("E "))
@@ -115,7 +115,7 @@ class MixedTypesTest {
   }
 
   /** Prepares the query with a parameter in the place of each string. */
-  private static Message[] withParameters(String sql, int resultFormat) {
+  private static FramedMessage[] withParameters(String sql, int resultFormat) {
     List<String> values = new ArrayList<>();
     String text =
         STRING

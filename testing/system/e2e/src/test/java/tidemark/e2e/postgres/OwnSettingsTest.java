@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** Tidemark's settings, asked for among statements that are passed through. */
 class OwnSettingsTest {
@@ -70,12 +70,12 @@ class OwnSettingsTest {
     if (isSimple) {
       client.send(query(String.join(";", statements)));
     } else {
-      List<Message> messages = new ArrayList<>();
+      List<FramedMessage> messages = new ArrayList<>();
       for (String sql : statements) {
         messages.addAll(List.of(parse("", sql), bind("", ""), execute("", 0)));
       }
-      messages.add(Message.SYNC);
-      client.send(messages.toArray(Message[]::new));
+      messages.add(FramedMessage.SYNC);
+      client.send(messages.toArray(FramedMessage[]::new));
     }
     return answers();
   }
@@ -84,12 +84,12 @@ class OwnSettingsTest {
   private List<String> answers() throws IOException {
     List<String> answers = new ArrayList<>();
     String value = null;
-    for (Message reply = client.read(); reply.type() != 'Z'; reply = client.read()) {
+    for (FramedMessage reply = client.read(); reply.type() != 'Z'; reply = client.read()) {
       switch (reply.type()) {
         case 'D' -> value = reply.values().getFirst();
         case 'E' -> answers.add(reply.field('C'));
         case 'C' -> {
-          answers.add(value != null ? value : Message.string(reply.body()));
+          answers.add(value != null ? value : FramedMessage.string(reply.body()));
           value = null;
         }
         default -> {}
@@ -176,13 +176,13 @@ class OwnSettingsTest {
 
   @Test
   void theirNameMayBeAParameterThatComesAfterAFlush() throws Exception {
-    client.send(parse("", PASSED), bind("", ""), execute("", 0), Message.FLUSH);
+    client.send(parse("", PASSED), bind("", ""), execute("", 0), FramedMessage.FLUSH);
     client.until("C");
     client.send(
         parse("", "SELECT current_setting($1)"),
         bind("", "", "tidemark.source"),
         execute("", 0),
-        Message.SYNC);
+        FramedMessage.SYNC);
     assertEquals(List.of("postgres"), answers());
   }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.Postgres;
 
 /**
@@ -113,13 +113,13 @@ class ProofTest {
   private void compare(String line, char demand) throws Exception {
     String[] parts = line.split(" ;; ", -1);
     String[] values = Arrays.copyOfRange(parts, 1, parts.length);
-    List<Function<String, Message[]>> ways = new ArrayList<>();
+    List<Function<String, FramedMessage[]>> ways = new ArrayList<>();
     if (values.length == 0) {
-      ways.add(sql -> new Message[] {RawClient.query(sql)});
+      ways.add(sql -> new FramedMessage[] {RawClient.query(sql)});
     }
     ways.add(sql -> prepared(sql, values, 0));
     ways.add(sql -> prepared(sql, values, 1));
-    for (Function<String, Message[]> way : ways) {
+    for (Function<String, FramedMessage[]> way : ways) {
       String failure = compare(parts[0], way, demand);
       if (!failure.isEmpty()) {
         failures.add(lineNumber + ": " + line + "\n  in way " + ways.indexOf(way) + " " + failure);
@@ -129,7 +129,7 @@ class ProofTest {
   }
 
   /** It asks at least twice, since the second answer may be a kept one. */
-  private String compare(String sql, Function<String, Message[]> way, char demand)
+  private String compare(String sql, Function<String, FramedMessage[]> way, char demand)
       throws Exception {
     boolean mustBeLocal = demand == '+' || demand == '*';
     List<String> expected = direct.exchange(way.apply(sql));
@@ -161,20 +161,20 @@ class ProofTest {
     }
   }
 
-  static Message[] prepared(String sql, String[] values, int resultFormat) {
+  static FramedMessage[] prepared(String sql, String[] values, int resultFormat) {
     byte[] inText = RawClient.bind("", "", values).bytes();
     int formatsStart = inText.length - Short.BYTES;
-    return new Message[] {
+    return new FramedMessage[] {
       RawClient.parse("", sql),
-      Message.of('D', out -> out.int8('S').int8(0)),
-      Message.of(
+      FramedMessage.of('D', out -> out.int8('S').int8(0)),
+      FramedMessage.of(
           'B',
           out ->
-              out.raw(inText, Message.HEADER_BYTES, formatsStart - Message.HEADER_BYTES)
+              out.raw(inText, FramedMessage.HEADER_BYTES, formatsStart - FramedMessage.HEADER_BYTES)
                   .bigEndian(1, 2)
                   .bigEndian(resultFormat, 2)),
       RawClient.execute("", 0),
-      Message.of('S', _ -> {})
+      FramedMessage.of('S', _ -> {})
     };
   }
 

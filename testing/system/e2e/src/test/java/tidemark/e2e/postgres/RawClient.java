@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tidemark.core.ByteWriter;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** A client that sends any messages, and gives each answer as a line that can be compared. */
 final class RawClient implements AutoCloseable {
@@ -35,39 +35,40 @@ final class RawClient implements AutoCloseable {
     socket.setTcpNoDelay(true);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     byte[] startup =
-        Message.of(
+        FramedMessage.of(
                 '?',
                 out -> {
                   out.bigEndian(3 << 16, 4);
-                  List.of("user", user, "database", "shop").forEach(it -> Message.put(out, it));
-                  List.of(options).forEach(it -> Message.put(out, it));
+                  List.of("user", user, "database", "shop")
+                      .forEach(it -> FramedMessage.put(out, it));
+                  List.of(options).forEach(it -> FramedMessage.put(out, it));
                   out.int8(0);
                 })
             .bytes();
     socket.getOutputStream().write(startup, 1, startup.length - 1);
-    for (Message reply = read(); reply.type() != 'Z'; reply = read()) {
+    for (FramedMessage reply = read(); reply.type() != 'Z'; reply = read()) {
       if (reply.type() == 'E') {
         throw new IOException(reply.field('C') + " " + reply.field('M'));
       }
       if (reply.type() == 'R' && reply.body().getInt() != 0) {
-        send(Message.of('p', out -> Message.put(out, "secret")));
+        send(FramedMessage.of('p', out -> FramedMessage.put(out, "secret")));
       }
     }
   }
 
-  static Message query(String sql) {
-    return Message.query(Message.fromText(sql));
+  static FramedMessage query(String sql) {
+    return FramedMessage.query(FramedMessage.fromText(sql));
   }
 
-  static Message parse(String name, String sql) {
-    return Message.parse(name, Message.fromText(sql), List.of());
+  static FramedMessage parse(String name, String sql) {
+    return FramedMessage.parse(name, FramedMessage.fromText(sql), List.of());
   }
 
-  static Message bind(String portal, String statement, String... values) {
-    return Message.of(
+  static FramedMessage bind(String portal, String statement, String... values) {
+    return FramedMessage.of(
         'B',
         out -> {
-          Message.put(Message.put(out, portal), statement).bigEndian(0, 2);
+          FramedMessage.put(FramedMessage.put(out, portal), statement).bigEndian(0, 2);
           out.bigEndian(values.length, 2);
           for (String value : values) {
             byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
@@ -77,31 +78,31 @@ final class RawClient implements AutoCloseable {
         });
   }
 
-  static Message execute(String portal, int maxRows) {
-    return Message.of('E', out -> Message.put(out, portal).bigEndian(maxRows, 4));
+  static FramedMessage execute(String portal, int maxRows) {
+    return FramedMessage.of('E', out -> FramedMessage.put(out, portal).bigEndian(maxRows, 4));
   }
 
-  static Message copyData(String text) {
-    return Message.of('d', out -> out.raw(text.getBytes(StandardCharsets.UTF_8)));
+  static FramedMessage copyData(String text) {
+    return FramedMessage.of('d', out -> out.raw(text.getBytes(StandardCharsets.UTF_8)));
   }
 
-  static Message copyDone() {
-    return Message.of('c', _ -> {});
+  static FramedMessage copyDone() {
+    return FramedMessage.of('c', _ -> {});
   }
 
-  void send(Message... messages) throws IOException {
+  void send(FramedMessage... messages) throws IOException {
     ByteWriter all = new ByteWriter();
-    for (Message message : messages) {
+    for (FramedMessage message : messages) {
       all.raw(message.bytes());
     }
     socket.getOutputStream().write(all.toBytes());
   }
 
   /** Sends messages, and gives the answers up to the ReadyForQuery of the last Sync or Query. */
-  List<String> exchange(Message... messages) throws IOException {
+  List<String> exchange(FramedMessage... messages) throws IOException {
     send(messages);
     List<String> lines = new ArrayList<>();
-    for (Message message : messages) {
+    for (FramedMessage message : messages) {
       if (Awaited.endsGroup(message.type())) {
         lines.addAll(until("Z"));
       }
@@ -116,7 +117,7 @@ final class RawClient implements AutoCloseable {
   /** The answers up to one of these types, without those about Tidemark's own parameters. */
   List<String> until(String types) throws IOException {
     List<String> lines = new ArrayList<>();
-    Message reply;
+    FramedMessage reply;
     do {
       reply = read();
       String line = lineOf(reply);
@@ -135,20 +136,20 @@ final class RawClient implements AutoCloseable {
     return lines;
   }
 
-  Message read() throws IOException {
+  FramedMessage read() throws IOException {
     char type = (char) in.readUnsignedByte();
     byte[] body = in.readNBytes(in.readInt() - 4);
-    Message reply = Message.of(type, out -> out.raw(body));
+    FramedMessage reply = FramedMessage.of(type, out -> out.raw(body));
     if (type == 'S') {
       ByteBuffer fields = reply.body();
-      parameters.put(Message.string(fields), Message.string(fields));
+      parameters.put(FramedMessage.string(fields), FramedMessage.string(fields));
     } else if (type == 'Z') {
       status = reply.status();
     }
     return reply;
   }
 
-  private String lineOf(Message reply) {
+  private String lineOf(FramedMessage reply) {
     if (reply.type() == 'T' && makesTables) {
       return "T " + reply.resultType();
     }
@@ -160,7 +161,7 @@ final class RawClient implements AutoCloseable {
       return reply.type() + " " + reply.field('C') + " " + reply.field('M');
     }
     // A notification starts with the process that sent it.
-    int start = Message.HEADER_BYTES + (reply.type() == 'A' ? 4 : 0);
+    int start = FramedMessage.HEADER_BYTES + (reply.type() == 'A' ? 4 : 0);
     String body =
         new String(reply.bytes(), start, reply.bytes().length - start, StandardCharsets.ISO_8859_1);
     return reply.type() + " " + body.replace('\0', '|');

@@ -9,9 +9,9 @@ import static tidemark.e2e.postgres.RawClient.copyDone;
 import static tidemark.e2e.postgres.RawClient.execute;
 import static tidemark.e2e.postgres.RawClient.parse;
 import static tidemark.e2e.postgres.RawClient.query;
-import static tidemark.passthrough.wire.Message.FLUSH;
-import static tidemark.passthrough.wire.Message.SYNC;
-import static tidemark.passthrough.wire.Message.about;
+import static tidemark.passthrough.wire.FramedMessage.FLUSH;
+import static tidemark.passthrough.wire.FramedMessage.SYNC;
+import static tidemark.passthrough.wire.FramedMessage.about;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * Has one conversation with PostgreSQL and again with a far site, and demands the same bytes. The
@@ -121,7 +121,7 @@ class SameAnswersTest {
   }
 
   private record Talk(RawClient client, List<String> heard, boolean isFronted) {
-    void say(Message... messages) throws IOException {
+    void say(FramedMessage... messages) throws IOException {
       heard.addAll(client.exchange(messages));
       for (int i = 0; isFronted && i < 2; i++) {
         try (RawClient stranger = new RawClient(fronted.port("db-1"), "app")) {
@@ -137,7 +137,7 @@ class SameAnswersTest {
       }
     }
 
-    void await(String types, Message... messages) throws IOException {
+    void await(String types, FramedMessage... messages) throws IOException {
       client.send(messages);
       heard.addAll(client.until(types));
     }
@@ -341,7 +341,7 @@ class SameAnswersTest {
           talk.await("G", query("COPY item FROM STDIN"));
           talk.await("Z", copyData("1\tagain\n"), copyData(many), copyDone());
           talk.await("G", parse("", "COPY item FROM STDIN"), bind("", ""), execute("", 0), SYNC);
-          talk.say(Message.of('f', out -> Message.put(out, "changed my mind")), SYNC);
+          talk.say(FramedMessage.of('f', out -> FramedMessage.put(out, "changed my mind")), SYNC);
           talk.await("Z", query("COPY closed FROM STDIN"), copyData("1\n"), copyDone());
           talk.run("SELECT * FROM item ORDER BY id");
         });
@@ -519,7 +519,7 @@ class SameAnswersTest {
 
   @Test
   void aWriteThatIsDescribedFirstCrossesOnce() throws Exception {
-    Message[] describe = {
+    FramedMessage[] describe = {
       parse("", "UPDATE described SET n = $1 RETURNING n"), about('D', 'S', ""), SYNC
     };
     fronted.direct("CREATE TABLE described (n int); ALTER TABLE described OWNER TO app");
@@ -554,7 +554,7 @@ class SameAnswersTest {
           talk -> {
             Random random = new Random(roundSeed);
             for (int step = 0; step < 100; step++) {
-              List<Message> pipeline = new ArrayList<>();
+              List<FramedMessage> pipeline = new ArrayList<>();
               for (int groups = 1 + random.nextInt(5) / 3; groups > 0; groups--) {
                 addGroup(random, pipeline);
               }
@@ -563,13 +563,13 @@ class SameAnswersTest {
                       .map(it -> new String(it.bytes(), StandardCharsets.ISO_8859_1))
                       .map(it -> it.charAt(0) + it.substring(5).replaceAll("[^ -~]+", " "))
                       .collect(Collectors.joining(" / ", "> ", "")));
-              talk.say(pipeline.toArray(Message[]::new));
+              talk.say(pipeline.toArray(FramedMessage[]::new));
             }
           });
     }
   }
 
-  private static void addGroup(Random random, List<Message> pipeline) {
+  private static void addGroup(Random random, List<FramedMessage> pipeline) {
     Supplier<String> sql = () -> STATEMENTS.get(random.nextInt(STATEMENTS.size()));
     if (random.nextInt(3) == 0) {
       pipeline.add(query(random.nextInt(4) == 0 ? sql.get() + "; " + sql.get() : sql.get()));

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
-import tidemark.passthrough.wire.Message;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
 class SessionsTest {
@@ -374,9 +374,9 @@ class SessionsTest {
           RawClient.parse("", "INSERT INTO slow VALUES (1), (2) RETURNING id"),
           RawClient.bind("", ""),
           RawClient.execute("", 1),
-          Message.FLUSH);
+          FramedMessage.FLUSH);
       client.until("s");
-      client.send(Message.SYNC);
+      client.send(FramedMessage.SYNC);
       String sleeping = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
       Eventually.expect("the commit to begin", () -> !fronted.direct(sleeping).equals("0"));
       fronted.cluster().fault("cut", "eu");

@@ -1,0 +1,81 @@
+package tidemark.passthrough.tunnel;
+
+import java.util.List;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+
+/** A message between the two ends of a tunnel. */
+sealed interface TunnelMessage {
+  /**
+   * The site's sign of life. Every stream below {@code nextStream} that it does not list has ended
+   * for good.
+   *
+   * @param caller differs at each start of the node
+   */
+  record Ping(long caller, long sentNanos, long nextStream, List<Long> open)
+      implements TunnelMessage {}
+
+  /**
+   * Home's answer to it.
+   *
+   * @param epoch names home's memory of the caller, and is never used again once that is lost
+   * @param isLeaving whether it wants no more streams
+   */
+  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving)
+      implements TunnelMessage {}
+
+  /**
+   * A stream's next bytes, and what its sender has had from the other end.
+   *
+   * @param number its place in the stream, or {@link #NONE} if it only acknowledges
+   * @param bytes empty, in a numbered segment, for an interrupt
+   */
+  record Segment(long epoch, long stream, long received, long consumed, long number, byte[] bytes)
+      implements TunnelMessage {
+    static final long NONE = 0;
+  }
+
+  /** Saves home the wait for the next {@link Ping}. */
+  record Close(long epoch, long stream) implements TunnelMessage {}
+
+  default byte[] encode() {
+    ByteWriter out = new ByteWriter(48 + (this instanceof Segment data ? data.bytes.length : 0));
+    switch (this) {
+      case Ping ping ->
+          out.int8('i')
+              .int64(ping.caller)
+              .varLong(ping.sentNanos)
+              .varLong(ping.nextStream)
+              .list(ping.open, (stream, to) -> to.varLong(stream));
+      case Pong pong ->
+          out.int8('o')
+              .int64(pong.caller)
+              .varLong(pong.sentNanos)
+              .int64(pong.epoch)
+              .bool(pong.isLeaving);
+      case Segment segment ->
+          out.int8('s')
+              .int64(segment.epoch)
+              .varLong(segment.stream)
+              .varLong(segment.received)
+              .varLong(segment.consumed)
+              .varLong(segment.number)
+              .bytes(segment.bytes);
+      case Close close -> out.int8('c').int64(close.epoch).varLong(close.stream);
+    }
+    return out.toBytes();
+  }
+
+  static TunnelMessage decode(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    return switch (in.int8()) {
+      case 'i' -> new Ping(in.int64(), in.varLong(), in.varLong(), in.list(ByteReader::varLong));
+      case 'o' -> new Pong(in.int64(), in.varLong(), in.int64(), in.bool());
+      case 's' ->
+          new Segment(
+              in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());
+      case 'c' -> new Close(in.int64(), in.varLong());
+      default -> throw ByteReader.malformed();
+    };
+  }
+}

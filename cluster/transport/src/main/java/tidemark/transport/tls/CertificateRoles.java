@@ -1,0 +1,54 @@
+package tidemark.transport.tls;
+
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Set;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.x500.RDN;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whom a member's certificate may speak for. Its common name is the node's name, and its
+ * organizational unit is the node's role. One that states no role has the role that the list of
+ * replicas gives to its name.
+ */
+record CertificateRoles(Set<String> replicas) {
+  void requireNode(X509Certificate certificate, String name) throws CertificateException {
+    String holder = holder(certificate);
+    if (!holder.equals(name)) {
+      throw new CertificateException("the certificate is for %s, not %s".formatted(holder, name));
+    }
+    String role = field(certificate, BCStyle.OU);
+    if (replicas.contains(name) && role != null && !role.equals(NodeRole.REPLICA.toString())) {
+      throw new CertificateException(
+          "%s is a replica, but its certificate is a %s's: make it with `tidemark init --renew --replicas %s`"
+              .formatted(name, role, name));
+    }
+  }
+
+  /** Gives the replica's name. */
+  String requireReplica(X509Certificate certificate) throws CertificateException {
+    String holder = holder(certificate);
+    if (!replicas.contains(holder)) {
+      throw new CertificateException(holder + " is not one of the replicas");
+    }
+    requireNode(certificate, holder);
+    return holder;
+  }
+
+  private static String holder(X509Certificate certificate) throws CertificateException {
+    String name = field(certificate, BCStyle.CN);
+    if (name == null) {
+      throw new CertificateException("the certificate names no node");
+    }
+    return name;
+  }
+
+  static @Nullable String field(X509Certificate certificate, ASN1ObjectIdentifier type) {
+    RDN[] values =
+        X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded()).getRDNs(type);
+    return values.length == 0 ? null : values[0].getFirst().getValue().toString();
+  }
+}

@@ -1,0 +1,49 @@
+package tidemark.postgres.admin;
+
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.ServerCatalog.Btree;
+import tidemark.postgres.connect.Link;
+
+/**
+ * A replica identity that Tidemark may give a table. Each kind has a publication that sends
+ * nothing, and lists the tables whose identity is ours to put back.
+ */
+enum ReplicaIdentity {
+  INDEX('i', "_identities"),
+  WHOLE_ROW('f', "_full_identities");
+
+  /** As in {@code pg_class.relreplident}. */
+  final char code;
+
+  final String publication;
+
+  ReplicaIdentity(char code, String suffix) {
+    this.code = code;
+    publication = ServerCatalog.PUBLICATION + suffix;
+  }
+
+  /** Whether a table that has it from us could not be followed without it. */
+  boolean isNeededBy(@Nullable Followable root, Followable.@Nullable Leaf leaf) {
+    if (root == null || leaf == null || leaf.table().identity() != code) {
+      return false;
+    }
+    return this == WHOLE_ROW
+        ? root.isKeyless()
+        : leaf.table().indexes().stream().anyMatch(Btree::isIdentity)
+            && leaf.table().indexes().stream().noneMatch(Btree::isPrimary);
+  }
+
+  Set<Long> tables(Link link) throws SQLException {
+    return new TreeSet<>(
+        link.list(
+            "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid"
+                + " WHERE pubname = ?",
+            row -> row.getLong(1),
+            publication));
+  }
+}

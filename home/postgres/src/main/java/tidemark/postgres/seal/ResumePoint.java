@@ -1,0 +1,38 @@
+package tidemark.postgres.seal;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.stream.Anchor;
+
+/**
+ * Where following resumes.
+ *
+ * @param anchor the last commit that was sealed; null if no slot has been followed up to here
+ */
+public record ResumePoint(long walOffset, @Nullable Anchor anchor) {
+  /** Whether the slot could still deliver the anchor, on a server whose WAL has that length. */
+  public boolean isWithinReach(Slot.@Nullable State slot, long serverPosition) {
+    return anchor != null
+        && slot != null
+        && slot.isUsable()
+        && slot.confirmedPosition() <= anchor.position()
+        && serverPosition > anchor.position();
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().varLong(walOffset);
+    if (anchor != null) {
+      out.int64(anchor.position()).int64(anchor.xid()).int64(anchor.micros());
+    }
+    return out.toBytes();
+  }
+
+  public static ResumePoint decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new ResumePoint(
+        bytes.length == 0 ? 0 : in.varLong(),
+        in.remaining() == 0 ? null : new Anchor(in.int64(), (int) in.int64(), in.int64()));
+  }
+}

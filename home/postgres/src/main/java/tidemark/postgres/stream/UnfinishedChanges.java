@@ -1,0 +1,120 @@
+package tidemark.postgres.stream;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+
+/** The changes of a transaction whose commit has not come yet. */
+final class UnfinishedChanges {
+  private static final class Share {
+    int rows;
+    long bytes;
+    int rowsBeforeWindow;
+    int busyWindows;
+  }
+
+  final int xid;
+
+  /** Those sent for it alone, if it is streamed: others must not see its schema changes yet. */
+  final Map<Long, ColumnLayout> layouts = new HashMap<>();
+
+  long mark;
+
+  private final ArrayList<Change> changes = new ArrayList<>();
+  private final Map<Long, Share> shares = new HashMap<>();
+  private final Map<Integer, Integer> firstChangeOfSubtransaction = new HashMap<>();
+  private final Set<Long> shed = new HashSet<>();
+  private final Set<Long> spoiled = new HashSet<>();
+  private int nextNumber;
+  private long bytes;
+
+  UnfinishedChanges(int xid) {
+    this.xid = xid;
+  }
+
+  /** Gives how many rows of the table it now holds. */
+  int add(int subxid, ColumnLayout layout, byte[] message, int offset) {
+    if (shed.contains(layout.table())) {
+      return 0;
+    }
+    if (subxid != xid) {
+      firstChangeOfSubtransaction.putIfAbsent(subxid, nextNumber);
+    }
+    Change change = new Change(layout, message, offset, nextNumber++);
+    changes.add(change);
+    return count(change, 1);
+  }
+
+  private int count(Change change, int sign) {
+    Share share = shares.computeIfAbsent(change.layout().table(), _ -> new Share());
+    share.bytes += sign * change.bytes();
+    bytes += sign * change.bytes();
+    share.rows += sign;
+    return share.rows;
+  }
+
+  /** All that follows a subtransaction's first change is its own, or that of one inside it. */
+  void rollBack(int subxid) {
+    Integer first = firstChangeOfSubtransaction.remove(subxid);
+    while (first != null && !changes.isEmpty() && changes.getLast().number() >= first) {
+      count(changes.removeLast(), -1);
+    }
+  }
+
+  void spoil(long table) {
+    spoiled.add(table);
+  }
+
+  /** Keeps none of the table's changes, earlier or later. */
+  void shed(long table) {
+    shed.add(table);
+    spoil(table);
+    changes.removeIf(change -> change.layout().table() == table);
+    changes.trimToSize();
+    bytes -= Objects.requireNonNull(shares.remove(table)).bytes;
+  }
+
+  Set<Long> shed() {
+    return shed;
+  }
+
+  /** Gives the tables that were busy in this window and the one before, so throughout this one. */
+  List<Long> endWindow() {
+    List<Long> busy = new ArrayList<>();
+    shares.forEach(
+        (table, share) -> {
+          share.busyWindows =
+              share.rows - share.rowsBeforeWindow >= Backlog.BUSY_ROWS ? share.busyWindows + 1 : 0;
+          share.rowsBeforeWindow = share.rows;
+          if (share.busyWindows > 1) {
+            busy.add(table);
+          }
+        });
+    return busy;
+  }
+
+  void forEachTable(ObjIntConsumer<Long> withRows) {
+    shares.forEach((table, share) -> withRows.accept(table, share.rows));
+  }
+
+  long largestTable() {
+    return Collections.max(shares.entrySet(), Comparator.comparingLong(e -> e.getValue().bytes))
+        .getKey();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  StreamedCommit commit(long position, long endPosition, long micros) {
+    return new StreamedCommit(
+        new Anchor(position, xid, micros), endPosition, mark, changes, spoiled, bytes);
+  }
+}

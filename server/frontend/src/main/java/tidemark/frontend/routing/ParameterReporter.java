@@ -1,0 +1,98 @@
+package tidemark.frontend.routing;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Profile;
+
+/** Sends a ParameterStatus for each reported parameter whose value the client has not been told. */
+final class ParameterReporter {
+  /** These follow from the role, which only PostgreSQL changes. */
+  private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
+
+  private long snapshot = Long.MIN_VALUE;
+  private long token = Long.MIN_VALUE;
+  private String source = "";
+  private @Nullable PostgresSettings settings;
+
+  /** Shared with the login's profile until the first change. */
+  private Map<String, String> told = Map.of();
+
+  void greet(Profile profile, Output out) {
+    told = profile.reported();
+    told.forEach((name, value) -> send(name, value, out));
+  }
+
+  /** Passes on a ParameterStatus of PostgreSQL's. */
+  void pass(FramedMessage status, PostgresSettings initial, Output out) {
+    ByteBuffer body = status.body();
+    String name = FramedMessage.string(body);
+    String value = FramedMessage.string(body);
+    // A reset returns the connection to its own name, which is not the one the session began with.
+    boolean isReset =
+        name.equals("application_name") && value.equals(initial.profile.reported().get(name));
+    report(name, isReset ? initial.changed.getOrDefault(name, value) : value, out);
+  }
+
+  void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
+    if (snapshot != newSnapshot) {
+      snapshot = newSnapshot;
+      out.parameterStatus(
+          Parameters.SNAPSHOT, snapshot == State.NO_SNAPSHOT ? "" : Long.toString(snapshot));
+    }
+    if (token != newToken) {
+      token = newToken;
+      out.parameterStatus(Parameters.TOKEN, Long.toString(token));
+    }
+    if (!source.equals(newSource)) {
+      source = newSource;
+      out.parameterStatus(Parameters.SOURCE, source);
+    }
+  }
+
+  void reportLabels(State state, Output out) {
+    reportLabels(state.snapshot, state.token, state.source, out);
+  }
+
+  /** Inside a transaction, PostgreSQL may have told the client of changes that the site lacks. */
+  void ready(State state, Output out) {
+    reportLabels(state, out);
+    boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
+    if (isTheSites && !state.settings.equals(settings)) {
+      settings = state.settings;
+      state
+          .settings
+          .profile
+          .reported()
+          .forEach(
+              (name, initial) -> {
+                String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
+                String value = changed == null ? initial : FramedMessage.fromText(changed);
+                if (!OF_ROLE.contains(name)) {
+                  report(name, value, out);
+                }
+              });
+    }
+    out.readyForQuery(state.status);
+  }
+
+  private void report(String name, String value, Output out) {
+    if (!value.equals(told.get(name))) {
+      Map<String, String> more = new HashMap<>(told);
+      more.put(name, value);
+      told = Map.copyOf(more);
+      send(name, value, out);
+    }
+  }
+
+  private static void send(String name, String value, Output out) {
+    FramedMessage.put(FramedMessage.put(out.begin('S').body(), name), value);
+    out.end();
+  }
+}

@@ -1,0 +1,206 @@
+package tidemark.frontend.routing;
+
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Profile;
+
+/**
+ * PostgreSQL's settings in a session: how its login starts, and what it has changed since. It is
+ * immutable. The site changes only those whose accepted values and spelling it is sure of.
+ */
+final class PostgresSettings {
+  private static final Pattern REGION =
+      Pattern.compile("UTC|(Africa|America|Asia|Atlantic|Australia|Europe|Pacific)/[\\w/-]+");
+  private static final int MAX_CHANGED = 100;
+  private static final long ENTRY_BYTES = 128;
+  private static final int MAX_VALUE_CHARS = 4_096;
+  private static final Pattern DOTTED =
+      Pattern.compile("([a-z_]\\w{0,30})(?:\\.[a-z_]\\w{0,30}){1,4}");
+  private static final Pattern PATH =
+      Pattern.compile("(?!,)(?:(?:^|, ?)(?:[a-z_]\\w*+|\"[ !#-~]++\")){1,16}");
+  private static final Pattern OFFSET =
+      Pattern.compile("<[+-]((?:0\\d|1[0-4])(?::[0-5]\\d)?)>[+-]\\1");
+  private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
+  private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,8})(ms|s|min|h|)");
+  private static final Set<String> TIMEOUTS =
+      Set.of("statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout");
+  private static final Map<String, Set<String>> CHOICES =
+      Map.of(
+          "bytea_output", Set.of("hex", "escape"),
+          "client_min_messages", Set.of("notice", "warning", "error"),
+          "default_transaction_isolation",
+              Set.of("read uncommitted", "read committed", "repeatable read", "serializable"),
+          "default_transaction_read_only", Set.of("on", "off"),
+          "extra_float_digits", Set.of("0", "1", "2", "3"),
+          "intervalstyle", Set.of("postgres", "postgres_verbose", "sql_standard", "iso_8601"),
+          "standard_conforming_strings", Set.of("on"));
+
+  final Profile profile;
+
+  /** By lower-case name. */
+  final Map<String, String> changed;
+
+  final String isolation;
+  final boolean readsAsWeDo;
+
+  /** PostgreSQL takes any number of settings, of any length. */
+  final long heldBytes;
+
+  private Verdicts.@Nullable View view;
+  private @Nullable String bearingOnAnswers;
+
+  PostgresSettings(Profile profile, Map<String, String> changed) {
+    this.profile = profile;
+    this.changed = changed;
+    heldBytes = changed.values().stream().mapToLong(value -> ENTRY_BYTES + value.length()).sum();
+    isolation = String.valueOf(get("default_transaction_isolation"));
+    readsAsWeDo =
+        "UTF8".equals(get("client_encoding"))
+            && "on".equals(get("standard_conforming_strings"))
+            && profile.isMirrored();
+  }
+
+  /** Null if only PostgreSQL knows. */
+  @Nullable String get(String name) {
+    String value = changed.get(name);
+    return value != null ? value : profile.settings().get(name);
+  }
+
+  /** As {@code SHOW} gives it. */
+  @Nullable String show(String name) {
+    String value = get(name);
+    return value != null && TIMEOUTS.contains(name) ? duration(value) : value;
+  }
+
+  /** 0 for none. */
+  long timeoutMillis() {
+    return Math.max(0, millis(String.valueOf(get("statement_timeout"))));
+  }
+
+  Verdicts.View view(Verdicts verdicts) {
+    if (view == null) {
+      view = verdicts.viewOf(this);
+    }
+    return view;
+  }
+
+  /** Whether a query that reads this setting may have its answer kept. */
+  boolean bearsOnAnswers(String name) {
+    return get(name) != null && !name.equals("application_name") && !name.endsWith("_timeout");
+  }
+
+  /** All such settings, the role among them, as one text that sessions share. */
+  String bearingOnAnswers() {
+    if (bearingOnAnswers == null) {
+      bearingOnAnswers =
+          Stream.concat(profile.settings().keySet().stream(), changed.keySet().stream())
+              .distinct()
+              .filter(this::bearsOnAnswers)
+              .sorted()
+              .map(name -> name + '\0' + get(name))
+              .collect(Collectors.joining("\0"))
+              .intern();
+    }
+    return bearingOnAnswers;
+  }
+
+  /** Null if it takes PostgreSQL to say whether the value is good. */
+  @Nullable PostgresSettings with(String name, String value) {
+    String accepted = accept(name, value);
+    if (accepted == null || accepted.equals(get(name))) {
+      return accepted == null ? null : this;
+    }
+    Map<String, String> more = new HashMap<>(changed);
+    more.put(name, accepted);
+    return new PostgresSettings(profile, Map.copyOf(more));
+  }
+
+  /** Whether the site knows all that a reset of everything would tell the client. */
+  boolean isEasilyReset() {
+    return !changed.containsKey("role") && !changed.containsKey("session_authorization");
+  }
+
+  private @Nullable String accept(String name, String value) {
+    String lower = value.toLowerCase(Locale.ROOT);
+    if (value.length() > MAX_VALUE_CHARS || changed.size() >= MAX_CHANGED) {
+      return null;
+    }
+    if (name.contains(".")) {
+      return isPlaceholder(name) ? value : null;
+    }
+    if (TIMEOUTS.contains(name)) {
+      return duration(value);
+    }
+    return switch (name) {
+      case "application_name" -> value.matches("[ -+\\--~]{0,63}") ? value : null;
+      case "client_encoding" -> lower.matches("utf-?8") ? "UTF8" : null;
+      case "datestyle" -> {
+        String current = String.valueOf(get(name));
+        yield lower.equals("iso") && current.startsWith("ISO,") ? current : null;
+      }
+      case "role" -> value;
+      case "search_path" -> PATH.matcher(value).matches() ? value : null;
+      case "timezone" ->
+          (REGION.matcher(value).matches() && ZONES.contains(value))
+                  || OFFSET.matcher(value).matches()
+              ? value
+              : null;
+      default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
+    };
+  }
+
+  /** Whether PostgreSQL takes any value for it, as it belongs to no extension. */
+  private boolean isPlaceholder(String name) {
+    Matcher parts = DOTTED.matcher(name);
+    String taken = profile.settings().get(Profile.TAKEN_PREFIXES);
+    return parts.matches()
+        && taken != null
+        && !(" " + taken + " ").contains(" " + parts.group(1) + " ");
+  }
+
+  /** A name with a dot stays known to its session, whatever becomes of its value. */
+  PostgresSettings knowing(String name) {
+    return name.contains(".") && get(name) == null
+        ? Objects.requireNonNullElse(with(name, ""), this)
+        : this;
+  }
+
+  /** In the largest unit that divides it. */
+  private static @Nullable String duration(String value) {
+    long millis = millis(value);
+    if (millis <= 0 || millis > Integer.MAX_VALUE) {
+      return millis == 0 ? "0" : null;
+    }
+    long[] units = {86_400_000, 3_600_000, 60_000, 1_000, 1};
+    int unit = 0;
+    while (millis % units[unit] != 0) {
+      unit++;
+    }
+    return millis / units[unit] + List.of("d", "h", "min", "s", "ms").get(unit);
+  }
+
+  /** -1 unless it is written in the plainest way. */
+  private static long millis(String value) {
+    Matcher parts = DURATION.matcher(value);
+    if (!parts.matches()) {
+      return -1;
+    }
+    return Long.parseLong(parts.group(1))
+        * switch (parts.group(2)) {
+          case "h" -> 3_600_000;
+          case "min" -> 60_000;
+          case "s" -> 1_000;
+          default -> 1;
+        };
+  }
+}

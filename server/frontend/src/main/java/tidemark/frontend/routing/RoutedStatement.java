@@ -1,0 +1,51 @@
+package tidemark.frontend.routing;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.FramedMessage;
+
+/**
+ * What a Parse made. It outlasts any connection to PostgreSQL, so it keeps what the client knows.
+ */
+final class RoutedStatement {
+  /** Another one has PostgreSQL parse it again. */
+  long id;
+
+  final String name;
+  final Text text;
+
+  /** The types of its parameters, once the client has been told them. */
+  @Nullable List<Integer> toldTypes;
+
+  /** The {@link FramedMessage#resultType} of what the client has been told, or 0. */
+  long resultType;
+
+  /** Whether a connection to PostgreSQL may have it. */
+  boolean wasSent;
+
+  /** The last that it had, to spare a look-up. */
+  @Nullable Verdict verdict;
+
+  /** What any connection that has it has parsed it under; null if that is not known. */
+  Recorder.@Nullable Basis basis;
+
+  RoutedStatement(long id, String name, Text text) {
+    this.id = id;
+    this.name = name;
+    this.text = text;
+  }
+
+  /** Prepares it in such a way that the client's values keep their types. */
+  FramedMessage parse() {
+    return FramedMessage.parse(name, text.forPostgres(), types());
+  }
+
+  List<Integer> types() {
+    return Objects.requireNonNull(toldTypes != null ? toldTypes : text.declaredTypes);
+  }
+
+  long heldBytes() {
+    return 256 + 2L * text.sql.length();
+  }
+}

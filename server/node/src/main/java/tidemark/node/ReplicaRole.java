@@ -1,0 +1,230 @@
+package tidemark.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.Rows;
+import tidemark.feed.FeedServer;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.home.HomeLimits;
+import tidemark.home.HomeServer;
+import tidemark.net.Peer;
+import tidemark.node.status.Roster;
+import tidemark.node.status.RosterFile;
+import tidemark.origin.Backend;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.pool.PoolServer;
+import tidemark.postgres.mirror.Mirror;
+import tidemark.postgres.mirror.MirrorSettings;
+import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.store.DiskDatabase;
+import tidemark.store.raft.Backup;
+import tidemark.store.raft.StoreSettings;
+import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
+
+/** A database replica: the store, and the servers through which caches reach it. */
+public final class ReplicaRole {
+  private static final int MAX_SQL_LOOPS = 4;
+
+  private final Path dataDir;
+  private final HomeLimits limits;
+  private volatile @Nullable Serving serving;
+  private final @Nullable MirrorSettings postgres;
+  private final int poolSize;
+  private @Nullable Mirror mirror;
+
+  /**
+   * Given PostgreSQL's settings, its store is a mirror of that.
+   *
+   * @param poolSize the most connections to PostgreSQL for clients; 0 for half of those it allows
+   */
+  public ReplicaRole(
+      Path dataDir, HomeLimits limits, @Nullable MirrorSettings postgres, int poolSize) {
+    this.poolSize = poolSize;
+    this.postgres = postgres;
+    this.dataDir = dataDir;
+    this.limits = limits;
+  }
+
+  Role open(Wiring wiring) throws IOException {
+    mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
+    DiskDatabase opened =
+        DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
+    RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
+    Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
+    serving = role;
+    return role;
+  }
+
+  /** Sets aside a copy that holds every commit confirmed before this call, or fails. */
+  public Backup backUp() throws IOException {
+    Serving role = Objects.requireNonNull(serving);
+    return role.store.backup(role.provedTs());
+  }
+
+  private StoreSettings storeSettings(Wiring wiring) {
+    NodeSettings node = wiring.settings();
+    Credentials credentials = wiring.network().credentials();
+    return new StoreSettings(
+        dataDir,
+        node.self().name(),
+        node.replicas().stream().map(ReplicaRole::member).toList(),
+        node.bind(),
+        credentials.isSecure()
+            ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
+            : null,
+        node.memoryBytes(),
+        mirror);
+  }
+
+  /** Raft takes the port after the node port. */
+  private static StoreSettings.Member member(Peer replica) {
+    int port = replica.address().lastIndexOf(':') + 1;
+    String host = replica.address().substring(0, port);
+    return new StoreSettings.Member(
+        replica.name(), host + (Integer.parseInt(replica.address().substring(port)) + 1));
+  }
+
+  private final class Serving implements Role {
+    private final NodeSettings settings;
+    private final EventLoopScheduler scheduler;
+    private final DiskDatabase store;
+    private final FeedServer feed;
+    private final Backend backend;
+    private final @Nullable PoolServer pool;
+    private final RosterFile roster;
+
+    Serving(Wiring wiring, DiskDatabase store, RosterFile roster) {
+      this.roster = roster;
+      this.store = store;
+      settings = wiring.settings();
+      scheduler = wiring.scheduler();
+      feed =
+          new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
+      backend =
+          new HomeServer(
+                  wiring.scheduler(),
+                  wiring.network(),
+                  store.database(),
+                  wiring.metrics(),
+                  limits,
+                  feed::hurry)
+              .backend(settings.replicas(), wiring.random());
+      pool =
+          postgres == null
+              ? null
+              : new PoolServer(
+                  scheduler,
+                  wiring.network(),
+                  postgres.url(),
+                  new MirrorTimeline(
+                      scheduler, store.database(), settings.self().name(), feed::hurry),
+                  poolSize,
+                  settings.secrets() != null,
+                  wiring.metrics());
+    }
+
+    @Override
+    public Gateway.Mode mode() {
+      return postgres == null ? Gateway.Mode.BUILT_IN : Gateway.Mode.POSTGRES;
+    }
+
+    /** A read that allows no staleness is labelled with a timestamp that the leader has proved. */
+    long provedTs() throws IOException {
+      Call nothing =
+          new Call(new Shape("SELECT 1", List.of()), Rows.encode(new Object[0]), "UTC", 0);
+      CompletableFuture<ReadResult> answer = new CompletableFuture<>();
+      scheduler.execute(
+          () ->
+              backend.read(
+                  new Read(nothing, 0, 0, 0),
+                  0,
+                  Reply.of(answer::complete, answer::completeExceptionally)));
+      try {
+        return answer.join().label();
+      } catch (CompletionException e) {
+        throw new IOException(
+            "this replica reaches no leader, so its data may be old: back up another one", e);
+      }
+    }
+
+    @Override
+    public Backend backend() {
+      return backend;
+    }
+
+    /**
+     * Most of what a commit costs here is its client's socket, which one thread cannot keep up
+     * with.
+     */
+    @Override
+    public int sqlLoops() {
+      return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SQL_LOOPS);
+    }
+
+    @Override
+    public boolean isReplica() {
+      return true;
+    }
+
+    @Override
+    public List<Peer> replicas() {
+      return settings.replicas();
+    }
+
+    @Override
+    public Roster.Store rosterStore() {
+      return roster;
+    }
+
+    @Override
+    public @Nullable MirrorStatus mirrorStatus() {
+      return mirror == null ? null : mirror.status();
+    }
+
+    @Override
+    public boolean hasDuty() {
+      return settings.self().name().equals(store.database().leader());
+    }
+
+    @Override
+    public Peer leader() {
+      String leader = store.database().leader();
+      return settings.replicas().stream()
+          .filter(peer -> peer.name().equals(leader))
+          .findFirst()
+          .orElse(settings.self());
+    }
+
+    @Override
+    public void suffer(NodeFaults faults) {
+      feed.heal();
+      faults.feedBySite().forEach(feed::setFault);
+      boolean isCut = faults.cutNodes().contains(settings.self().name());
+      store.setUnreachable(
+          settings.replicas().stream()
+              .map(Peer::name)
+              .filter(name -> !name.equals(settings.self().name()))
+              .filter(name -> isCut || faults.cutNodes().contains(name))
+              .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public void close() {
+      if (pool != null) {
+        pool.close();
+      }
+      store.close();
+    }
+  }
+}
