@@ -152,3 +152,30 @@ greedy connection was read up to 1 MiB and sent 256 KiB in its turn. With turns 
 64 KiB, and no reading from a client that does not read (4f864ec), two closed-loop clients waited 3
 to 58 ms and 0.1 to 21 ms, as means over 2 s. In both cases the connections' memory stayed at its
 bound of 512 MiB, by closing those that held most.
+
+## After one process took the whole machine
+
+A run of `compare hits` put pipelined hits at 0.56 of Valkey's, where v0.1.0 had 0.82. We suspected
+the statement statistics, the memory budgets, the schema signatures and the hand-over between loops.
+On a machine with a load of over 100, with the two releases side by side, a hit took 1.06 to 1.42 µs of user
+time against 0.87 to 0.89. Profiles cleared most of the suspects: statistics take about 1%, since
+they time one hit in 32, and budgets and signatures did not show. Three other things did.
+
+- **Three readings of the clocks for each read,** where v0.1.0 took one. To notice a paused virtual
+  machine, a read compares the wall clock with elapsed time. That was 7% of the loop's time.
+- **The node's other threads,** which in this comparison share the one core. With 3,000 writes a second
+  QUIC took 5 to 7% of it, the log's loop 4 to 5% and the disk's writer 3%. We did not take the same
+  figures from v0.1.0, which had no disk and followed the log on its one loop.
+- **The compiler,** which took another 4 to 7% of that core in the first timed run. In its first
+  ten seconds of pipelined hits, a new node served 133,000 a second and v0.1.0 504,000 (one run,
+  not explained; the next gave 349,000 and 378,000).
+
+The reads of a pipeline arrive together, so one freshness floor is right for them all, and they now
+share it ("Work out a pipeline's freshness once, not for each of its reads"). The danger is a later read
+that inherits the floor of a pipeline which stopped halfway. A read therefore shares only if its
+arguments are the very array that was announced, and only once. Reading the clocks fell from 4.4% of
+the process to 0.8%.
+
+Two cheaper-looking ways were not built. Keeping a floor for some microseconds trusts elapsed time,
+which is just what a pause stops. Reusing the arrival time in the comparison of the clocks saves only one
+reading, and takes a read's wait for a jump. A single read still takes all three.
