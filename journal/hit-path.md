@@ -179,3 +179,29 @@ the process to 0.8%.
 Two cheaper-looking ways were not built. Keeping a floor for some microseconds trusts elapsed time,
 which is just what a pause stops. Reusing the arrival time in the comparison of the clocks saves only one
 reading, and takes a read's wait for a jump. A single read still takes all three.
+
+We then ran `compare hits` for both releases at once, on the two halves of a quiet machine, each
+alternating with a Valkey of its own. Thousands a second, run by run, and the medians' ratio to Valkey's:
+
+| | this release | v0.1.0 |
+|---|---|---|
+| `bench hits`, pipelined | 393, 467, 465: 0.61 | 366, 511, 495: 0.65 |
+| `bench hits`, single | 55, 69, 55: 0.71 | 63, 54, 57: 0.80 |
+| pgbench, pipelined | 453, 442, 342: 0.61 | 392, 464, 483: 0.65 |
+| pgbench, single | 42, 53, 49: 0.66 | 49, 56, 47: 0.66 |
+
+So **v0.1.0's own 0.82 did not come back**, and most of the fall that we set out to explain lay between two
+measurements, not two releases. We should have run the old release again before suspecting any code.
+The medians are still 1 to 6% below v0.1.0's, with ranges that overlap. The shared floor was not timed
+by itself on the quiet machine; its gain rests on the profile.
+
+## From 1 thread to 16
+
+[The figures](../docs/performance.md#from-1-thread-to-16) are 0.76 of linear for single hits and 0.71
+for pipelined ones. A time limit cut off the third run of 16 threads. The script had been undoing the
+node's own pinning of its loops, which we mended first.
+
+The loss comes between 2 threads and 8, and from 8 to 16 the rate about doubles. A lock or a shared
+counter should hurt more with every thread, and most on one hot row, yet that row was no slower than
+10,000. We therefore suspect hardware threads that share a core, and the host, for which the virtual
+cores waited 52 s in the run's 227. We took no profile, and ran no other server as a control.

@@ -185,6 +185,4 @@ Loose ends:
   pgbench rose from 0.54 to 0.59. Another run of `bench hits` gave 540,000 a second, so part of this may
   be a short warm-up, but a pipelined hit does more than it did: it is counted, and has a turn's clock.
 - A single read over TLS took 50 µs against 17, after only 4 s of warm-up. It was not profiled.
-- The run from 1 thread to 16 (`bench/scripts/threads`) was refused reads by its cold sites. The script
-  now waits for their rows, but has not been run on a quiet machine, so there is no
-  figure for it, nor for one hot query on 8 threads.
+- The run from 1 thread to 16 and the slower pipelined hits were [taken up later](hit-path.md#after-one-process-took-the-whole-machine).
