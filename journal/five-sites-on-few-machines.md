@@ -90,6 +90,36 @@ Machines differ by more than these variants do, so this settles only the last. A
 the cache five cores and the generator three made no clear difference either. TLS is 15% of the loops' time
 and a fifth of what they allocate; a native library for it was not tried.
 
+## The run of ten minutes
+
+It had ten machines a site. Nine were not tried. The gate after a cut only half worked: reads waited for 5 s after the
+healing, where they had waited for 15. While the log's thread applies the missed log, proofs of freshness queue behind it, so
+reads had no proof, and the gate looked only at reads that had one. It now also refuses a flood that has none. A
+simulated test shows that; it has not been timed at full size.
+
+## In front of PostgreSQL
+
+| run | what happened |
+|---|---|
+| Sites warmed at 100 reads a second until all said 100%, then 75,000 connections and the full load | Next to nothing was answered, from the first second to the last. The pool was shedding before the first read. |
+| 9,600 connections, with sites at 72 to 99% | The two warmest sites had a p99 of 2 ms at 72,000 reads a second, and failed with the others at 140,000. |
+| The same, ten minutes later, with all sites warm | Four sites held. |
+
+Three things are wrong, and none is mended.
+
+- **Warmth is a share of what is planned, not of what will be needed.** The nodes said 100% and, once real traffic came, 72%.
+  We believe that an index was planned only then.
+- **Opening connections floods the pool.** Each prepares its write statements, and the first time that a node sees one it
+  is passed through. Thousands of connections see it for the first time together.
+- **A flood outlives its cause.** On the built-in database, misses go to a follower, and a node with no fresh proof forwards
+  only 200 reads a second. With one home node there is no follower, and a read with no proof is passed through with
+  no such limit. We believe that this delays the seals, which keeps every site without proofs: `status` showed warm caches
+  refusing reads. The standard run's slow cold start in this mode is probably the same fault. The next thing to try is that
+  limit on reads that are passed through only for want of a proof, and one `Parse` in flight for each statement and node.
+
+A write through the pool also cost PostgreSQL twice the processor time of a direct one. We did not find out how much of
+that is the query for the WAL position that follows it, and how much the 200 connections.
+
 ## What we had guessed wrong
 
 - That a run in which holes were never mended had found a bug. The replicas were on an older build than the
