@@ -145,3 +145,11 @@ The miss has a likely reason, not proved. The bug needs a replica that still bel
 while caches can reach it and another replica commits. `fault cut` cuts it from the caches too, and
 Ratis makes a leader step down after 450 ms without a majority. The simulator's stand-in for Raft lets
 a deposed leader linger, and catches it.
+
+## Late answers on a machine that is too small
+
+Before 0.2.0 we ran two of the six checks on 8 cores, half of what they ask for. Both failed, and only on the
+5 s bound: five statements of 199,000 took 5.6 to 6.3 s. Those that we looked at went to caches that had been added during the run.
+On 4 cores, 13 of 32,000 were late. An independent check on a loaded machine had seen the same at caches that
+had just restarted. A node's clock for the bound starts when it reads a statement, so it cannot count the time for which a
+starved, cold process leaves it in the socket. That is a guess at the cause: we did not trace it, and changed nothing.
