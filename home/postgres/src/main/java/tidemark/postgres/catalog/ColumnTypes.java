@@ -22,8 +22,11 @@ import tidemark.sql.catalog.DeclaredType;
 
 /** How each of PostgreSQL's columns is carried in the mirror. */
 public final class ColumnTypes {
-  /** To be raised when a release stores any value differently. Every table is then copied again. */
-  static final int VERSION = 1;
+  /**
+   * To be raised when a release stores any value differently, or cannot trust what the last one
+   * stored. Every table is then copied again.
+   */
+  static final int VERSION = 2;
 
   /** Turns a value in PostgreSQL's binary form into ours, or throws {@code SqlException}. */
   public interface Decoder {

@@ -19,6 +19,7 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
+import tidemark.postgres.stream.Rollbacks;
 import tidemark.postgres.stream.StreamedCommit;
 
 /** A real server, through an ordinary connection and the stream. */
@@ -78,7 +79,7 @@ final class ServerSource implements SealSource {
   public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
     StreamedCommit commit = stream.poll(POLL_NANOS);
     watch();
-    return commit;
+    return commit == null ? null : Rollbacks.without(link, commit);
   }
 
   @Override

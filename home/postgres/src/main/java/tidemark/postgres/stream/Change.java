@@ -28,8 +28,10 @@ public final class Change {
   private final byte[] message;
   private final int offset;
   private final int number;
+  private final int subxid;
 
-  Change(ColumnLayout layout, byte[] message, int offset, int number) {
+  Change(ColumnLayout layout, byte[] message, int offset, int number, int subxid) {
+    this.subxid = subxid;
     this.layout = layout;
     this.message = message;
     this.offset = offset;
@@ -43,6 +45,11 @@ public final class Change {
   /** Counts up within its transaction. */
   int number() {
     return number;
+  }
+
+  /** The subtransaction that made it, if it was sent before its commit; else the transaction. */
+  int subxid() {
+    return subxid;
   }
 
   public long bytes() {

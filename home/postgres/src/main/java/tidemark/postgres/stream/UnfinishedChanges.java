@@ -47,7 +47,7 @@ final class UnfinishedChanges {
     if (subxid != xid) {
       firstChangeOfSubtransaction.putIfAbsent(subxid, nextNumber);
     }
-    Change change = new Change(layout, message, offset, nextNumber++);
+    Change change = new Change(layout, message, offset, nextNumber++, subxid);
     changes.add(change);
     return count(change, 1);
   }

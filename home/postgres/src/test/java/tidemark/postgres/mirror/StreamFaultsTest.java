@@ -1,0 +1,35 @@
+package tidemark.postgres.mirror;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the stream gets wrong, or cannot send. */
+class StreamFaultsTest extends MirrorTest {
+  /** An upsert's records make PostgreSQL spill before it streams, and it then sends no abort. */
+  @Test
+  void rowsOfASavepointThatIsRolledBackWithoutNoticeNeverShow() throws Exception {
+    app.run("CREATE TABLE t (id int PRIMARY KEY, v text)");
+    startHome();
+    assertMirrored("SELECT count(*) FROM t");
+    int index = indexOf("t");
+    int first = 0;
+    for (int width : List.of(200, 60, 180)) {
+      first += 100_000;
+      app.run(
+          "BEGIN",
+          "INSERT INTO t VALUES (%d, 'kept')".formatted(first),
+          "SAVEPOINT released",
+          "INSERT INTO t VALUES (%d, 'kept')".formatted(first - 1),
+          "RELEASE released",
+          "SAVEPOINT s",
+          """
+          INSERT INTO t SELECT %d + g, repeat('x', %d) FROM generate_series(1, %d) g
+          ON CONFLICT DO NOTHING
+          """
+              .formatted(first, width, 5_000_000 / (width + 210)));
+      home.prove();
+      app.run("ROLLBACK TO s", "COMMIT");
+      assertStillMirrored(index, "SELECT count(*) FROM t");
+    }
+  }
+}
