@@ -119,9 +119,8 @@ public final class PostgresCommand {
         + switch (verdict) {
           case TableVerdict.PassedThrough passed -> ": passed through, as " + passed.reason();
           case Followable table
-              when table.leaves().stream().anyMatch(leaf -> leaf.wantedIdentity() != null) ->
-              ": served in the sites, once `setup` has made %s its replica identity"
-                  .formatted(table.isKeyless() ? "the whole row" : "its unique index");
+              when table.leaves().stream().anyMatch(Followable.Leaf::needsWholeRow) ->
+              ": served in the sites, once `setup` has made the whole row its replica identity";
           case Followable _ -> ": served in the sites";
         };
   }

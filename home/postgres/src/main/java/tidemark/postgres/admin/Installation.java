@@ -2,6 +2,7 @@ package tidemark.postgres.admin;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import tidemark.postgres.admin.Publisher.Step;
@@ -16,24 +17,39 @@ public final class Installation {
   private static final int PATIENT_TRIES = 60;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** A running home has taken the same step first. */
+  private static final Set<String> ALREADY_DONE = Set.of("42710", "42704", "23505");
+
   private Installation() {}
 
   /**
    * Makes the publication. The slot is left to a running home, since one that nobody reads only
-   * holds WAL. So is any table that is locked just now.
+   * holds WAL. So is any table that is locked just now. One step can call for another, so it plans
+   * until nothing new turns up.
    */
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
-    ServerCatalog server = CatalogReader.read(link, filter);
-    for (Step step : Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of())) {
-      try {
-        link.transact(step.sql());
-        report.accept("done: " + step.purpose());
-      } catch (SQLException e) {
-        if (!Link.isLocked(e)) {
-          throw e;
+    Set<Step> tried = new HashSet<>();
+    for (int before = -1; tried.size() > before; ) {
+      before = tried.size();
+      ServerCatalog server = CatalogReader.read(link, filter);
+      for (Step step : Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of())) {
+        if (tried.add(step)) {
+          attempt(link, step, report);
         }
+      }
+    }
+  }
+
+  private static void attempt(Link link, Step step, Consumer<String> report) throws SQLException {
+    try {
+      link.transact(step.sql());
+      report.accept("done: " + step.purpose());
+    } catch (SQLException e) {
+      if (Link.isLocked(e)) {
         report.accept("left for later, as the table is locked: " + step.purpose());
+      } else if (!ALREADY_DONE.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
       }
     }
   }

@@ -2,7 +2,6 @@ package tidemark.postgres.admin;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,17 +42,15 @@ public final class Publisher {
       Link link, ServerCatalog server, List<TableVerdict> verdicts, Set<Long> resting)
       throws SQLException {
     Map<Long, Leaf> wanted = new TreeMap<>();
-    Map<Long, Followable> roots = new HashMap<>();
     for (TableVerdict verdict : verdicts) {
       if (verdict instanceof Followable followable) {
-        followable.leaves().forEach(leaf -> roots.put(leaf.table().oid(), followable));
         followable.leaves().forEach(leaf -> wanted.put(leaf.table().oid(), leaf));
       }
     }
     Map<Long, ReplicaIdentity> outworn = new TreeMap<>();
     for (ReplicaIdentity identity : ReplicaIdentity.values()) {
       for (long oid : identity.tables(link)) {
-        if (!identity.isNeededBy(roots.get(oid), wanted.get(oid))) {
+        if (!identity.isNeededBy(wanted.get(oid), server.database().serverVersion())) {
           outworn.put(oid, identity);
         }
       }
@@ -66,7 +63,7 @@ public final class Publisher {
     for (Relation table : server.tables().values()) {
       Published entry = server.published(table.oid());
       Leaf leaf = wanted.get(table.oid());
-      if (entry != null && entry.isSound() && leaf != null && leaf.wantedIdentity() == null) {
+      if (entry != null && entry.isSound() && leaf != null && !leaf.needsWholeRow()) {
         listed.add(table.oid());
       } else if (entry != null) {
         steps.add(new Step("unpublish " + table.name(), alter(PUBLICATION, "DROP", table)));
@@ -94,17 +91,13 @@ public final class Publisher {
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
       String publish = alter(PUBLICATION, "ADD", table);
-      if (leaf.wantedIdentity() != null) {
+      if (leaf.needsWholeRow()) {
         steps.add(
             new Step(
-                "make %s the replica identity of %s, and publish it"
-                    .formatted(
-                        leaf.wantedIdentity().equals(Followable.NO_INDEX)
-                            ? "the whole row"
-                            : leaf.wantedIdentity(),
-                        table.name()),
-                setIdentity(table, leaf.wantedIdentity()) + publish));
-      } else if (leaf.wantedIdentity() == null && !listed.contains(table.oid())) {
+                "make the whole row the replica identity of %s, and publish it"
+                    .formatted(table.name()),
+                widenIdentity(table) + publish));
+      } else if (!listed.contains(table.oid())) {
         steps.add(new Step("publish " + table.name(), publish));
       }
     }
@@ -132,12 +125,24 @@ public final class Publisher {
   private static Step restoreIdentity(Relation table, ReplicaIdentity ours) {
     String restore =
         table.identity() == ours.code
-            ? lock(table)
-                + "ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT;".formatted(table.name().quoted())
+            ? lock(table) + restoreUnlessReliedOn(table)
             : failIfItNowHas(table, ours);
     return new Step(
         "give %s its default replica identity".formatted(table.name()),
         restore + alter(ours.publication, "DROP", table));
+  }
+
+  /** A publication of the user's own would refuse the updates of a table left with no identity. */
+  private static String restoreUnlessReliedOn(Relation table) {
+    String body =
+        """
+        BEGIN IF EXISTS (SELECT FROM pg_index WHERE indrelid = %1$d AND indisprimary AND indimmediate)
+          OR NOT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text)
+            WHERE (pubupdate OR pubdelete) AND relid = %1$d)
+        THEN ALTER TABLE ONLY %2$s REPLICA IDENTITY DEFAULT; END IF; END
+        """
+            .formatted(table.oid(), table.name().quoted());
+    return "DO " + Link.literal(body) + ";";
   }
 
   /** Setup may have set it since the catalog was read, and then the record of that must stay. */
@@ -149,19 +154,17 @@ public final class Publisher {
         .formatted(table.oid(), ours.code);
   }
 
-  private static String setIdentity(Relation table, String index) {
-    ReplicaIdentity identity =
-        index.equals(Followable.NO_INDEX) ? ReplicaIdentity.WHOLE_ROW : ReplicaIdentity.INDEX;
+  private static String widenIdentity(Relation table) {
+    ReplicaIdentity identity = ReplicaIdentity.WHOLE_ROW;
     return """
     DO $$BEGIN IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '%1$s') THEN
       CREATE PUBLICATION %1$s WITH (publish = ''); END IF; END$$;
-    %2$s ALTER TABLE ONLY %3$s REPLICA IDENTITY %4$s; %5$s
+    %2$s ALTER TABLE ONLY %3$s REPLICA IDENTITY FULL; %4$s
     """
         .formatted(
             identity.publication,
             lock(table),
             table.name().quoted(),
-            identity == ReplicaIdentity.WHOLE_ROW ? "FULL" : "USING INDEX " + Link.quote(index),
             alter(identity.publication, "ADD", table));
   }
 

@@ -6,7 +6,6 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
-import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -14,6 +13,7 @@ import tidemark.postgres.connect.Link;
  * nothing, and lists the tables whose identity is ours to put back.
  */
 enum ReplicaIdentity {
+  /** Only ever put back: it made PostgreSQL refuse changes to the index and its columns. */
   INDEX('i', "_identities"),
   WHOLE_ROW('f', "_full_identities");
 
@@ -28,14 +28,13 @@ enum ReplicaIdentity {
   }
 
   /** Whether a table that has it from us could not be followed without it. */
-  boolean isNeededBy(@Nullable Followable root, Followable.@Nullable Leaf leaf) {
-    if (root == null || leaf == null || leaf.table().identity() != code) {
-      return false;
-    }
+  boolean isNeededBy(Followable.@Nullable Leaf leaf, int serverVersion) {
     return this == WHOLE_ROW
-        ? root.isKeyless()
-        : leaf.table().indexes().stream().anyMatch(Btree::isIdentity)
-            && leaf.table().indexes().stream().noneMatch(Btree::isPrimary);
+        && serverVersion < 18_0000
+        && leaf != null
+        && leaf.table().identity() == code
+        && leaf.table().indexes().stream()
+            .noneMatch(index -> index.isPrimary() && index.isUnique());
   }
 
   Set<Long> tables(Link link) throws SQLException {

@@ -78,12 +78,14 @@ public final class Slot {
   }
 
   /**
-   * Waits for every open transaction that has written. From version 17 a standby can inherit it.
+   * Waits for every open transaction that has written. The SQL function would hold a snapshot
+   * meanwhile, for which {@code CREATE INDEX CONCURRENTLY} would wait in turn. From version 17 a
+   * standby can inherit the slot.
    */
-  public void create(int serverVersion) throws SQLException {
-    link.executePatiently(
-        "SELECT pg_create_logical_replication_slot('%s', 'pgoutput'%s)"
-            .formatted(name, serverVersion >= 17_0000 ? ", failover => true" : ""));
+  public void create(Link replication, int serverVersion) throws SQLException {
+    replication.executePatiently(
+        "CREATE_REPLICATION_SLOT %s LOGICAL pgoutput (SNAPSHOT 'nothing'%s)"
+            .formatted(name, serverVersion >= 17_0000 ? ", FAILOVER" : ""));
   }
 
   public void drop() throws SQLException {

@@ -31,10 +31,9 @@ public record Followable(
    * A table that holds rows.
    *
    * @param positions for each of its own columns, in order, where that is in the root
-   * @param wantedIdentity the index that must become its replica identity before it can be
-   *     published, if any
+   * @param needsWholeRow as its replica identity, before it can be published
    */
-  public record Leaf(Relation table, List<Integer> positions, @Nullable String wantedIdentity) {}
+  public record Leaf(Relation table, List<Integer> positions, boolean needsWholeRow) {}
 
   public Followable withKeys(List<IndexKey> others) {
     return new Followable(table, columns, others, leaves, shape);

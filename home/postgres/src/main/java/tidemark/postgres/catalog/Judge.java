@@ -175,7 +175,10 @@ final class Judge {
     require(generated(table).equals(generated(root)), it + " has generated columns of its own");
     // Once it was published, PostgreSQL 18 would refuse its updates.
     require(
-        generated(table).isEmpty() || !(isWholeRow(key) || table.identity() == FULL_IDENTITY),
+        generated(table).isEmpty()
+            || (!isWholeRow(key)
+                && (table.identity() != FULL_IDENTITY
+                    || server.database().serverVersion() < 18_0000)),
         it + " has a generated column, and no key as its replica identity");
     require(
         own.mayRead(table)
@@ -188,12 +191,12 @@ final class Judge {
     List<Integer> inRoot =
         table.columns().stream().map(column -> rootNames.indexOf(column.name())).toList();
     if (isWholeRow(key)) {
-      boolean isWhole = table.identity() == FULL_IDENTITY;
       require(
-          isWhole || table.identity() == DEFAULT_IDENTITY,
+          table.identity() == FULL_IDENTITY || table.identity() == DEFAULT_IDENTITY,
           "it has a REPLICA IDENTITY that does not give its rows");
-      require(isWhole || isSetUp, "it " + NO_KEY + ", and `postgres setup` has not been run since");
-      return new Leaf(table, inRoot, isWhole ? null : Followable.NO_INDEX);
+      return table.identity() == FULL_IDENTITY
+          ? new Leaf(table, inRoot, false)
+          : widened(table, inRoot, it);
     }
     List<Btree> matching =
         candidateKeys(table)
@@ -218,7 +221,21 @@ final class Judge {
             || (table.identity() == DEFAULT_IDENTITY
                 && table.indexes().stream().noneMatch(Btree::isPrimary)),
         it + " has a REPLICA IDENTITY that does not give its key");
-    return new Leaf(table, inRoot, isIdentified ? null : matching.getFirst().name());
+    return isIdentified ? new Leaf(table, inRoot, false) : widened(table, inRoot, it);
+  }
+
+  /**
+   * The whole row is the only identity that no later change of the table trips over. From version
+   * 18 a generated column does, so there the choice is left to the table's owner.
+   */
+  private Leaf widened(Relation table, List<Integer> inRoot, String it) throws Objection {
+    String lack = it + " has no primary key as its replica identity";
+    require(
+        server.database().serverVersion() < 18_0000,
+        "%s. To have it mirrored, run ALTER TABLE %s REPLICA IDENTITY FULL"
+            .formatted(lack, table.name().quoted()));
+    require(isSetUp, lack + ", and `postgres setup` has not been run since it was made");
+    return new Leaf(table, inRoot, true);
   }
 
   /**
@@ -254,7 +271,7 @@ final class Judge {
     shape.add(publication.version());
     for (Leaf leaf : leaves) {
       Published entry = server.published(leaf.table().oid());
-      if (entry == null || !entry.isSound() || leaf.wantedIdentity() != null) {
+      if (entry == null || !entry.isSound() || leaf.needsWholeRow()) {
         return null;
       }
       shape.add(entry.version());

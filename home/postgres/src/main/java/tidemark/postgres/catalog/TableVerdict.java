@@ -16,8 +16,8 @@ public sealed interface TableVerdict permits Followable, TableVerdict.PassedThro
   }
 
   /**
-   * Likewise, but counting on whole rows as the identity of keyless tables. That makes their
-   * updates write more WAL, so it is left to a person who runs {@code setup}.
+   * Likewise, but counting on whole rows as the identity of tables with no primary key. That locks
+   * them, and makes their updates write more WAL, so it is left to a person who runs {@code setup}.
    */
   static List<TableVerdict> afterSetUp(ServerCatalog server) {
     return of(server, new Judge(server, /* isSetUp= */ true));

@@ -52,6 +52,7 @@ public final class Link implements AutoCloseable {
   }
 
   private final Connection connection;
+  private volatile boolean isWaiting;
 
   private Link(Connection connection) {
     this.connection = connection;
@@ -158,13 +159,13 @@ public final class Link implements AutoCloseable {
     }
   }
 
-  /** For a statement that may rightly wait for a long time. The server ends it if we go away. */
+  /** For a last statement that may rightly wait for a long time. Closing cancels it. */
   public void executePatiently(String sql) throws SQLException {
-    execute("SET lock_timeout = 0; SET client_connection_check_interval = 1000");
+    execute("SET lock_timeout = 0");
     connection.setNetworkTimeout(Runnable::run, 0);
+    isWaiting = true;
     execute(sql);
-    connection.setNetworkTimeout(Runnable::run, SILENCE_SECONDS * 1_000);
-    execute("RESET lock_timeout; RESET client_connection_check_interval");
+    isWaiting = false;
   }
 
   /** Runs statements as one transaction, which does not hold its locks while a standby is slow. */
@@ -197,10 +198,25 @@ public final class Link implements AutoCloseable {
   /** Does not wait for the thread that is using it, whose call then fails. */
   @Override
   public void close() {
+    if (isWaiting) {
+      isWaiting = false;
+      Thread.ofVirtual().start(this::cancelAndClose);
+      return;
+    }
     try {
       connection.abort(Runnable::run);
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** A server process that waits for a lock does not notice that its client has gone. */
+  private void cancelAndClose() {
+    try {
+      connection.unwrap(PGConnection.class).cancelQuery();
+    } catch (SQLException _) {
+      // The connection has failed already.
+    }
+    close();
   }
 }

@@ -169,7 +169,11 @@ final class Following implements Upstream.Follower {
       }
       trouble = "making the slot, which waits for open transactions";
       slot.drop();
-      slot.create(server.database().serverVersion());
+      try (Link maker = Link.openReplication(settings.url(), streamName, List.of())) {
+        control = maker;
+        slot.create(maker, server.database().serverVersion());
+      }
+      control = link;
     }
     try (ChangeStream stream =
             ChangeStream.open(

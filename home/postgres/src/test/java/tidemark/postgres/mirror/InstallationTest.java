@@ -32,13 +32,14 @@ class InstallationTest extends MirrorTest {
     assertEquals(List.of(), Requirements.all(link, url()));
     assertEquals("0,0,d", app.select(traces));
     Installation.setUp(link, TableFilter.ALL, _ -> {});
-    assertEquals("joined;t", published());
+    boolean isLeftAlone = leavesIdentitiesAlone();
+    assertEquals(isLeftAlone ? "t" : "joined;t", published());
     List<String> again = new ArrayList<>();
     Installation.setUp(link, TableFilter.ALL, again::add);
     assertEquals(List.of(), again);
     startHome();
-    assertMirrored("SELECT * FROM t, joined");
-    assertEquals("2,1,i", app.select(traces));
+    assertMirrored(isLeftAlone ? "SELECT * FROM t" : "SELECT * FROM t, joined");
+    assertEquals(isLeftAlone ? "1,1,d" : "2,1,f", app.select(traces));
     home.close();
     Installation.remove(link, _ -> {});
     assertEquals("0,0,d", app.select(traces));
@@ -104,13 +105,75 @@ class InstallationTest extends MirrorTest {
         "CREATE TABLE joined (a int NOT NULL UNIQUE)", "CREATE TABLE locked (a int PRIMARY KEY)");
     Client holder = connect("app");
     holder.run("BEGIN", "SELECT FROM joined", "LOCK locked IN SHARE UPDATE EXCLUSIVE MODE");
+    setUp();
     serveSmallTable();
     app.run("SET lock_timeout = 500");
     for (int i = 0; i < 200; i++) {
       app.run("INSERT INTO joined VALUES (%1$d); INSERT INTO locked VALUES (%1$d)".formatted(i));
     }
     holder.run("COMMIT");
+    setUp("joined");
     assertMirrored("SELECT count(*) FROM joined JOIN locked USING (a)");
+  }
+
+  @Test
+  void nothingThatWeDoToATableMakesItsMigrationsFail() throws Exception {
+    app.run(
+        "CREATE TABLE t (a int NOT NULL, b int); CREATE UNIQUE INDEX old ON t (a)",
+        "CREATE TABLE swapped (a int NOT NULL UNIQUE); CREATE TABLE keyless (a int)",
+        "INSERT INTO t VALUES (1); INSERT INTO swapped VALUES (1); INSERT INTO keyless VALUES (1)");
+    setUp();
+    app.run(
+        "CREATE UNIQUE INDEX CONCURRENTLY new ON t (a)",
+        "DROP INDEX CONCURRENTLY old",
+        "UPDATE t SET b = 1",
+        "ALTER TABLE t ALTER a DROP NOT NULL; UPDATE t SET a = NULL",
+        "ALTER TABLE swapped DROP CONSTRAINT swapped_a_key, ADD PRIMARY KEY (a); DELETE FROM swapped",
+        "ALTER TABLE keyless ADD b int GENERATED ALWAYS AS (a) STORED; UPDATE keyless SET a = 2");
+    startHome();
+    assertMirrored("SELECT * FROM swapped");
+    awaitPassedThrough("keyless", "generated column");
+  }
+
+  @Test
+  void anIndexThatAnEarlierReleaseMadeTheIdentityIsGivenBack() throws Exception {
+    app.run(
+        "CREATE TABLE t (a int NOT NULL UNIQUE); ALTER TABLE t REPLICA IDENTITY USING INDEX t_a_key",
+        "CREATE PUBLICATION tidemark FOR TABLE t",
+        "CREATE PUBLICATION tidemark_identities FOR TABLE t WITH (publish = '')");
+    setUp();
+    assertEquals(
+        leavesIdentitiesAlone() ? "d" : "f",
+        app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
+    app.run("ALTER TABLE t ALTER a DROP NOT NULL; DELETE FROM t");
+  }
+
+  @Test
+  void anIdentityOnWhichAnotherPublicationReliesIsNotTakenAway() throws Exception {
+    app.run("CREATE TABLE t (a int); INSERT INTO t VALUES (1)");
+    setUp("t");
+    app.run("CREATE PUBLICATION own FOR TABLE t");
+    Installation.remove(closing(Link.open(url())), _ -> {});
+    app.run("UPDATE t SET a = 2");
+    assertEquals("own", app.select("SELECT pubname FROM pg_publication"));
+  }
+
+  @Test
+  void makingTheSlotHoldsUpNoIndex() throws Exception {
+    makeSmallTable();
+    app.run("CREATE TABLE other (id int PRIMARY KEY)");
+    setUp();
+    Client holder = connect("app");
+    holder.run("BEGIN", "INSERT INTO other VALUES (1)");
+    startHome();
+    String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    Wait.until("the slot to wait", () -> app.select(waiting).equals("1"));
+    app.run("SET lock_timeout = '20s'", "CREATE INDEX CONCURRENTLY ON t (n)");
+    home.stop("db-1");
+    Wait.until("the slot to be given up", () -> app.select(waiting).equals("0"));
+    home.start("db-1");
+    holder.run("COMMIT");
+    assertMirrored("SELECT * FROM t, other ORDER BY t.id");
   }
 
   @Test

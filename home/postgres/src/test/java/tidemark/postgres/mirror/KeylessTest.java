@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.sql.SQLException;
 import java.util.Set;
@@ -30,7 +31,7 @@ class KeylessTest extends MirrorTest {
         "INSERT INTO t SELECT g % 3, NULL, NULL FROM generate_series(1, 100) g",
         "INSERT INTO t SELECT 7, 1.0, " + RowsTest.LARGE + " FROM generate_series(1, 3)",
         "INSERT INTO t VALUES (8, 1.0), (8, 1.00)");
-    setUp();
+    setUp("t");
     startHome();
     assertMirrored(COUNTS.replace("GROUP", "WHERE a < 8 GROUP"));
     int index = indexOf("t");
@@ -59,7 +60,7 @@ class KeylessTest extends MirrorTest {
     app.run(
         "CREATE TABLE t (a int, b int)",
         "INSERT INTO t SELECT g % 5, 0 FROM generate_series(1, 5000) g");
-    setUp();
+    setUp("t");
     startHome();
     Client writer = connect("app");
     AtomicBoolean isOver = new AtomicBoolean();
@@ -93,6 +94,7 @@ class KeylessTest extends MirrorTest {
 
   @Test
   void onlySetupWidensAnIdentityAndItIsPutBackOnceItIsNotNeeded() throws Exception {
+    assumeFalse(leavesIdentitiesAlone());
     app.run(
         "CREATE TABLE t (a int, b int)",
         "CREATE TABLE later (a int)",
@@ -136,9 +138,5 @@ class KeylessTest extends MirrorTest {
     }
     Installation.remove(link, _ -> {});
     assertEquals("d", app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
-  }
-
-  private void setUp() throws SQLException {
-    Installation.setUp(closing(Link.open(url())), TableFilter.ALL, _ -> {});
   }
 }

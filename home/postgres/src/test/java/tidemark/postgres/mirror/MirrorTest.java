@@ -22,7 +22,9 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.postgres.admin.Installation;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.stream.StreamLimits;
 import tidemark.testkit.Postgres;
@@ -128,6 +130,18 @@ abstract class MirrorTest {
             .collect(Collectors.joining(","));
     return PostgresUrl.parse(
         "postgresql://app:p%40ss%2Fw%25rd@" + list + "/" + database.replace(" ", "%20"), _ -> null);
+  }
+
+  /** From version 18 that leaves the identity of a table with no primary key to its owner. */
+  void setUp(String... withoutPrimaryKey) throws SQLException {
+    for (String table : leavesIdentitiesAlone() ? withoutPrimaryKey : new String[0]) {
+      app.run("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(table));
+    }
+    Installation.setUp(closing(Link.open(url())), TableFilter.ALL, _ -> {});
+  }
+
+  boolean leavesIdentitiesAlone() throws SQLException {
+    return Integer.parseInt(app.select("SHOW server_version_num")) >= 18_0000;
   }
 
   void startHome() throws IOException {

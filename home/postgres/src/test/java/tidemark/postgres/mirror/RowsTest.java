@@ -103,6 +103,7 @@ class RowsTest extends MirrorTest {
         "ALTER TABLE whole REPLICA IDENTITY FULL",
         "INSERT INTO t VALUES (1, 'x', 0), (2, 'x', 0)",
         "INSERT INTO whole VALUES (1, 0), (2, 0)");
+    setUp("t");
     startHome();
     String all = "SELECT * FROM t, whole ORDER BY 1, 4";
     assertMirrored(all);

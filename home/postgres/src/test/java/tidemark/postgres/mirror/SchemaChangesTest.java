@@ -139,7 +139,7 @@ class SchemaChangesTest extends MirrorTest {
         "CREATE UNLOGGED TABLE unlogged (n int PRIMARY KEY)",
         "CREATE TABLE parent (n int PRIMARY KEY)",
         "CREATE TABLE child () INHERITS (parent)",
-        "CREATE TABLE computed (n int PRIMARY KEY, m int GENERATED ALWAYS AS (n + 1) STORED); ALTER TABLE computed REPLICA IDENTITY FULL",
+        "CREATE TABLE computed (n int, m int GENERATED ALWAYS AS (n + 1) STORED); ALTER TABLE computed REPLICA IDENTITY FULL",
         "CREATE TABLE anonymous (n int PRIMARY KEY)",
         "ALTER TABLE anonymous REPLICA IDENTITY NOTHING");
     connect("tidemark")
@@ -150,7 +150,7 @@ class SchemaChangesTest extends MirrorTest {
         Map.of(
             "keyless", "no primary key",
             "nullable", "no primary key",
-            "deferred", "deferrable",
+            "deferred", "no primary key",
             "unlogged", "unlogged",
             "parent", "inheritance",
             "child", "inheritance",
