@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
@@ -25,7 +24,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   private final String site;
   private final Stream stream;
   private final Splitter input = new Splitter("BQF", MAX_WHOLE_BYTES);
-  private final ByteWriter output = new ByteWriter();
+  private final Replies replies;
   private Note.@Nullable Open open;
   private @Nullable SessionState state;
 
@@ -37,7 +36,6 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   /** Null while the connection is being made ready. */
   private @Nullable Exchange exchange;
 
-  private long writtenBytes;
   private long consumedBytes;
   private boolean isWaiting;
   private boolean hasRun;
@@ -48,6 +46,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     this.checks = checks;
     this.site = site;
     this.stream = stream;
+    replies = new Replies(pool, site, stream, this::lose);
   }
 
   @Override
@@ -69,7 +68,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
       connection.flush();
     }
     stream.consumed(input.consumedBytes());
-    flush();
+    replies.flush();
   }
 
   private boolean step() {
@@ -137,6 +136,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     isWaiting = false;
     connection = lent;
     lent.handOver(new Preparing());
+    replies.comeFrom(lent);
     Map<String, String> settings = Objects.requireNonNull(state).settings();
     long session = opening().session();
     String restore = SessionSql.restore(lent, session, settings);
@@ -193,7 +193,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
       if (next == null) {
         connection = null;
         exchange = null;
-        flush();
+        replies.flush();
         pool.giveBack(held, usedSequences);
       }
     }
@@ -201,24 +201,16 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
 
   @Override
   public void tell(FramedMessage message) {
-    output.raw(message.bytes());
-    writtenBytes += message.bytes().length;
-    if (writtenBytes - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
+    replies.add(message);
+    if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
       connection.pause();
-    }
-  }
-
-  private void flush() {
-    if (output.size() > 0) {
-      stream.write(output.toBytes());
-      output.clear();
     }
   }
 
   @Override
   public void onConsumed(long totalBytes) {
     consumedBytes = totalBytes;
-    if (writtenBytes - consumedBytes <= Stream.WINDOW_BYTES && connection != null) {
+    if (replies.writtenBytes() - consumedBytes <= Stream.WINDOW_BYTES && connection != null) {
       connection.resume();
     }
   }
@@ -245,7 +237,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   private void endWith(Note lastWord) {
     onEnd();
     tell(lastWord.message());
-    flush();
+    replies.flush();
   }
 
   @Override

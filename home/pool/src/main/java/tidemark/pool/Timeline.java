@@ -1,5 +1,8 @@
 package tidemark.pool;
 
+import java.net.InetSocketAddress;
+import tidemark.core.Reply;
+
 /** What the pool needs of the mirror. Called on the pool's thread. */
 public interface Timeline {
   /** The newest timestamp that the sites have been sent. */
@@ -10,6 +13,9 @@ public interface Timeline {
 
   /** The token that covers every commit before a position of PostgreSQL's log. */
   long tokenOf(long position);
+
+  /** How far a server's log has come by now. Replies come in order, on any thread. */
+  void readPosition(InetSocketAddress server, Reply<Long> reply);
 
   /** Has the mirror catch up with PostgreSQL now, and tell this site at once. */
   void hurry(String site);

@@ -1,5 +1,6 @@
 package tidemark.node;
 
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +11,7 @@ import tidemark.log.Frame;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
+import tidemark.postgres.connect.Positions;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 
@@ -17,6 +19,7 @@ import tidemark.sql.catalog.Origin;
 final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private final Scheduler scheduler;
   private final Database database;
+  private final Positions positions;
   private final Consumer<String> hurryFeed;
 
   /** The sites for which a seal is about to be asked. */
@@ -27,8 +30,14 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private volatile Origin origin = new Origin("", 0, Definitions.NONE);
 
   /** Call it on the scheduler's thread. */
-  MirrorTimeline(Scheduler scheduler, Database database, String self, Consumer<String> hurryFeed) {
+  MirrorTimeline(
+      Positions positions,
+      Scheduler scheduler,
+      Database database,
+      String self,
+      Consumer<String> hurryFeed) {
     this.scheduler = scheduler;
+    this.positions = positions;
     this.database = database;
     this.hurryFeed = hurryFeed;
     database.follow(this);
@@ -59,6 +68,11 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   @Override
   public long tokenOf(long position) {
     return origin.token(position);
+  }
+
+  @Override
+  public void readPosition(InetSocketAddress server, Reply<Long> reply) {
+    positions.ask(server, reply);
   }
 
   @Override

@@ -21,6 +21,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.pool.PoolServer;
+import tidemark.postgres.connect.Positions;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.mirror.MirrorStatus;
@@ -128,7 +129,11 @@ public final class ReplicaRole {
                   wiring.network(),
                   postgres.url(),
                   new MirrorTimeline(
-                      scheduler, store.database(), settings.self().name(), feed::hurry),
+                      new Positions(postgres.url()),
+                      scheduler,
+                      store.database(),
+                      settings.self().name(),
+                      feed::hurry),
                   poolSize,
                   settings.secrets() != null,
                   wiring.metrics());

@@ -110,6 +110,9 @@ public sealed interface Note {
       long token, boolean isPinned, boolean hasTemporaries, @Nullable Map<String, String> settings)
       implements Note {}
 
+  /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
+  record Covered(long token) implements Note {}
+
   /** The first Sync that awaits its answer will have none. */
   record SyncIgnored() implements Note {}
 
@@ -172,6 +175,7 @@ public sealed interface Note {
           writeMap(settled.settings, out);
         }
       }
+      case Covered covered -> out.int8('v').varLong(covered.token);
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error);
       case Lost _ -> out.int8('l');
@@ -203,6 +207,7 @@ public sealed interface Note {
               in.list(ByteReader::string),
               in.bool());
       case 's' -> new Settled(in.varLong(), in.bool(), in.bool(), in.bool() ? readMap(in) : null);
+      case 'v' -> new Covered(in.varLong());
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes());
       case 'l' -> new Lost();

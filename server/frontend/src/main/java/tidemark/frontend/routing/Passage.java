@@ -41,6 +41,9 @@ final class Passage implements Pipe.Listener {
 
   private long reportedBytes;
 
+  /** The token for the commit that the next reply tells of; 0 if it tells of none. */
+  private long coveredToken;
+
   /** Set once the pipe has failed: whether anything had left by then. */
   private @Nullable Boolean failedOpen;
 
@@ -252,6 +255,9 @@ final class Passage implements Pipe.Listener {
   }
 
   private void take(FramedMessage reply, Output out) {
+    if (coveredToken != 0) {
+      cover(reply, out);
+    }
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     Outbound.Sent sent = request == null ? null : request.remark();
     if (sent != null && isUnseen(sent, reply)) {
@@ -300,6 +306,26 @@ final class Passage implements Pipe.Listener {
       default -> {}
     }
     forward(reply, out);
+  }
+
+  private void cover(FramedMessage reply, Output out) {
+    State state = router.state;
+    boolean isNotification = reply.type() == 'A';
+    state.raiseToken(coveredToken);
+    if (isNotification) {
+      // Nothing says what the transaction that sent it wrote.
+      written.add(null, null, router.admission.profile());
+    } else if (hasChanged) {
+      state.snapshot = coveredToken;
+    }
+    if (state.sharesToken) {
+      written.share(coveredToken, router.admission);
+    }
+    coveredToken = 0;
+    // While it waits for a notification, JDBC fails on a ParameterStatus.
+    if (!isNotification) {
+      router.reporter.reportLabels(state, out);
+    }
   }
 
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
@@ -360,6 +386,7 @@ final class Passage implements Pipe.Listener {
   private void heed(Note note, Output out) {
     switch (note) {
       case Note.Settled settled -> settle(settled, out);
+      case Note.Covered covered -> coveredToken = covered.token();
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);

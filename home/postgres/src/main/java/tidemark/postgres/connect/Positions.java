@@ -1,0 +1,99 @@
+package tidemark.postgres.connect;
+
+import java.net.InetSocketAddress;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+
+/**
+ * Reads the position of PostgreSQL's log on a connection of its own, for sessions whose connection
+ * is busy, or is in a transaction whose snapshot a query would fix. Each answer is read after its
+ * question. They come in order, on its own thread, and questions that wait together share a query.
+ */
+public final class Positions {
+  private record Question(InetSocketAddress server, Reply<Long> reply) {}
+
+  private final PostgresUrl url;
+  private final Executor reader =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("positions").daemon().factory());
+
+  /** Guarded by this. */
+  private final ArrayDeque<Question> waiting = new ArrayDeque<>();
+
+  // On the reader's thread.
+  private @Nullable Link link;
+  private @Nullable InetSocketAddress linked;
+
+  public Positions(PostgresUrl url) {
+    this.url = url;
+  }
+
+  /** Asks the server that a session is on, since a former primary may still be answering. */
+  public synchronized void ask(InetSocketAddress server, Reply<Long> reply) {
+    waiting.add(new Question(server, reply));
+    reader.execute(this::answer);
+  }
+
+  private synchronized List<Question> takeThoseOfOneServer() {
+    List<Question> taken = new ArrayList<>();
+    while (!waiting.isEmpty()
+        && (taken.isEmpty() || waiting.getFirst().server.equals(taken.getFirst().server))) {
+      taken.add(waiting.remove());
+    }
+    return taken;
+  }
+
+  private void answer() {
+    List<Question> questions = takeThoseOfOneServer();
+    if (questions.isEmpty()) {
+      return;
+    }
+    try {
+      long position = read(questions.getFirst().server);
+      questions.forEach(question -> question.reply.succeed(position));
+    } catch (SQLException failure) {
+      SqlException error = new SqlException("08006", Link.describe(failure));
+      questions.forEach(question -> question.reply.fail(error));
+    }
+  }
+
+  private long read(InetSocketAddress server) throws SQLException {
+    if (link != null && server.equals(linked)) {
+      try {
+        return positionAt(link);
+      } catch (SQLException _) {
+        // PostgreSQL may have restarted since the last question.
+      }
+    }
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+    List<PostgresUrl.Host> hosts =
+        url.hosts().stream()
+            .filter(host -> host.port() == server.getPort())
+            .filter(host -> host.name().equalsIgnoreCase(server.getHostString()))
+            .toList();
+    link =
+        Link.open(
+            hosts.isEmpty()
+                ? url
+                : new PostgresUrl(
+                    hosts, url.database(), url.user(), url.password(), url.parameters()));
+    linked = server;
+    return positionAt(link);
+  }
+
+  private static long positionAt(Link link) throws SQLException {
+    return link.one(
+        "SELECT pg_current_wal_insert_lsn()",
+        row -> LogSequenceNumber.valueOf(row.getString(1)).asLong());
+  }
+}
