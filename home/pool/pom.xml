@@ -28,7 +28,8 @@
     </dependency>
     <dependency>
       <groupId>com.ongres.scram</groupId>
-      <artifactId>scram-common</artifactId>
+      <artifactId>scram-client</artifactId>
+      <version>3.4</version>
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>

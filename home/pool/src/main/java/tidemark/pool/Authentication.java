@@ -1,8 +1,10 @@
 package tidemark.pool;
 
+import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.ScramFunctions;
-import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
+import com.ongres.scram.common.ServerFirstMessage;
+import com.ongres.scram.common.exception.ScramException;
+import com.ongres.scram.common.util.TlsServerEndpoint;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -11,11 +13,8 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -29,22 +28,20 @@ final class Authentication {
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
-  private static final ScramMechanism SCRAM = ScramMechanism.SCRAM_SHA_256;
-  private static final String BOUND_SCRAM = "SCRAM-SHA-256-PLUS";
-  private static final Pattern CHALLENGE =
-      Pattern.compile("r=([^,]+),s=([A-Za-z0-9+/=]+),i=([1-9]\\d{0,6})");
+  private static final int MAX_ITERATIONS = 10_000_000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final PostgresLogin login;
   private final @Nullable X509Certificate certificate;
   private final String channelBinding;
   private final String nonce = ScramFunctions.nonce(24, RANDOM);
-  private byte[] binding = {};
+  private List<String> mechanisms = List.of();
   private boolean isBound;
   private boolean wasAsked;
+  private boolean wasInClear;
 
-  /** What the server has yet to show, to prove that it knows the password too. */
-  private @Nullable String awaitedSignature;
+  /** Set until the server has proved that it knows the password too. */
+  private @Nullable ScramClient scram;
 
   /**
    * @param certificate the server's, if the connection has TLS
@@ -61,12 +58,27 @@ final class Authentication {
     return wasAsked;
   }
 
+  /** If so, PostgreSQL may have had another service check it, as with LDAP. */
+  boolean sentPasswordInClear() {
+    return wasInClear;
+  }
+
   /** The answer to an authentication request, if it needs one. Takes milliseconds. */
   @Nullable FramedMessage answer(FramedMessage request) {
+    try {
+      return answerOrThrow(request);
+    } catch (ScramException | GeneralSecurityException | IllegalArgumentException e) {
+      throw failure("failed in the password exchange: " + e.getMessage());
+    }
+  }
+
+  private @Nullable FramedMessage answerOrThrow(FramedMessage request)
+      throws ScramException, GeneralSecurityException {
     ByteBuffer body = request.body();
     int kind = body.getInt();
     if (kind == CLEAR || kind == MD5 || kind == SASL) {
       wasAsked = true;
+      wasInClear |= kind == CLEAR;
       if (login.password().isEmpty()) {
         throw Note.PasswordWanted.error();
       }
@@ -74,16 +86,19 @@ final class Authentication {
     FramedMessage answer =
         switch (kind) {
           case OK -> {
-            require(awaitedSignature == null, "did not prove that it knows the password");
+            require(scram == null, "did not prove that it knows the password");
             yield null;
           }
           case CLEAR -> password(FramedMessage.fromText(login.password()));
           case MD5 -> password("md5" + md5(md5(FramedMessage.fromText(secret())) + rest(body)));
-          case SASL -> startScram(rest(body).contains(BOUND_SCRAM));
+          case SASL -> startScram(List.of(rest(body).split("\0")));
           case SASL_CONTINUE -> prove(rest(body));
           case SASL_FINAL -> {
-            require(rest(body).equals(awaitedSignature), "does not know the password");
-            awaitedSignature = null;
+            if (scram == null) {
+              throw failure("ended an exchange that had not begun");
+            }
+            scram.serverFinalMessage(rest(body));
+            scram = null;
             yield null;
           }
           default -> throw failure("asks for a kind of authentication that is not a password");
@@ -96,63 +111,50 @@ final class Authentication {
     return login.password() + login.user();
   }
 
-  private FramedMessage startScram(boolean offersBinding) {
-    isBound = offersBinding && certificate != null;
-    String header = isBound ? "p=tls-server-end-point,," : certificate != null ? "y,," : "n,,";
-    ByteWriter bound = new ByteWriter().raw(bytes(header));
-    if (isBound) {
-      bound.raw(hashOf(Objects.requireNonNull(certificate)));
-    }
-    binding = bound.toBytes();
-    awaitedSignature = "none yet";
-    byte[] first = bytes(header + "n=,r=" + nonce);
+  private FramedMessage startScram(List<String> offered) throws GeneralSecurityException {
+    mechanisms = offered;
+    ScramClient client = newClient(new byte[1]);
+    scram = client;
+    isBound = client.getScramMechanism().isPlus();
+    byte[] first = bytes(client.clientFirstMessage().toString());
     return FramedMessage.of(
         'p',
         out ->
-            FramedMessage.put(out, isBound ? BOUND_SCRAM : SCRAM.getName())
+            FramedMessage.put(out, client.getScramMechanism().getName())
                 .bigEndian(first.length, Integer.BYTES)
                 .raw(first));
   }
 
-  private FramedMessage prove(String challenge) {
-    Matcher parts = CHALLENGE.matcher(challenge);
-    require(parts.matches() && parts.group(1).startsWith(nonce), "sent a malformed challenge");
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            SCRAM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            login.password().toCharArray(),
-            Base64.getDecoder().decode(parts.group(2)),
-            Integer.parseInt(parts.group(3)));
-    String response = "c=" + base64(binding) + ",r=" + parts.group(1);
-    String signed = "n=,r=" + nonce + "," + challenge + "," + response;
-    byte[] key = ScramFunctions.clientKey(SCRAM, salted);
-    byte[] proof =
-        ScramFunctions.clientProof(
-            key,
-            ScramFunctions.clientSignature(SCRAM, ScramFunctions.storedKey(SCRAM, key), signed));
-    byte[] serverKey = ScramFunctions.serverKey(SCRAM, salted);
-    awaitedSignature = "v=" + base64(ScramFunctions.serverSignature(SCRAM, serverKey, signed));
-    return FramedMessage.of('p', out -> out.raw(bytes(response + ",p=" + base64(proof))));
+  /** The library takes a password that we have salted only at the start, so it starts again. */
+  private FramedMessage prove(String challenge) throws ScramException, GeneralSecurityException {
+    ServerFirstMessage parts = ServerFirstMessage.parseFrom(challenge, nonce);
+    require(parts.getIterationCount() <= MAX_ITERATIONS, "asks for too many iterations");
+    byte[] salt = Base64.getDecoder().decode(parts.getSalt());
+    ScramClient client =
+        newClient(PasswordHash.of(login.password(), salt, parts.getIterationCount()));
+    scram = client;
+    client.clientFirstMessage();
+    client.serverFirstMessage(challenge);
+    return FramedMessage.of('p', out -> out.raw(bytes(client.clientFinalMessage().toString())));
   }
 
-  /** By the hash that signed it, or SHA-256 if that is weaker (RFC 5929, section 4.1). */
-  private static byte[] hashOf(X509Certificate certificate) {
-    Matcher strong = Pattern.compile("SHA(224|384|512)").matcher(certificate.getSigAlgName());
-    try {
-      return MessageDigest.getInstance("SHA-" + (strong.find() ? strong.group(1) : "256"))
-          .digest(certificate.getEncoded());
-    } catch (GeneralSecurityException e) {
-      throw failure("has a certificate that cannot be hashed: " + e.getMessage());
+  private ScramClient newClient(byte[] saltedPassword) throws GeneralSecurityException {
+    ScramClient.FinalBuildStage client =
+        ScramClient.builder()
+            .advertisedMechanisms(mechanisms)
+            .username("*")
+            .saltedPassword(saltedPassword)
+            .nonceSupplier(() -> nonce);
+    if (certificate != null) {
+      client.channelBinding(
+          TlsServerEndpoint.TLS_SERVER_END_POINT,
+          TlsServerEndpoint.getChannelBindingHash(certificate));
     }
+    return client.build();
   }
 
-  private static String md5(String string) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(bytes(string)));
-    } catch (GeneralSecurityException e) {
-      throw failure("asks for MD5, which this Java lacks");
-    }
+  private static String md5(String string) throws GeneralSecurityException {
+    return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(bytes(string)));
   }
 
   private static FramedMessage password(String string) {
@@ -165,10 +167,6 @@ final class Authentication {
 
   private static byte[] bytes(String string) {
     return string.getBytes(StandardCharsets.ISO_8859_1);
-  }
-
-  private static String base64(byte[] bytes) {
-    return Base64.getEncoder().encodeToString(bytes);
   }
 
   private static void require(boolean holds, String otherwise) {

@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,10 @@ final class Dialler {
   private static final int SILENCE_MILLIS = 4_000;
   private static final int SSL_REQUEST = 80877103;
   private static final int PROTOCOL = 3 << 16;
+
+  /** How a connection's TLS was set up, if it has any. */
+  private static final AttributeKey<Function<Channel, SslHandler>> TLS =
+      AttributeKey.valueOf("tls");
 
   private final EventLoopScheduler scheduler;
   private final PostgresUrl url;
@@ -84,10 +91,9 @@ final class Dialler {
         .addListener(
             (ChannelFuture connected) -> {
               Channel channel = connected.channel();
-              channel.pipeline().addLast(new Closing());
               channel.closeFuture().addListener(_ -> scheduler.guarded(then));
               ServerConnection.closeSoon(scheduler, channel);
-              var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(target.cancelRequest()));
+              scheduler.guarded(() -> new Cancellation(target, channel).start());
             });
   }
 
@@ -115,8 +121,47 @@ final class Dialler {
     return new FramedMessage('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
   }
 
-  /** PostgreSQL answers no cancel request, and may reset its connection. */
-  private static final class Closing extends ChannelInboundHandlerAdapter {
+  private static FramedMessage sslRequest() {
+    return untyped(out -> out.bigEndian(SSL_REQUEST, Integer.BYTES));
+  }
+
+  /**
+   * Its key lets anyone cancel the connection's statements, so it has TLS if the connection has.
+   * PostgreSQL does not answer it, and may reset its connection.
+   */
+  private static final class Cancellation extends ChannelInboundHandlerAdapter {
+    private final ServerConnection target;
+    private final Channel channel;
+    private final @Nullable Function<Channel, SslHandler> targetsTls;
+
+    Cancellation(ServerConnection target, Channel channel) {
+      this.target = target;
+      this.channel = channel;
+      targetsTls = target.channel.attr(TLS).get();
+    }
+
+    void start() {
+      channel.pipeline().addLast(this);
+      send(targetsTls == null ? target.cancelRequest() : sslRequest().bytes());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object read) {
+      ByteBuf answer = (ByteBuf) read;
+      boolean agrees = answer.readableBytes() == 1 && answer.readByte() == 'S';
+      answer.release();
+      if (agrees && targetsTls != null && channel.pipeline().get(SslHandler.class) == null) {
+        channel.pipeline().addFirst(targetsTls.apply(channel));
+        send(target.cancelRequest());
+      } else {
+        var _ = context.close();
+      }
+    }
+
+    private void send(byte[] bytes) {
+      var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       var _ = context.close();
@@ -184,7 +229,7 @@ final class Dialler {
       connection = opened;
       if (tls.isWanted()) {
         opened.awaitByte(answer -> onTlsAnswer(opened, answer));
-        opened.sendNow(untyped(out -> out.bigEndian(SSL_REQUEST, Integer.BYTES)));
+        opened.sendNow(sslRequest());
       } else {
         startUp(opened, null);
       }
@@ -201,7 +246,10 @@ final class Dialler {
     }
 
     private void shakeHands(ServerConnection opened, SslContext context) {
-      SslHandler handler = context.newHandler(opened.channel.alloc(), host.name(), host.port());
+      Function<Channel, SslHandler> secure =
+          channel -> context.newHandler(channel.alloc(), host.name(), host.port());
+      opened.channel.attr(TLS).set(secure);
+      SslHandler handler = secure.apply(opened.channel);
       opened.channel.pipeline().addFirst(handler);
       handler
           .handshakeFuture()

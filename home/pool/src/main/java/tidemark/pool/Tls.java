@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import tidemark.postgres.connect.PostgresUrl;
 
-/** TLS to PostgreSQL, as libpq's parameters ask for it. */
+/**
+ * TLS to PostgreSQL, as libpq's parameters ask for it. Home's own certificate is never shown: a
+ * client who has only a password would pass with it where PostgreSQL demands both.
+ */
 final class Tls {
   private final String mode;
   private final PostgresUrl url;
@@ -31,7 +34,7 @@ final class Tls {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .endpointIdentificationAlgorithm(mode.equals("verify-full") ? "HTTPS" : null);
-    File root = file("sslrootcert", "root.crt");
+    File root = rootFile();
     if (!"system".equals(url.sslRootCert())) {
       if (mode.startsWith("verify") || (mode.equals("require") && root.exists())) {
         builder.trustManager(root);
@@ -39,17 +42,13 @@ final class Tls {
         builder.trustManager(InsecureTrustManagerFactory.INSTANCE);
       }
     }
-    File certificate = file("sslcert", "postgresql.crt");
-    if (certificate.exists()) {
-      builder.keyManager(certificate, file("sslkey", "postgresql.key"));
-    }
     return builder.build();
   }
 
-  private File file(String parameter, String usualName) {
-    String given = url.parameters().get(parameter);
+  private File rootFile() {
+    String given = url.sslRootCert();
     return given != null
         ? new File(given)
-        : Path.of(System.getProperty("user.home"), ".postgresql", usualName).toFile();
+        : Path.of(System.getProperty("user.home"), ".postgresql", "root.crt").toFile();
   }
 }

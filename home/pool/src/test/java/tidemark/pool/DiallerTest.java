@@ -5,22 +5,33 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
@@ -34,7 +45,8 @@ class DiallerTest {
       host all clear 127.0.0.1/32 password
       host all hashed 127.0.0.1/32 md5
       hostssl all sealed 127.0.0.1/32 scram-sha-256
-      host all salted 127.0.0.1/32 scram-sha-256
+      hostssl all certified 127.0.0.1/32 scram-sha-256 clientcert=verify-ca
+      host all salted,odd 127.0.0.1/32 scram-sha-256
       """;
 
   private static Postgres server;
@@ -45,15 +57,14 @@ class DiallerTest {
   static void start(@TempDir Path dir) throws Exception {
     folder = dir;
     server = Postgres.startLogical(Postgres.versions().getLast());
-    try (Connection admin =
-            DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres?user=tidemark");
+    try (Connection admin = admin();
         Statement sql = admin.createStatement()) {
-      for (String role : List.of("trusted", "clear", "sealed", "salted")) {
+      for (String role : List.of("trusted", "clear", "sealed", "salted", "certified", "odd")) {
         sql.execute("CREATE ROLE " + role + " LOGIN PASSWORD 'sécret'");
       }
       sql.execute("SET password_encryption = md5; CREATE ROLE hashed LOGIN PASSWORD 'sécret'");
       sql.execute("ALTER SYSTEM SET ssl = on");
+      sql.execute("ALTER SYSTEM SET ssl_ca_file = 'authority.crt'");
     }
     X509Bundle authority = authority("right");
     authority("wrong");
@@ -65,6 +76,9 @@ class DiallerTest {
     server.stop();
     Files.writeString(server.data().resolve("pg_hba.conf"), RULES);
     Files.writeString(server.data().resolve("server.crt"), own.getCertificatePEM());
+    Files.writeString(server.data().resolve("authority.crt"), authority.getCertificatePEM());
+    Files.writeString(folder.resolve("home.crt"), own.getCertificatePEM());
+    Files.writeString(folder.resolve("home.key"), own.getPrivateKeyPEM());
     Path key = Files.writeString(server.data().resolve("server.key"), own.getPrivateKeyPEM());
     Files.setOwner(key, Files.getOwner(server.data()));
     Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
@@ -99,6 +113,7 @@ class DiallerTest {
     "trusted, any, 127.0.0.1, sslmode=prefer, 28000",
     "sealed, sécret, 127.0.0.1, sslmode=disable, 28000",
     "sealed, sécret, 127.0.0.1, sslmode=require&channel_binding=require, in",
+    "certified, sécret, 127.0.0.1, sslmode=require&sslcert=$/home.crt&sslkey=$/home.key, 28000",
     "clear, sécret, 127.0.0.1, sslmode=require&channel_binding=require, 08004",
     "sealed, sécret, 127.0.0.1, sslmode=verify-full&sslrootcert=$/right, in",
     "sealed, sécret, 127.0.0.1, sslmode=verify-ca&sslrootcert=$/wrong, 57P03",
@@ -108,10 +123,79 @@ class DiallerTest {
   void logsInOnlyAsTheUrlAndPostgresAllow(
       String role, String password, String host, String parameters, String outcome)
       throws Exception {
+    assertEquals(outcome, logIn(dialler(host, server.port(), parameters), role, password));
+  }
+
+  /** Each is changed, or left alone, by another step of PostgreSQL's preparation. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a\u200bb", "\u2c7c\u00aa", "\u00ad", "\u2168", "\u0627\u00aa", "\u00aa\u0007"})
+  void takesEveryPasswordThatPostgresTakes(String password) throws Exception {
+    try (Connection admin = admin();
+        Statement sql = admin.createStatement()) {
+      sql.execute("ALTER ROLE odd PASSWORD '" + password + "'");
+    }
+    assertEquals("in", logIn(dialler("127.0.0.1", server.port(), ""), "odd", password));
+  }
+
+  @Test
+  void aCancelRequestHasTlsIfItsConnectionHas() throws Exception {
+    try (ServerSocket relay = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+      List<Integer> openingCodes = new CopyOnWriteArrayList<>();
+      Thread.ofVirtual().start(() -> relayTwo(relay, openingCodes));
+      Dialler dialler = dialler("127.0.0.1", relay.getLocalPort(), "sslmode=require");
+      CompletableFuture<String> result = new CompletableFuture<>();
+      Consumer<ServerConnection> sleepAndCancel =
+          connection -> {
+            connection.query(
+                "SELECT pg_sleep(20)", outcome -> result.complete(outcome.error().state()));
+            scheduler.schedule(Scheduler.SECONDS, () -> dialler.cancel(connection, () -> {}));
+          };
+      PostgresLogin login = new PostgresLogin("sealed", "postgres", "sécret", Map.of());
+      scheduler.execute(
+          () -> dialler.dial(login, Reply.of(sleepAndCancel, result::completeExceptionally)));
+      assertEquals("57014", result.get(15, TimeUnit.SECONDS));
+      assertEquals(List.of(80877103, 80877103), openingCodes);
+    }
+  }
+
+  private static void relayTwo(ServerSocket relay, List<Integer> openingCodes) {
+    try {
+      for (int i = 0; i < 2; i++) {
+        Socket near = relay.accept();
+        Socket far = new Socket(InetAddress.getLoopbackAddress(), server.port());
+        byte[] opening = near.getInputStream().readNBytes(8);
+        openingCodes.add(ByteBuffer.wrap(opening).getInt(4));
+        far.getOutputStream().write(opening);
+        Thread.ofVirtual().start(() -> copy(near, far));
+        Thread.ofVirtual().start(() -> copy(far, near));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void copy(Socket from, Socket to) {
+    try (to) {
+      from.getInputStream().transferTo(to.getOutputStream());
+    } catch (IOException _) {
+      // The other direction has ended first.
+    }
+  }
+
+  private static Connection admin() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + server.port() + "/postgres?user=tidemark");
+  }
+
+  private static Dialler dialler(String host, int port, String parameters) {
     String url =
         "postgresql://tidemark@%s:%d/postgres?%s"
-            .formatted(host, server.port(), parameters.replace("$", folder.toString()));
-    Dialler dialler = new Dialler(scheduler, PostgresUrl.parse(url, _ -> null), true);
+            .formatted(host, port, parameters.replace("$", folder.toString()));
+    return new Dialler(scheduler, PostgresUrl.parse(url, _ -> null), true);
+  }
+
+  private static String logIn(Dialler dialler, String role, String password) throws Exception {
     CompletableFuture<String> result = new CompletableFuture<>();
     scheduler.execute(
         () ->
@@ -120,6 +204,6 @@ class DiallerTest {
                 Reply.of(
                     connection -> connection.leave(() -> result.complete("in")),
                     error -> result.complete(error.state()))));
-    assertEquals(outcome, result.get(30, TimeUnit.SECONDS));
+    return result.get(30, TimeUnit.SECONDS);
   }
 }
