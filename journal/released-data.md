@@ -39,3 +39,14 @@ The fault was in a step that the changelog did not spell out. The guide unpacks 
 A cache of 0.1.0 that was left running refused reads with `72000` and confirmed no write. The replicas
 logged only "it speaks protocol 1 and this node 3", and now say that it runs an older release. The
 refused cache itself still logs only that home does not answer, since a refusal carries no reason.
+
+## A second format
+
+For most of 0.2.0's development, folders and backups still said `tidemark database 1`, although they could
+hold dropped columns, kept sequence names and new kinds of log record. Going back to 0.1.0 would have opened
+them and misread them. They now say `tidemark database 2`.
+
+The first format is a subset of the second, so nothing is converted. A replica raises the mark when it opens
+the folder, before it writes anything else, and so does `rebuild`. Raising it only at the first new record
+would keep the way back open for longer, but every writer would have to know which records are new. A second
+archive of fixtures holds what the last build with the old mark stored.

@@ -20,12 +20,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.origin.Database;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.store.raft.StoreSettings;
 
-/** Opens what v0.1.0 stored. The script beside the archive says what each folder holds. */
+/** Opens what earlier builds stored. The script beside each archive says what each folder holds. */
 class ReleasedDataTest {
   @TempDir Path root;
   private DiskCluster cluster;
@@ -49,8 +51,15 @@ class ReleasedDataTest {
   }
 
   private void unpack(String folder, int replicas) throws IOException {
-    try (var zip =
-        new ZipInputStream(getClass().getResourceAsStream("/released/0.1.0/folders.zip"))) {
+    extract("0.1.0", folder);
+    for (int n = 1; n <= replicas; n++) {
+      cluster.members.add(new StoreSettings.Member("db-" + n, "127.0.0.1:129" + n + "1"));
+    }
+  }
+
+  private void extract(String release, String folder) throws IOException {
+    String archive = "/released/" + release + "/folders.zip";
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream(archive))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         String name = entry.getName();
         if (name.startsWith(folder) || name.equals("answers")) {
@@ -63,9 +72,6 @@ class ReleasedDataTest {
       }
     }
     cluster = new DiskCluster(root.resolve(folder.equals("backup") ? "new" : folder), 0);
-    for (int n = 1; n <= replicas; n++) {
-      cluster.members.add(new StoreSettings.Member("db-" + n, "127.0.0.1:129" + n + "1"));
-    }
   }
 
   @Test
@@ -118,6 +124,23 @@ class ReleasedDataTest {
     assertTrue(cluster.run("DELETE FROM guests") > outcome.label());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lone", "backup"})
+  void whatWasStoredUnderTheFirstFormatsNameWithLaterRecords(String folder) throws IOException {
+    extract("0.2.0", folder);
+    cluster.members.add(new StoreSettings.Member("db-1", "127.0.0.1:8991"));
+    if (folder.equals("backup")) {
+      DiskDatabase.restore(root.resolve("backup"), cluster.directory("db-1"), 0);
+    }
+    assertWhole();
+    cluster.run("INSERT INTO guests (handle, age) VALUES ('d', 40)");
+    assertEverywhere("40,plain", "SELECT age, tier FROM guests WHERE id > 101");
+    assertRefused("23505", "INSERT INTO guests (handle) VALUES ('a')");
+    if (folder.equals("lone")) {
+      assertEverywhere("7", "SELECT id FROM last");
+    }
+  }
+
   private long now() {
     return DiskCluster.eventually(() -> cluster.<Long>ask(cluster.leader(), Database::prove));
   }
@@ -133,14 +156,22 @@ class ReleasedDataTest {
     assertEquals(state, Sql.state(cluster.write(whole(step(sql)))), sql);
   }
 
-  private void assertWholeAndWritable() throws IOException {
+  private void assertWhole() throws IOException {
     cluster.startAll();
+    for (String name : cluster.running.keySet()) {
+      // Those builds refuse any format but the first.
+      assertEquals(
+          "tidemark database 2\n", Files.readString(cluster.directory(name).resolve("FORMAT")));
+    }
     List<String> answers = Files.readAllLines(root.resolve("answers"));
     assertFalse(answers.isEmpty());
     for (int i = 0; i < answers.size(); i += 2) {
       assertEverywhere(answers.get(i + 1), answers.get(i));
     }
+  }
 
+  private void assertWholeAndWritable() throws IOException {
+    assertWhole();
     assertRefused("42P01", "DELETE FROM dropped");
     assertRefused("23505", "INSERT INTO kinds (id) VALUES (1)");
     assertRefused("23505", "INSERT INTO guests (email) VALUES ('a@x')");

@@ -36,7 +36,11 @@ import tidemark.store.rocks.OwnerOnly;
 public record DataDirectory(Path root) {
   public static final UUID GROUP = UUID.fromString("74696465-6d61-726b-0000-000000000001");
 
-  private static final String FORMAT = "tidemark database 1";
+  /** To be raised when anything is stored that the last release would misread. */
+  private static final String FORMAT = "tidemark database 2";
+
+  /** Each is a subset of the next, so it needs no conversion. */
+  private static final List<String> READABLE_FORMATS = List.of("tidemark database 1", FORMAT);
 
   /** Makes the directory, or checks that this program can read it. */
   public static DataDirectory open(Path root) throws IOException {
@@ -46,6 +50,7 @@ public record DataDirectory(Path root) {
         || Files.exists(directory.restored())) {
       checkFormat(root);
       directory.checkLog();
+      directory.raiseFormat();
     } else {
       OwnerOnly.folderUnlessPresent(root);
       sync(Files.writeString(directory.joining(), ""));
@@ -82,6 +87,13 @@ public record DataDirectory(Path root) {
     replace(joining(), "");
   }
 
+  /** Precedes any write, so that an older release refuses the folder and does not misread it. */
+  public void raiseFormat() throws IOException {
+    if (!checkFormat(root).equals(FORMAT)) {
+      writeFormat(root);
+    }
+  }
+
   public static void writeFormat(Path directory) throws IOException {
     replace(directory.resolve("FORMAT"), FORMAT + "\n");
   }
@@ -93,17 +105,19 @@ public record DataDirectory(Path root) {
     move(draft, file);
   }
 
-  public static void checkFormat(Path directory) throws IOException {
+  /** Gives the format, which is one that this program reads. */
+  public static String checkFormat(Path directory) throws IOException {
     Path file = directory.resolve("FORMAT");
     if (!Files.isRegularFile(file)) {
       throw new IOException(directory + " has no FORMAT file: it is no whole database or backup");
     }
     String found = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
-    if (!found.equals(FORMAT)) {
+    if (!READABLE_FORMATS.contains(found)) {
       throw new IOException(
-          "%s is in the format \"%s\", and this version of Tidemark reads only \"%s\""
+          "%s is in the format \"%s\", and this version of Tidemark reads up to \"%s\""
               .formatted(directory, found, FORMAT));
     }
+    return found;
   }
 
   public boolean isJoining() {

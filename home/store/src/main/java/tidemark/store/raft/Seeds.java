@@ -77,6 +77,7 @@ public final class Seeds {
     if (!Files.exists(directory.log())) {
       throw new IOException(directory.root() + " is no replica's data folder");
     }
+    directory.raiseFormat();
     Consumer<Storage> newHistory =
         storage -> {
           if (read(storage, Meta::progress).closedTs() == 0) {
