@@ -16,6 +16,10 @@ const BACK_TO_PAGE = { status: 303, headers: { Location: '/' } };
 const UNKNOWN_OUTCOME =
   'Your booking may have gone through, but we could not confirm it. ' +
   'Try again to make sure: you will not be booked twice.';
+// A try that fails cannot tell what an earlier one with the same form did.
+const NOT_KNOWN =
+  'If you sent this form before, that booking may have gone through. ' +
+  'Try again: you will not be booked twice.';
 
 /** A commit was sent, and nothing says whether it happened. */
 class UnknownOutcome extends Error {}
@@ -128,11 +132,11 @@ async function answer(request, visitor) {
         console.error(error);
         return error instanceof UnknownOutcome
           ? problem(504, UNKNOWN_OUTCOME, form)
-          : problem(503, 'Bookings cannot be reached just now. This try booked nothing.', form);
+          : problem(503, `Bookings cannot be reached just now. ${NOT_KNOWN}`, form);
       }
     }
   }
-  return problem(409, 'Others are booking that inn too. Nothing was booked.', form);
+  return problem(409, `Others are booking that inn too. ${NOT_KNOWN}`, form);
 }
 
 const server = createServer({ requestTimeout: 30_000, headersTimeout: 10_000 }, async (request, response) => {

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,7 +36,7 @@ public final class TimeZones {
   private static final int MAX_NAME_CHARS = 255;
   private static final int MAX_REMEMBERED = 2048;
 
-  private static final Map<String, String> NAMES_BY_UPPER_CASE = names();
+  private static final Map<String, String> NAMES_BY_UPPER_CASE = byUpperCase();
   private static final Map<String, Zone> REMEMBERED = new ConcurrentHashMap<>();
 
   private record Zone(String name, ZoneId id) {}
@@ -45,6 +46,11 @@ public final class TimeZones {
   /** The edition of the rules, such as {@code 2026fgtz}. Nodes that work together have the same. */
   public static String rulesVersion() {
     return ZoneDatabase.VERSION;
+  }
+
+  /** Those of the time zone database. */
+  public static Set<String> names() {
+    return ZoneDatabase.NAMES;
   }
 
   /** The zone with this name; throws 22023 if there is none. */
@@ -132,7 +138,7 @@ public final class TimeZones {
         "time zone " + ValueErrors.quote(name) + " not recognized");
   }
 
-  private static Map<String, String> names() {
+  private static Map<String, String> byUpperCase() {
     Map<String, String> byUpperCase = new HashMap<>();
     ZoneDatabase.NAMES.forEach(name -> byUpperCase.put(Comparisons.upper(name), name));
     return Map.copyOf(byUpperCase);

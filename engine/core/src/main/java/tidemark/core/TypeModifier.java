@@ -15,6 +15,20 @@ public record TypeModifier(int precision, int scale) {
   private static final int MAX_NUMERIC_DIGITS = 1000;
   private static final int TIMESTAMP_DIGITS = 6;
 
+  /** That of an interval literal that ends in the name of a field, and has been cut at it. */
+  public static TypeModifier ofIntervalField(String field) {
+    int bit =
+        switch (field) {
+          case "month" -> 1;
+          case "year" -> 2;
+          case "day" -> 3;
+          case "hour" -> 10;
+          case "minute" -> 11;
+          default -> 12;
+        };
+    return new TypeModifier(1 << (16 + bit) | 0xFFFF, 0);
+  }
+
   /** Checks the numbers written after a type's name. */
   public static TypeModifier of(SqlType type, List<Integer> arguments) {
     if (arguments.isEmpty()) {
@@ -55,7 +69,7 @@ public record TypeModifier(int precision, int scale) {
    * @param explicit whether for a {@code CAST}, which cuts text that an assignment refuses
    */
   public Object apply(Object value, SqlType type, boolean explicit) {
-    if (precision < 0) {
+    if (precision < 0 || type == SqlType.INTERVAL) {
       return value;
     }
     if (value instanceof List<?> elements) {

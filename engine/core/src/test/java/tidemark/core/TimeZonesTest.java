@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,17 @@ class TimeZonesTest {
       })
   void aValidZoneThatIsLackingIsNotCalledInvalid(String name, String state) {
     assertEquals(state, assertThrows(SqlException.class, () -> TimeZones.parse(name)).state());
+  }
+
+  @Test
+  void aZoneThatTheServerHasOtherwiseIsFoundInAnyText() {
+    DifferingZones zones = DifferingZones.of(List.of("America/Port-au-Prince", "Cuba"));
+    for (String text : List.of("cuba", "2020-01-01 1:00 America/Port-au-Prince", "[1:00Cuba]")) {
+      assertThrows(SqlException.class, () -> zones.requireNoneIn(text));
+    }
+    zones.requireNoneIn("2020-01-01 12:00 America/Porto_Velho");
+    DifferingZones released = DifferingZones.readFrom(new ByteReader(new byte[0]));
+    assertThrows(SqlException.class, () -> released.requireNoneIn("Europe/Berlin"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.ColumnSource;
@@ -25,9 +26,11 @@ public record Definitions(
     Map<Long, Collation> collations,
     boolean hasOwnCasts,
     Map<String, Routine> routines,
-    Map<Long, String> plainTypes) {
+    Map<Long, String> plainTypes,
+    DifferingZones zones) {
   public static final Definitions NONE =
-      new Definitions(0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of());
+      new Definitions(
+          0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), DifferingZones.NONE);
   public static final long DEFAULT_COLLATION = 100;
 
   /** The name among the routines of all casts and domains' checks that users have made. */

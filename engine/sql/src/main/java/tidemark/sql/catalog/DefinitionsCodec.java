@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.ColumnSource;
@@ -47,6 +48,7 @@ final class DefinitionsCodec {
     out.list(
         new TreeMap<>(definitions.plainTypes()).entrySet(),
         (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
+    definitions.zones().writeTo(out);
   }
 
   static Definitions read(ByteReader in) {
@@ -70,7 +72,8 @@ final class DefinitionsCodec {
             from ->
                 new Routine(
                     from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))),
-        readMap(in, ByteReader::varLong, ByteReader::string));
+        readMap(in, ByteReader::varLong, ByteReader::string),
+        DifferingZones.readFrom(in));
   }
 
   private static void writeRole(Role role, ByteWriter out) {

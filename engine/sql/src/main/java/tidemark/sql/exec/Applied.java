@@ -30,6 +30,8 @@ public record Applied(Builtin builtin, List<Expr> operands, List<SqlType> types)
     run.beginOn(this, builtin.takesConstantTime() ? 0 : LargeValues.weigh(values));
     return run.made(
         this,
-        builtin.body().apply(new Arguments(values, types, run.zone(), run.source, run::spend)));
+        builtin
+            .body()
+            .apply(new Arguments(values, types, run.zone(), run.zones, run.source, run::spend)));
   }
 }

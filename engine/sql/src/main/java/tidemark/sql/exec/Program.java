@@ -2,6 +2,7 @@ package tidemark.sql.exec;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DifferingZones;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -15,7 +16,11 @@ import tidemark.sql.ScanFilters;
  * @param constants values that must not fail, even if no row needs them
  */
 public record Program(
-    List<SqlType> parameterTypes, int slotCount, List<Dependency> scans, Expr[] constants) {
+    List<SqlType> parameterTypes,
+    int slotCount,
+    List<Dependency> scans,
+    Expr[] constants,
+    DifferingZones zones) {
   /**
    * The rows and columns of its ranges that a scan depends on.
    *

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.DifferingZones;
 import tidemark.core.Jsonb;
 import tidemark.core.KeyRange;
 import tidemark.core.Rows;
@@ -43,6 +44,7 @@ public final class Run {
       };
 
   final Call call;
+  final DifferingZones zones;
   final @Nullable Object[] arguments;
   public final @Nullable Object[] slots;
   public final RowSource source;
@@ -71,6 +73,7 @@ public final class Run {
 
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
     this.call = call;
+    zones = program.zones();
     this.source = source;
     this.scanned = scanned;
     slots = new Object[program.slotCount()];

@@ -26,6 +26,9 @@ public interface Scalar extends Expr {
         return null;
       }
       run.beginOn(this, LargeValues.weigh(value));
+      if (type.scalar().isTemporal() && !operand.type().scalar().isTemporal()) {
+        run.zones.requireNoneIn(value.toString());
+      }
       return run.made(
           this,
           modifier.apply(Casts.cast(value, operand.type(), type, run.zone()), type, explicit));

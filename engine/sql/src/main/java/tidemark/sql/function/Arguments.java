@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DifferingZones;
 import tidemark.core.Interval;
 import tidemark.core.Jsonb;
 import tidemark.core.SqlType;
@@ -21,6 +22,7 @@ public record Arguments(
     List<@Nullable Object> values,
     List<SqlType> types,
     ZoneId zone,
+    DifferingZones zones,
     RowSource source,
     LongConsumer work) {
   public int size() {

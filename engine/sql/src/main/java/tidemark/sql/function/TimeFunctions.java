@@ -74,17 +74,17 @@ final class TimeFunctions {
         "date_trunc",
         TIMESTAMPTZ,
         List.of(TEXT, TIMESTAMPTZ, TEXT),
-        a -> Moment.at(a.integer(1), zone(a.text(2))).truncated(TimeField.named(a.text(0))));
+        a -> Moment.at(a.integer(1), zone(a, 2)).truncated(TimeField.named(a.text(0))));
     library.strict(
         "timezone",
         TIMESTAMP,
         List.of(TEXT, TIMESTAMPTZ),
-        a -> Casts.cast(a.get(1), TIMESTAMPTZ, TIMESTAMP, zone(a.text(0))));
+        a -> Casts.cast(a.get(1), TIMESTAMPTZ, TIMESTAMP, zone(a, 0)));
     library.strict(
         "timezone",
         TIMESTAMPTZ,
         List.of(TEXT, TIMESTAMP),
-        a -> Casts.cast(a.get(1), TIMESTAMP, TIMESTAMPTZ, zone(a.text(0))));
+        a -> Casts.cast(a.get(1), TIMESTAMP, TIMESTAMPTZ, zone(a, 0)));
     library.strict("to_timestamp", TIMESTAMPTZ, List.of(DOUBLE), a -> fromUnixSeconds(a.real(0)));
     library.strict("make_date", DATE, List.of(INTEGER, INTEGER, INTEGER), TimeFunctions::makeDate);
     addIntervals(library);
@@ -130,7 +130,9 @@ final class TimeFunctions {
   }
 
   /** PostgreSQL would take a short name for an abbreviation, and its own rules for an offset. */
-  private static ZoneId zone(String name) {
+  private static ZoneId zone(Arguments a, int position) {
+    String name = a.text(position);
+    a.zones().requireNoneIn(name);
     if (!name.matches("(?i)utc|gmt|[a-z_]+/[\\w/+-]+")) {
       throw Errors.unsupported("a time zone that is neither UTC nor a name such as Europe/Paris");
     }

@@ -283,7 +283,10 @@ final class Binder {
     Object value =
         TextFormat.parse(
             SqlType.INTERVAL, isBare ? node.text() + field : node.text(), ZoneOffset.UTC);
-    return new Expr.Constant(((Interval) value).cutAt(field), SqlType.INTERVAL);
+    Expr cut = new Expr.Constant(((Interval) value).cutAt(field), SqlType.INTERVAL);
+    return node.field() == null
+        ? cut
+        : new Scalar.Cast(cut, SqlType.INTERVAL, TypeModifier.ofIntervalField(field), true);
   }
 
   private Expr junction(Node.Junction node) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DifferingZones;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
@@ -14,6 +15,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
@@ -84,6 +86,11 @@ public final class Compilation {
     lookup = new NameLookup(this, shape);
     collating = new Collating(this);
     vetting = new Vetting(this);
+  }
+
+  DifferingZones zones() {
+    Origin origin = catalog.origin();
+    return origin == null ? DifferingZones.NONE : origin.definitions().zones();
   }
 
   SystemBinder requireSystem(String construct) {
@@ -210,7 +217,8 @@ public final class Compilation {
         List.copyOf(parameterTypes),
         slotCount,
         List.copyOf(dependencies),
-        constants.toArray(Expr[]::new));
+        constants.toArray(Expr[]::new),
+        zones());
   }
 
   /** A relation whose rows are computed. */

@@ -93,7 +93,8 @@ final class Proof {
         compilation.vetting.enumParameters(),
         compilation.vetting.hasLooseParameter(),
         readsMonthFirst(),
-        definitions.serverVersion() >= 16_0000);
+        definitions.serverVersion() >= 16_0000,
+        definitions.zones());
   }
 
   /** The schemas that PostgreSQL searches after its own. */
@@ -152,6 +153,9 @@ final class Proof {
       }
     }
     require("datestyle", readsMonthFirst() || !compilation.vetting.readsDates());
+    if (compilation.usesTimeZone || compilation.vetting.types().contains(SqlType.TIMESTAMPTZ)) {
+      definitions.zones().requireNoneIn(viewer.setting("timezone", ""));
+    }
     if (compilation.writesIntervals) {
       require("intervalstyle", "postgres");
     }

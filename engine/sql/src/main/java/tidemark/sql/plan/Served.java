@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.DifferingZones;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
@@ -37,11 +38,21 @@ public final class Served {
   private final boolean hasLooseParameter;
   private final boolean readsMonthFirst;
   private final boolean readsNewerForms;
+  private final DifferingZones zones;
 
   /** For a query that calls only the session's own functions, in which no catalog has a say. */
   public static Served ofSession(Shape shape, Query plan) {
     return new Served(
-        shape, plan, Latitude.NONE, List.of(), List.of(), Map.of(), false, true, true);
+        shape,
+        plan,
+        Latitude.NONE,
+        List.of(),
+        List.of(),
+        Map.of(),
+        false,
+        true,
+        true,
+        DifferingZones.NONE);
   }
 
   Served(
@@ -53,7 +64,9 @@ public final class Served {
       Map<Integer, ServerType> enumParameters,
       boolean hasLooseParameter,
       boolean readsMonthFirst,
-      boolean readsNewerForms) {
+      boolean readsNewerForms,
+      DifferingZones zones) {
+    this.zones = zones;
     this.shape = shape;
     this.plan = plan;
     this.latitude = latitude;
@@ -118,11 +131,14 @@ public final class Served {
     if (enumType != null) {
       ServerText.Label.position(enumType, TextFormat.utf8(bytes, offset, length));
     }
-    if (isBinary || (readsMonthFirst && readsNewerForms)) {
+    if (isBinary) {
       return;
     }
     SqlType type = plan.parameterTypes().get(index);
-    SqlType scalar = type.isArray() ? type.element() : type;
+    SqlType scalar = type.scalar();
+    if (scalar.isTemporal()) {
+      zones.requireNoneIn(new String(bytes, offset, length, StandardCharsets.ISO_8859_1));
+    }
     if (!readsMonthFirst
         && scalar.isTemporal()
         && !ISO_DATE_FIRST.matcher(TextFormat.utf8(bytes, offset, length)).matches()) {

@@ -115,6 +115,9 @@ final class Vetting {
     SqlType scalar = type.isArray() ? type.element() : type;
     readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
     readsNewerForms |= Served.isNewerForm(text, scalar);
+    if (scalar.isTemporal()) {
+      compilation.zones().requireNoneIn(text);
+    }
   }
 
   Expr vet(Expr value, Scope scope) {

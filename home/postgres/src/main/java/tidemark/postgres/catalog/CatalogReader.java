@@ -81,6 +81,7 @@ public final class CatalogReader {
         hasUserCasts(),
         RoutineReader.read(link),
         RoutineReader.plainTypes(link),
+        ZoneReader.read(link),
         publication(),
         Fingerprint.read(link, tableIds),
         StoredQueries.NONE);

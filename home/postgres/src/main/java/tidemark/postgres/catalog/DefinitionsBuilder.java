@@ -40,7 +40,8 @@ final class DefinitionsBuilder {
         server.collations(),
         server.hasUserCasts(),
         server.sources(),
-        server.plainTypes());
+        server.plainTypes(),
+        server.zones());
   }
 
   private void addRelations(List<Stored> served) {

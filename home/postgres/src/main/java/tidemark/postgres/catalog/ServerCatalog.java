@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Definitions.Routine;
@@ -37,6 +38,7 @@ public record ServerCatalog(
     boolean hasUserCasts,
     Map<String, Routine> sources,
     Map<Long, String> plainTypes,
+    DifferingZones zones,
     @Nullable Publication publication,
     Fingerprint fingerprint,
     StoredQueries storedQueries) {
@@ -205,6 +207,7 @@ public record ServerCatalog(
         hasUserCasts,
         sources,
         plainTypes,
+        zones,
         publication,
         fingerprint,
         texts);

@@ -77,9 +77,7 @@ public record Overview(
             .map(site -> site(site, nodes, reports))
             .toList(),
         nodes,
-        QueryLoad.of(
-            reports.stream().flatMap(report -> report.queries().stream()).toList(),
-            BUSIEST_QUERIES),
+        QueryLoad.of(reports, BUSIEST_QUERIES),
         postgres);
   }
 

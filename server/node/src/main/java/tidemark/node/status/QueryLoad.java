@@ -1,6 +1,7 @@
 package tidemark.node.status;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import tidemark.frontend.queries.Place;
  *
  * @param sql with placeholders where its values were
  * @param calls since those nodes began to count it
+ * @param isPartial whether a node with many busier shapes may have left out calls of this one
  * @param whyNotLocal empty if hardly any call leaves its site
  * @param invalidations of its results, each second
  * @param invalidatedBy what last made one of its results stale
@@ -23,6 +25,7 @@ public record QueryLoad(
     String sql,
     double callsPerSecond,
     long calls,
+    boolean isPartial,
     double p50Ms,
     double p99Ms,
     Shares shares,
@@ -34,13 +37,14 @@ public record QueryLoad(
   public record Shares(double node, double site, double home, double postgres) {}
 
   /** The busiest first. */
-  static List<QueryLoad> of(Collection<QueryReport> reports, int count) {
+  static List<QueryLoad> of(Collection<Report> nodes, int count) {
+    List<QueryReport> reports = nodes.stream().flatMap(node -> node.queries().stream()).toList();
     Map<String, List<QueryReport>> byShape =
         reports.stream().collect(Collectors.groupingBy(report -> report.figures().query()));
     List<Figures> merged =
         Figures.merge(reports.stream().map(QueryReport::figures).toList(), reports.size());
     return worthShowing(merged, count).stream()
-        .map(figures -> of(figures, byShape.getOrDefault(figures.query(), List.of())))
+        .map(figures -> of(figures, byShape.getOrDefault(figures.query(), List.of()), nodes))
         .toList();
   }
 
@@ -59,11 +63,13 @@ public record QueryLoad(
     return Stream.concat(ranked.stream().limit(count), leaving).toList();
   }
 
-  private static QueryLoad of(Figures sum, List<QueryReport> reports) {
+  private static QueryLoad of(Figures sum, List<QueryReport> reports, Collection<Report> nodes) {
     return new QueryLoad(
         sum.query(),
         sum.callsPerSecond(),
         sum.calls(),
+        nodes.stream()
+            .anyMatch(node -> node.omitsQueries() && Collections.disjoint(node.queries(), reports)),
         sum.quantileMillis(0.5),
         sum.quantileMillis(0.99),
         new Shares(

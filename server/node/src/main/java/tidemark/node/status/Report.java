@@ -21,6 +21,7 @@ record Report(
     @Nullable DiskState disk,
     Traffic perSecond,
     List<QueryReport> queries,
+    boolean omitsQueries,
     @Nullable MirrorStatus postgres) {
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
@@ -33,7 +34,7 @@ record Report(
     optional(out, warmPercent, (percent, to) -> to.varLong(percent));
     optional(out, disk, DiskState::writeTo);
     perSecond.writeTo(out);
-    out.list(queries, QueryReport::writeTo);
+    out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
     return out.toBytes();
   }
@@ -51,6 +52,7 @@ record Report(
         optional(in, DiskState::readFrom),
         Traffic.readFrom(in),
         in.list(QueryReport::readFrom),
+        in.bool(),
         optional(in, MirrorStatus::readFrom));
   }
 

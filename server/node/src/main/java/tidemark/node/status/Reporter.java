@@ -16,7 +16,9 @@ import tidemark.sql.syntax.Redaction;
 /** Turns a node's running totals into a report on the time since the last one. */
 final class Reporter {
   private static final int MAX_SQL_CHARS = 400;
-  private static final int BUSIEST_QUERIES = 10;
+
+  /** More than the page shows, since nodes rank their shapes differently. */
+  private static final int BUSIEST_QUERIES = 24;
 
   /** Shapes with fewer calls a second are not reported. One call takes 17 s to fade so far. */
   private static final double LEAST_RATE = 0.001;
@@ -56,6 +58,9 @@ final class Reporter {
     Traffic traffic = traffic();
     boolean isReady = node.isReady();
     boolean plansRows = meters.value("tidemark_planned_indexes") > 0;
+    List<Figures> busy =
+        queries.busiest(QueryStatistics.SHAPES, figures -> figures.callsPerSecond() >= LEAST_RATE);
+    List<QueryReport> reported = queries(busy, seconds);
     Report report =
         new Report(
             self,
@@ -67,7 +72,8 @@ final class Reporter {
             plansRows ? (int) (100 * meters.value("tidemark_warmth")) : null,
             disk(nowNanos),
             traffic.combine(lastTraffic, rate),
-            queries(seconds),
+            reported,
+            reported.size() < busy.size(),
             node.mirrorStatus());
     lastTraffic = traffic;
     lastNanos = nowNanos;
@@ -117,7 +123,7 @@ final class Reporter {
     return (long) meters.value("tidemark_reads_total", "source", source);
   }
 
-  private List<QueryReport> queries(double seconds) {
+  private List<QueryReport> queries(List<Figures> busy, double seconds) {
     Map<String, Long> invalidations = new HashMap<>();
     Map<String, String> causes = new HashMap<>(lastCauses);
     for (Observed.Invalidations each : node.takeInvalidations()) {
@@ -127,8 +133,6 @@ final class Reporter {
     }
     String name = self.name();
     long rank = node.neighbours().stream().filter(peer -> peer.name().compareTo(name) < 0).count();
-    List<Figures> busy =
-        queries.busiest(QueryStatistics.SHAPES, figures -> figures.callsPerSecond() >= LEAST_RATE);
     List<QueryReport> reports = new ArrayList<>();
     lastCauses = new HashMap<>();
     for (Figures figures :

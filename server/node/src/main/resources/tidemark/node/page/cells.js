@@ -10,7 +10,8 @@
  * @typedef {{used_bytes: ?number, free_bytes: ?number, failed_millis_ago: ?number}} Disk
  * @typedef {{name: string, site: string, role: string, state: string, heard_millis_ago: ?number,
  *   lag: ?Lag, warm_percent: ?number, disk: ?Disk, per_second: ?Traffic}} NodeState
- * @typedef {{sql: string, calls_per_second: number, calls: number, p50_ms: number, p99_ms: number,
+ * @typedef {{sql: string, calls_per_second: number, calls: number, is_partial: boolean,
+ *   p50_ms: number, p99_ms: number,
  *   shares: Record<string, number>, why_not_local: string, invalidations: number,
  *   invalidated_by: string}} QueryLoad
  * @typedef {{name: string, state: string, detail: string}} Table

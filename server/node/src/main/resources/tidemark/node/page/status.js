@@ -67,11 +67,19 @@ const NODE_COLUMNS = [
   ...TRAFFIC.map(onlyOfCaches),
 ];
 
+/**
+ * @param {QueryLoad} query
+ * @param {number} calls
+ */
+function atLeast(query, calls) {
+  return (query.is_partial ? "≥ " : "") + number(calls);
+}
+
 /** @type {Column<QueryLoad>[]} */
 const QUERY_COLUMNS = [
   { label: "Statement", style: "name prose", show: statement },
-  { label: "Calls/s", style: "number", show: (query) => number(query.calls_per_second) },
-  { label: "Calls", style: "number", show: (query) => number(query.calls) },
+  { label: "Calls/s", style: "number", show: (query) => atLeast(query, query.calls_per_second) },
+  { label: "Calls", style: "number", show: (query) => atLeast(query, query.calls) },
   { label: "p50", style: "number", show: (query) => duration(query.p50_ms) },
   { label: "p99", style: "number", show: (query) => duration(query.p99_ms) },
   { label: "Answered by", show: shares },

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
@@ -106,6 +107,30 @@ class StatusExchangeTest {
     List<QueryLoad> queries = home.overview().queries();
     assertEquals("SELECT fresh", queries.getFirst().sql());
     assertEquals("SELECT rare", queries.getLast().sql());
+  }
+
+  @Test
+  void callsAreSummedOverAllNodesOrMarkedAsPartial() {
+    TestNode eu = start("eu-1");
+    TestNode ap = start("ap-1");
+    for (int shape = 0; shape < 16; shape++) {
+      run(eu, "SELECT s" + shape, 100 + shape, Place.NODE);
+      run(ap, "SELECT s" + shape, 100 - shape, Place.NODE);
+    }
+    world.runFor(2 * SECOND);
+    List<QueryLoad> queries = home.overview().queries();
+    LongSummaryStatistics calls = queries.stream().mapToLong(QueryLoad::calls).summaryStatistics();
+    assertEquals(16, calls.getCount());
+    assertTrue(20 * calls.getMin() > 19 * calls.getMax(), calls::toString);
+    assertTrue(queries.stream().noneMatch(QueryLoad::isPartial));
+
+    run(eu, "SELECT s0", 5000, Place.NODE);
+    for (int shape = 0; shape < 40; shape++) {
+      run(ap, "SELECT other" + shape, 500, Place.NODE);
+    }
+    world.runFor(2 * SECOND);
+    assertTrue(home.overview().queries().getFirst().isPartial());
+    assertFalse(home.overview().queries().get(1).isPartial());
   }
 
   @Test
