@@ -5,6 +5,7 @@ primary_port=$((base_port + 900))
 standby_port=$((base_port + 901))
 postgres_dir=$work/postgres
 primary_url=postgresql://tidemark@127.0.0.1:$primary_port/tidemark
+followable=('wal_level = logical' 'max_slot_wal_keep_size = 16GB' 'max_connections = 100')
 
 # PostgreSQL refuses to run as root.
 as_postgres_user() {
@@ -44,7 +45,7 @@ start_followable_primary() {
   if [[ -d $postgres_dir/primary ]]; then
     start_postgres primary "$primary_port" "$cpus"
   else
-    create_primary "$cpus" 'wal_level = logical' 'max_slot_wal_keep_size = 16GB' 'max_connections = 100' \
+    create_primary "$cpus" "${followable[@]}" \
       "shared_buffers = ${SHARED_BUFFERS:-8GB}" "max_wal_size = ${MAX_WAL_SIZE:-16GB}"
   fi
 }
@@ -60,6 +61,21 @@ at_primary() {
 create_standby() {
   psql -q -h 127.0.0.1 -p "$primary_port" -U tidemark -c 'CREATE EXTENSION pg_prewarm' -c 'VACUUM (FREEZE, ANALYZE)'
   as_postgres_user pg_basebackup -h 127.0.0.1 -p "$primary_port" -U tidemark -D "$postgres_dir/standby" -R -c fast
+}
+
+# The primary must be stopped. Tidemark gets a server of its own, whose writes the standby never needs.
+copy_primary_to_front() {
+  cp -a "$postgres_dir/primary" "$postgres_dir/fronted"
+  printf '%s\n' "${followable[@]}" >>"$postgres_dir/fronted/postgresql.conf"
+}
+
+# A run starts from the primary's rows, so a standby that is still behind would seem to answer wrongly.
+await_replay() {
+  local written
+  written=$(at_primary 'SELECT pg_current_wal_lsn()')
+  until [[ $(psql -qAtX -h 127.0.0.1 -p "$standby_port" -U tidemark -c "SELECT pg_last_wal_replay_lsn() >= '$written'") != f ]]; do
+    sleep 0.2
+  done
 }
 
 # start_postgres NAME PORT CPUS

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "steady (the default), slow, lag, stall, cut, bulk, bulk-reads, hot, kill, restart, rolling or all.")
+          "steady (the default), slow, lag, stall, cut, bulk, bulk-reads, hot, kill, restart, rolling or all. In front of PostgreSQL also migrate, rewrite, update or lost-slot.")
   private String scenarioName = "steady";
 
   @Option(
@@ -188,6 +189,7 @@ public final class BenchCommand implements Callable<Integer> {
         database.setRuns(data, contents.runs() + 1);
       }
       var faults = new Faults(launcher, manualFaults || !isHub ? null : connect.dir, out());
+      Consumer<String> statements = isHub ? sql -> faults.run(sql, database) : _ -> {};
       List<String> sites =
           cluster.userSites().stream()
               .filter(site -> teamOptions.hub != null || settings.shares().containsKey(site))
@@ -207,7 +209,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (findsRate) {
           findRate(timeline, generator, settings.readsPerSite(), sites.size(), timedSeconds);
         } else {
-          play(timeline, choice, new Stage(cluster, workload, generator, faults), faults);
+          play(timeline, choice, new Stage(cluster, workload, generator, faults, statements), faults);
         }
         List<Second> seconds = timeline.finish();
         int timedUntil = seconds.size() - (findsRate ? timedSeconds : 0);
@@ -319,10 +321,15 @@ public final class BenchCommand implements Callable<Integer> {
   private static String describe(LoadSettings settings) {
     return String.format(
         Locale.ROOT,
-        "%.0f reads/s a site, %.0f writes/s, %s tokens",
+        "%.0f reads/s a site, %.0f writes/s%s, %s tokens",
         settings.readsPerSite(),
         settings.writes(),
-        settings.tokens() == Tokens.POOLED ? "pooled" : "per-user");
+        settings.writesAtSites() ? " from the sites" : "",
+        switch (settings.tokens()) {
+          case USER -> "per-user";
+          case POOLED -> "pooled";
+          case NONE -> "no";
+        });
   }
 
   private PrintWriter out() {

@@ -45,6 +45,16 @@ final class TrafficOptions {
   boolean pooled;
 
   @Option(
+      names = "--no-tokens",
+      description = "Hands no connection a token, like an application that has not been changed.")
+  boolean noTokens;
+
+  @Option(
+      names = "--writes-at-sites",
+      description = "Sends all writes through the far sites' caches. Otherwise home makes 95%% of them.")
+  boolean writesAtSites;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Threads for each far site. Default: one for each 15,000 reads/s.")
@@ -106,6 +116,7 @@ final class TrafficOptions {
     double reads = readRate == null ? Workload.READS_PER_SITE * data.scale() : readRate;
     double writes = writeRate == null ? Workload.WRITES * data.scale() : writeRate;
     require(tickMicros >= 1 && tickMicros <= 2000, "--tick must be from 1 to 2000");
+    require(!(pooled && noTokens), "--pooled and --no-tokens exclude each other");
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
     require(
         (connections == null || connections >= 1) && pipeline >= 1,
@@ -127,10 +138,11 @@ final class TrafficOptions {
     return new LoadSettings(
         reads,
         writes,
+        writesAtSites,
         rampSeconds,
         parts,
         entrances,
-        pooled ? Tokens.POOLED : Tokens.USER,
+        noTokens ? Tokens.NONE : pooled ? Tokens.POOLED : Tokens.USER,
         threads,
         Duration.of(tickMicros, ChronoUnit.MICROS),
         spin,

@@ -96,7 +96,7 @@ class AgainstPostgresTest {
               ? traffic.userWrite(user, Workload.FIRST_NEW_ID + ts, 0)
               : traffic.homeWrite(0);
       if (ts % 500 == 0 && workload instanceof Fernway fernway) {
-        write = fernway.raisePrices(fernway.hotels() / 2);
+        write = fernway.raisePrices(fernway.hotels() / 2, Fernway.BULK_NIGHTS);
       }
       assertInstanceOf(Reply.Answered.class, send(pool, write.calls()).join());
       model.apply(workload.write(write.words()).effect());

@@ -74,9 +74,15 @@ public final class Database {
   /** Whether the server is Tidemark in front of PostgreSQL. */
   public boolean passesThrough() throws SQLException {
     try (Connection connection = login.connect(address)) {
-      execute(connection, "SELECT count(*) FROM pg_catalog.pg_class");
+      execute(connection, "SELECT pg_catalog.pg_backend_pid()");
       return Reply.PASSED_THROUGH.equals(
           connection.unwrap(PGConnection.class).getParameterStatus("tidemark.source"));
+    }
+  }
+
+  public void execute(String sql) throws SQLException {
+    try (Connection connection = login.connect(address)) {
+      execute(connection, sql);
     }
   }
 

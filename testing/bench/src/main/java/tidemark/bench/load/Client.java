@@ -91,7 +91,9 @@ final class Client {
             case Reply.Answered answered -> {
               time(Series.Role.WRITE, write.kind(), Series.OK, intendedNanos);
               onCommit(entry, write, answered);
-              visit.token = Math.max(visit.token, answered.label());
+              if (shared.tokens() != Tokens.NONE) {
+                visit.token = Math.max(visit.token, answered.label());
+              }
               if (write.readBack() != null) {
                 read(write.readBack(), Series.Role.READ_BACK, visit, System.nanoTime());
                 readPool.flush();
@@ -129,7 +131,7 @@ final class Client {
       Consumer<Reply> onReply) {
     inFlight++;
     // Writers with no user behind them have no token to hand over.
-    boolean keepsHigherToken = shared.tokens() == Tokens.POOLED || (!readOnly && token == 0);
+    boolean keepsHigherToken = shared.tokens() != Tokens.USER || (!readOnly && token == 0);
     pool.send(
         new Request(
             calls,

@@ -9,6 +9,7 @@ import tidemark.bench.pg.PoolSettings;
 /**
  * What one generator sends.
  *
+ * @param writesAtSites whether the sites that have users also make the writes that home would
  * @param shares the part of each site's load that falls to this generator
  * @param entrances the nodes that it connects to at each of those sites
  * @param threads for each site with users; 0 to choose from the rate
@@ -18,6 +19,7 @@ import tidemark.bench.pg.PoolSettings;
 public record LoadSettings(
     double readsPerSite,
     double writes,
+    boolean writesAtSites,
     int rampSeconds,
     Map<String, Double> shares,
     Map<String, List<Node>> entrances,

@@ -7,5 +7,7 @@ public enum Tokens {
   /**
    * A connection keeps its token, which rises with every read. Users add only their own writes'.
    */
-  POOLED
+  POOLED,
+  /** No connection is ever handed one, as in an application that knows nothing of Tidemark. */
+  NONE
 }

@@ -73,7 +73,7 @@ record BulkUpdate(String site, int rows, boolean updates) implements Scenario {
           () -> result(fernway, ThreadLocalRandom.current().nextInt(rows)).withKind(AFFECTED));
     }
     if (updates && second >= firstRound() && (second - firstRound()) % PERIOD_SECONDS == 0) {
-      generator.write(fernway.raisePrices(hotels()));
+      generator.write(fernway.raisePrices(hotels(), Fernway.BULK_NIGHTS));
     }
   }
 

@@ -40,6 +40,10 @@ public interface Scenario {
       case "kill" -> new NodeKilled(site);
       case "restart" -> new SiteRestarted(site);
       case "rolling" -> new RollingRestart(site);
+      case "migrate" -> ServerEvents.migrations();
+      case "rewrite" -> ServerEvents.rewrite();
+      case "lost-slot" -> ServerEvents.lostSlot();
+      case "update" -> ServerEvents.update(choice.bulkRows());
       case "all" -> new AllTogether(site, choice.bulkRows());
       default -> throw new IllegalArgumentException("no scenario is named " + choice.name());
     };

@@ -189,9 +189,9 @@ public final class Fernway implements Workload {
     return write(BOOKING, hotel, checkIn, stay, user, id);
   }
 
-  /** One statement that changes {@link #BULK_NIGHTS} rows of each hotel up to {@code lastHotel}. */
-  public Write raisePrices(int lastHotel) {
-    return write(BULK, lastHotel, BULK_NIGHTS, 0);
+  /** One statement that changes the first nights of each hotel up to {@code lastHotel}. */
+  public Write raisePrices(int lastHotel, int nights) {
+    return write(BULK, lastHotel, nights, 0);
   }
 
   /** Whether {@link #raisePrices} may change the read's answer. */

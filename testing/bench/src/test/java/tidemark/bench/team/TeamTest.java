@@ -65,7 +65,7 @@ class TeamTest {
     Write booking = fernway.traffic(new SplittableRandom(1)).userWrite(5, Workload.FIRST_NEW_ID, 0);
     Generator hub = hub(3);
     hub.model().apply(booking.effect());
-    hub.model().apply(fernway.raisePrices(fernway.hotels()).effect());
+    hub.model().apply(fernway.raisePrices(fernway.hotels(), Fernway.BULK_NIGHTS).effect());
     member();
     Generator last = member();
 
