@@ -1,5 +1,6 @@
 package tidemark.origin;
 
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -12,12 +13,44 @@ import tidemark.sql.Call;
  * @param pinnedTs the one snapshot that it must reflect, or 0 for any that is recent enough
  * @param schemaTs the version of a catalog that it must not run below, or 0. It is kept apart from
  *     the token, since it would hide one that a restore has lost.
+ * @param pending the writes that its token is there for, if a lower one would otherwise do
  */
-public record Read(Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs) {
+public record Read(
+    Call call,
+    long token,
+    long maxStalenessNanos,
+    long pinnedTs,
+    long schemaTs,
+    @Nullable PendingWrites pending) {
   public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
     this(call, token, maxStalenessNanos, pinnedTs, 0);
+  }
+
+  public Read(Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs) {
+    this(call, token, maxStalenessNanos, pinnedTs, schemaTs, null);
+  }
+
+  /** The same read, which has also to reflect these writes, as far as they can affect it. */
+  public Read after(PendingWrites writes) {
+    long covered = Math.max(token, writes.coveredTs());
+    return writes.all().isEmpty()
+        ? new Read(call, covered, maxStalenessNanos, pinnedTs, schemaTs)
+        : new Read(
+            call,
+            Math.max(covered, writes.highestTs()),
+            maxStalenessNanos,
+            pinnedTs,
+            schemaTs,
+            new PendingWrites(covered, writes.all()));
+  }
+
+  /** The read as it would be with no writes {@link #pending}. */
+  public Read withoutPending() {
+    return pending == null
+        ? this
+        : new Read(call, pending.coveredTs(), maxStalenessNanos, pinnedTs, schemaTs);
   }
 
   public boolean isPinnedBelow(long ts) {

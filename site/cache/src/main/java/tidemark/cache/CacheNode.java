@@ -34,6 +34,7 @@ import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.History;
 import tidemark.origin.LogSight;
+import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -306,6 +307,9 @@ public final class CacheNode implements Backend {
       practice.onRead(read.call(), ++count);
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
+      if (passesPendingWrites(held, read, arrivalNanos, sink)) {
+        return true;
+      }
       Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
       if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
         return true;
@@ -315,6 +319,16 @@ public final class CacheNode implements Backend {
         sink.fail(CatchUpGate.refusal());
       }
       return refused;
+    }
+
+    private boolean passesPendingWrites(
+        Holdings held, Read read, long arrivalNanos, Demand.Sink sink) {
+      PendingWrites pending = read.pending();
+      if (pending == null) {
+        return false;
+      }
+      Demand demand = entrance.admit(held, read.withoutPending(), arrivalNanos, 0, sink, arrivals);
+      return demand == null || (demand.floor.proved() && reads.answerBefore(pending, held, demand));
     }
 
     @Override

@@ -26,7 +26,6 @@ import tidemark.bench.data.Database;
 import tidemark.bench.hits.HitsCommand;
 import tidemark.bench.load.Generator;
 import tidemark.bench.load.LoadSettings;
-import tidemark.bench.load.Tokens;
 import tidemark.bench.model.Model;
 import tidemark.bench.report.Measure;
 import tidemark.bench.report.Result;
@@ -209,7 +208,11 @@ public final class BenchCommand implements Callable<Integer> {
         if (findsRate) {
           findRate(timeline, generator, settings.readsPerSite(), sites.size(), timedSeconds);
         } else {
-          play(timeline, choice, new Stage(cluster, workload, generator, faults, statements), faults);
+          play(
+              timeline,
+              choice,
+              new Stage(cluster, workload, generator, faults, statements),
+              faults);
         }
         List<Second> seconds = timeline.finish();
         int timedUntil = seconds.size() - (findsRate ? timedSeconds : 0);

@@ -52,7 +52,8 @@ final class Faults implements Consumer<List<String>> {
               long startNanos = System.nanoTime();
               try {
                 database.execute(sql);
-                out.printf("the statement took %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+                out.printf(
+                    "the statement took %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
               } catch (SQLException e) {
                 failure = e;
               }

@@ -51,7 +51,8 @@ final class TrafficOptions {
 
   @Option(
       names = "--writes-at-sites",
-      description = "Sends all writes through the far sites' caches. Otherwise home makes 95%% of them.")
+      description =
+          "Sends all writes through the far sites' caches. Otherwise home makes 95%% of them.")
   boolean writesAtSites;
 
   @Option(

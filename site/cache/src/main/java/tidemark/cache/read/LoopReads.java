@@ -1,7 +1,9 @@
 package tidemark.cache.read;
 
+import java.util.List;
 import tidemark.cache.fetch.Holdings;
-import tidemark.results.Frontier;
+import tidemark.origin.PendingWrites;
+import tidemark.results.Fill;
 
 /**
  * Answers one event loop's reads from what the node has, without waiting for another thread. That
@@ -20,20 +22,32 @@ public final class LoopReads {
 
   /** Returns false if the read is still unanswered. Its floor must be proved for these holdings. */
   public boolean answer(Holdings held, Demand demand) {
-    Frontier frontier = held.log.frontier();
-    Lookup lookup = runs.lookUp(held, frontier, demand);
-    if (lookup == null) {
-      return false;
-    }
-    if (lookup.settles(demand)) {
-      lookup.deliverKept(demand);
+    Lookup lookup = runs.lookUp(held, held.log.frontier(), demand);
+    return lookup != null && demand.conclude(attempt(lookup, demand));
+  }
+
+  /** Likewise, but only with an answer that none of these writes can change. */
+  public boolean answerBefore(PendingWrites pending, Holdings held, Demand demand) {
+    demand.wantsProof = true;
+    Lookup lookup = runs.lookUp(held, held.log.frontier(), demand);
+    if (lookup != null
+        && attempt(lookup, demand) instanceof Attempt.Answered(Fill fill)
+        && !new PendingCheck(lookup).mayAffect(pending, demand.call, fill)) {
+      demand.deliver(fill);
       return true;
     }
-    if (!holdsRows || demand.floor.ts() > frontier.ts() || heavy.isHeavy(demand.call)) {
-      return false;
+    return false;
+  }
+
+  private Attempt attempt(Lookup lookup, Demand demand) {
+    if (lookup.settles(demand)) {
+      return new Attempt.Answered(lookup.keptFill(demand));
+    }
+    if (!holdsRows || demand.floor.ts() > lookup.frontier().ts() || heavy.isHeavy(demand.call)) {
+      return new Attempt.Lacking(List.of());
     }
     Attempt attempt = runs.runBriefly(lookup, demand, /* wantsGaps= */ () -> false);
     heavy.record(demand.call, attempt instanceof Attempt.TooLong);
-    return demand.conclude(attempt);
+    return attempt;
   }
 }

@@ -87,7 +87,9 @@ public final class Generator implements AutoCloseable {
         hasUsers ? settings.writes() * Workload.USER_WRITE_SHARE / cluster.userSites().size() : 0;
     List<String> writers = settings.writesAtSites() ? cluster.userSites() : List.of(Cluster.HOME);
     double homeWrites =
-        writers.contains(site) ? settings.writes() * (1 - Workload.USER_WRITE_SHARE) / writers.size() : 0;
+        writers.contains(site)
+            ? settings.writes() * (1 - Workload.USER_WRITE_SHARE) / writers.size()
+            : 0;
     int threads =
         hasUsers && settings.threads() > 0
             ? settings.threads()

@@ -94,7 +94,8 @@ record ServerEvents(List<Event> events, double percentAway) implements Scenario 
   @Override
   public List<Target> targets(Result result) {
     List<Target> targets = new ArrayList<>();
-    targets.add(Target.note("p99 before, ms", result.timed().part(0, CALM_SECONDS).reads().millis(99)));
+    targets.add(
+        Target.note("p99 before, ms", result.timed().part(0, CALM_SECONDS).reads().millis(99)));
     int start = CALM_SECONDS;
     for (Event event : events) {
       targets.addAll(targets(event.name + ": ", result.timed().part(start, start + event.seconds)));

@@ -14,7 +14,11 @@ import tidemark.bench.workload.Workload;
  * @param statements begins to run one in the database, and returns at once
  */
 public record Stage(
-    Cluster cluster, Workload workload, Generator generator, Consumer<List<String>> faults, Consumer<String> statements) {
+    Cluster cluster,
+    Workload workload,
+    Generator generator,
+    Consumer<List<String>> faults,
+    Consumer<String> statements) {
   void fault(String... arguments) {
     faults.accept(List.of(arguments));
   }

@@ -1,0 +1,84 @@
+package tidemark.sql.imprint;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Keys;
+
+/** What is known of one column of some rows, as key bytes. */
+sealed interface Bounds {
+  /** More ranges than this cost a read more to check than its wait would. */
+  int MAX_RANGES = 32;
+
+  enum Any implements Bounds {
+    VALUE
+  }
+
+  record Among(List<byte[]> values) implements Bounds {}
+
+  /** Of integers or dates, with both ends. */
+  record Between(long low, long high) implements Bounds {}
+
+  static Bounds exactly(@Nullable Object value) {
+    return new Among(List.of(Keys.of(value)));
+  }
+
+  /** Bounds that hold wherever both of these do. */
+  default Bounds and(Bounds other) {
+    if (this instanceof Between one && other instanceof Between two) {
+      return new Between(Math.max(one.low, two.low), Math.min(one.high, two.high));
+    }
+    return this instanceof Among || other instanceof Any ? this : other;
+  }
+
+  /** Ranges of an index that hold the key of every row within these bounds, one for a column. */
+  static List<KeyRange> ranges(List<Bounds> row, int indexId, List<Integer> keyColumns) {
+    List<byte[]> prefixes = List.of(new byte[0]);
+    for (int column : keyColumns) {
+      Bounds bounds = row.get(column);
+      if (bounds instanceof Between between) {
+        return prefixes.stream().map(prefix -> range(indexId, prefix, between)).toList();
+      }
+      if (!(bounds instanceof Among(var values)) || values.size() * prefixes.size() > MAX_RANGES) {
+        break;
+      }
+      List<byte[]> longer = new ArrayList<>(values.size() * prefixes.size());
+      prefixes.forEach(prefix -> values.forEach(value -> longer.add(joined(prefix, value))));
+      prefixes = longer;
+    }
+    return prefixes.stream().map(prefix -> KeyRange.prefix(indexId, prefix)).toList();
+  }
+
+  private static KeyRange range(int indexId, byte[] prefix, Between bounds) {
+    byte[] last = joined(prefix, Keys.of(bounds.high));
+    return new KeyRange(
+        indexId, joined(prefix, Keys.of(bounds.low)), KeyRange.prefix(indexId, last).high());
+  }
+
+  private static byte[] joined(byte[] first, byte[] second) {
+    byte[] both = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+
+  default void writeTo(ByteWriter out) {
+    switch (this) {
+      case Any _ -> out.int8(0);
+      case Among(var values) -> out.int8(1).list(values, (value, to) -> to.bytes(value));
+      case Between(long low, long high) -> out.int8(2).int64(low).int64(high);
+    }
+  }
+
+  static Bounds readFrom(ByteReader in) {
+    return switch (in.int8()) {
+      case 0 -> Any.VALUE;
+      case 1 -> new Among(in.list(ByteReader::bytes));
+      case 2 -> new Between(in.int64(), in.int64());
+      default -> throw ByteReader.malformed();
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package tidemark.sql.imprint;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Rows;
+import tidemark.sql.ScanFilters;
+import tidemark.sql.Scanned;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+
+/** Bounds on the rows of one table that a statement has changed, before and after. */
+public final class Imprint {
+  private final Table table;
+
+  /** As {@link Table#bit}s; all of them for an insert or a delete. */
+  private final long changedColumns;
+
+  /** One for each column. An insert has none before, and a delete none after. */
+  private final List<Bounds> before;
+
+  private final List<Bounds> after;
+
+  /** Between them they hold every old and new key, in every index. */
+  private final KeyRange[] ranges;
+
+  /** For each range, whether keys may have come or gone in it. */
+  private final boolean[] reorders;
+
+  Imprint(Table table, long changedColumns, List<Bounds> before, List<Bounds> after) {
+    this.table = table;
+    this.changedColumns = changedColumns;
+    this.before = before;
+    this.after = after;
+    List<KeyRange> all = new ArrayList<>();
+    List<Integer> reordered = new ArrayList<>();
+    for (Index index : table.indexes()) {
+      List<Integer> columns = table.keyColumns(index);
+      if (!before.isEmpty()) {
+        all.addAll(Bounds.ranges(before, index.id(), columns));
+      }
+      if ((changedColumns & bitsOf(columns)) != 0) {
+        reordered.add(index.id());
+        if (!after.isEmpty()) {
+          all.addAll(Bounds.ranges(after, index.id(), columns));
+        }
+      }
+    }
+    ranges = all.toArray(KeyRange[]::new);
+    reorders = new boolean[ranges.length];
+    for (int i = 0; i < ranges.length; i++) {
+      reorders[i] = reordered.contains(ranges[i].indexId());
+    }
+  }
+
+  private static long bitsOf(List<Integer> columns) {
+    long bits = 0;
+    for (int column : columns) {
+      bits |= Table.bit(column);
+    }
+    return bits;
+  }
+
+  /** As it was defined when the write was sent. */
+  public Table table() {
+    return table;
+  }
+
+  /** False only if the write cannot change what this range gave its scan. */
+  boolean mayAffect(Scanned read, ScanFilters filters) {
+    for (int i = 0; i < ranges.length; i++) {
+      if (ranges[i].overlaps(read.range())
+          && (reorders[i] || (changedColumns & filters.columns(read.scan())) != 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The primary key of the one row that it updates or deletes; null if there may be others. */
+  @Nullable KeyRange onlyRow() {
+    boolean isOne =
+        !before.isEmpty()
+            && table.primaryKey().columns().stream()
+                .allMatch(i -> before.get(i) instanceof Bounds.Among(var all) && all.size() == 1);
+    return isOne ? ranges[0] : null;
+  }
+
+  /**
+   * The columns of that row which this write may change. An insert counts for none, since it can
+   * take the place of a row only after a write that counts for all.
+   */
+  long columnsChangedIn(KeyRange row) {
+    for (int i = 0; i < ranges.length && !before.isEmpty(); i++) {
+      if (ranges[i].overlaps(row)) {
+        return reorders[i] ? Rows.ALL_COLUMNS : changedColumns;
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * The same write of its {@link #onlyRow}, given that row in the state that it is applied to.
+   *
+   * @param unsureColumns those that other writes may change first
+   */
+  Imprint on(@Nullable Object[] row, long unsureColumns) {
+    List<Bounds> knownBefore = new ArrayList<>(before);
+    List<Bounds> knownAfter = new ArrayList<>(after);
+    for (Index index : table.indexes()) {
+      for (int column : index.columns()) {
+        long bit = Table.bit(column);
+        if ((unsureColumns & bit) == 0) {
+          knownBefore.set(column, Bounds.exactly(row[column]));
+          if (!after.isEmpty() && (changedColumns & bit) == 0) {
+            knownAfter.set(column, knownBefore.get(column));
+          }
+        }
+      }
+    }
+    return new Imprint(table, changedColumns, knownBefore, knownAfter);
+  }
+
+  /** Leaves out its table, which the reader has to know. */
+  public void writeTo(ByteWriter out) {
+    out.int64(changedColumns).list(before, Bounds::writeTo).list(after, Bounds::writeTo);
+  }
+
+  public static Imprint readFrom(ByteReader in, Table table) {
+    return new Imprint(table, in.int64(), in.list(Bounds::readFrom), in.list(Bounds::readFrom));
+  }
+}

@@ -1,0 +1,157 @@
+package tidemark.sql.imprint;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.sql.Comparison;
+import tidemark.sql.Shape;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.syntax.Command;
+import tidemark.sql.syntax.Node;
+import tidemark.sql.syntax.Parser;
+
+/**
+ * Works out a statement's {@link Imprint}s. It is not planned, so a part that sites cannot compute
+ * costs only the bounds of that part. The caller has to know that nothing, such as a trigger, makes
+ * the statement do other than it says.
+ */
+public final class Imprints {
+  private static final int MAX_ROWS = 32;
+  private static final Set<String> OPERATORS = Set.of("=", "<", "<=", ">", ">=");
+
+  private final Table table;
+  private final GivenValues values;
+
+  private Imprints(Table table, GivenValues values) {
+    this.table = table;
+    this.values = values;
+  }
+
+  /** Whether comparisons and casts in this database mean what they do in any other. */
+  public static boolean holdIn(Definitions database) {
+    return !database.hasOwnCasts()
+        && database.schemas().values().stream()
+            .allMatch(schema -> Collections.disjoint(schema.routines(), OPERATORS));
+  }
+
+  /**
+   * Null if the statement may change any row of the table.
+   *
+   * @param arguments for each parameter its text as a string, its binary form as bytes, or a value
+   */
+  public static @Nullable List<Imprint> of(
+      Shape shape, List<? extends @Nullable Object> arguments, Table table) {
+    Imprints imprints = new Imprints(table, new GivenValues(shape, arguments));
+    return switch (Parser.parse(shape).command()) {
+      case Command.Insert insert -> imprints.of(insert);
+      case Command.Modify modify -> imprints.of(modify);
+      case null, default -> null;
+    };
+  }
+
+  private @Nullable List<Imprint> of(Command.Insert insert) {
+    List<Integer> positions =
+        insert.columns().isEmpty()
+            ? table.visiblePositions().boxed().toList()
+            : insert.columns().stream().map(table::position).toList();
+    if (insert.query() != null || insert.rows().size() > MAX_ROWS || positions.contains(-1)) {
+      return null;
+    }
+    List<Imprint> imprints = new ArrayList<>();
+    for (List<Node> given : insert.rows()) {
+      List<Bounds> row = unbounded();
+      for (int i = 0; i < Math.min(given.size(), positions.size()); i++) {
+        row.set(
+            positions.get(i), values.stored(given.get(i), table.columns().get(positions.get(i))));
+      }
+      imprints.add(new Imprint(table, Rows.ALL_COLUMNS, List.of(), row));
+      Command.OnConflict conflict = insert.onConflict();
+      if (conflict != null && !conflict.assignments().isEmpty()) {
+        Imprint update = update(conflicting(row, conflict.columns()), conflict.assignments());
+        if (update == null) {
+          return null;
+        }
+        imprints.add(update);
+      }
+    }
+    return imprints;
+  }
+
+  /** The arbiter may be an index whose collation takes other text for equal. */
+  private List<Bounds> conflicting(List<Bounds> inserted, List<String> arbiter) {
+    List<Bounds> row = unbounded();
+    arbiter.stream()
+        .mapToInt(table::position)
+        .filter(position -> position >= 0 && !table.columns().get(position).type().isText())
+        .forEach(position -> row.set(position, inserted.get(position)));
+    return row;
+  }
+
+  private @Nullable List<Imprint> of(Command.Modify modify) {
+    List<Bounds> selected = unbounded();
+    narrow(selected, modify.where(), modify.alias());
+    Imprint imprint =
+        modify.assignments().isEmpty()
+            ? new Imprint(table, Rows.ALL_COLUMNS, selected, List.of())
+            : update(selected, modify.assignments());
+    return imprint == null ? null : List.of(imprint);
+  }
+
+  private @Nullable Imprint update(List<Bounds> before, List<Command.Assignment> assignments) {
+    List<Bounds> after = new ArrayList<>(before);
+    // A hidden column may be made of the others.
+    long changed =
+        IntStream.range(0, after.size())
+            .filter(position -> table.columns().get(position).isHidden())
+            .mapToLong(Table::bit)
+            .reduce(0, (one, other) -> one | other);
+    for (Command.Assignment assignment : assignments) {
+      int position = table.position(assignment.column());
+      if (position < 0) {
+        return null;
+      }
+      changed |= Table.bit(position);
+      after.set(position, values.stored(assignment.value(), table.columns().get(position)));
+    }
+    return new Imprint(table, changed, before, after);
+  }
+
+  private void narrow(List<Bounds> row, @Nullable Node condition, String alias) {
+    switch (condition) {
+      case Node.Junction(boolean and, List<Node> operands) when and ->
+          operands.forEach(operand -> narrow(row, operand, alias));
+      case Node.Compare(Comparison comparison, Node left, Node right) -> {
+        narrow(row, left, alias, column -> values.compared(comparison, right, column));
+        narrow(row, right, alias, column -> values.compared(comparison.mirrored(), left, column));
+      }
+      case Node.InList(Node operand, List<Node> items) ->
+          narrow(row, operand, alias, column -> values.among(items, column));
+      case Node.Quantified(Comparison comparison, boolean all, Node left, Node right)
+          when comparison == Comparison.EQUAL && !all ->
+          narrow(row, left, alias, column -> values.amongElements(right, column));
+      case null, default -> {}
+    }
+  }
+
+  private void narrow(
+      List<Bounds> row, Node operand, String alias, Function<Column, Bounds> boundsOf) {
+    if (operand instanceof Node.ColumnName(String relation, String name)
+        && (relation == null || relation.equals(alias))) {
+      int position = table.position(name);
+      if (position >= 0) {
+        row.set(position, row.get(position).and(boundsOf.apply(table.columns().get(position))));
+      }
+    }
+  }
+
+  private List<Bounds> unbounded() {
+    return new ArrayList<>(Collections.nCopies(table.columns().size(), Bounds.Any.VALUE));
+  }
+}

@@ -1,0 +1,26 @@
+package tidemark.origin;
+
+import java.util.List;
+import tidemark.sql.imprint.Imprint;
+
+/**
+ * Writes that have been confirmed, and that the log may not have brought yet. A read that none of
+ * them can affect need not wait for them.
+ *
+ * @param coveredTs what the read has to reflect in any case
+ */
+public record PendingWrites(long coveredTs, List<Pending> all) {
+  public static final PendingWrites NONE = new PendingWrites(0, List.of());
+
+  /** Something that a transaction did at or before a timestamp. */
+  public record Pending(long ts, Imprint imprint) {}
+
+  /** A token that covers them all. */
+  public long highestTs() {
+    long highest = coveredTs;
+    for (Pending write : all) {
+      highest = Math.max(highest, write.ts);
+    }
+    return highest;
+  }
+}

@@ -1,0 +1,52 @@
+package tidemark.cache.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
+import tidemark.core.SqlException;
+import tidemark.origin.PendingWrites;
+import tidemark.origin.PendingWrites.Pending;
+import tidemark.results.Fill;
+import tidemark.results.Frontier;
+import tidemark.rows.HeldSnapshot;
+import tidemark.sql.Call;
+import tidemark.sql.RowCursor;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Reach;
+
+/** Checks a result that holds at a frontier against the writes that are still to come. */
+record PendingCheck(Lookup lookup) implements Reach.RowFinder {
+  boolean mayAffect(PendingWrites writes, Call call, Fill fill) {
+    Frontier frontier = lookup.frontier();
+    if (fill.throughTs() != frontier.ts()) {
+      return true;
+    }
+    List<Imprint> imprints = new ArrayList<>(writes.all().size());
+    for (Pending write : writes.all()) {
+      if (write.ts() > frontier.ts()) {
+        Table table = write.imprint().table();
+        if (!table.equals(frontier.catalog().tableOfIndex(table.primaryKey().id()))) {
+          return true;
+        }
+        imprints.add(write.imprint());
+      }
+    }
+    return Reach.mayAffect(imprints, fill.scanned(), lookup.query().filters(call), this);
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] find(Table table, KeyRange key) {
+    Frontier frontier = lookup.frontier();
+    HeldSnapshot rows =
+        lookup.held().rows.snapshot(frontier.point(), frontier.ts(), () -> false, _ -> true);
+    try (RowCursor row = rows.lookUp(key)) {
+      return row.next() && rows.isComplete()
+          ? table.decode(row.array(), row.offset(), row.length())
+          : null;
+    } catch (SqlException notHeld) {
+      return null;
+    }
+  }
+}
