@@ -4,7 +4,6 @@ import java.nio.BufferUnderflowException;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
@@ -103,11 +102,10 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
         open = opened;
         state = new SessionState(pool, opened.settings());
       }
-      case Note.Check check -> {
+      default -> {
         isOver = true;
-        checks.check(check.login(), this::endWith);
+        checks.answer(first, this::endWith);
       }
-      default -> throw ByteReader.malformed();
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -18,35 +19,55 @@ import tidemark.passthrough.wire.Profile;
 
 /**
  * Tries logins on PostgreSQL itself, which is the only way to check a password without the right to
- * read it. All sites share one attempt, and its outcome for a moment.
+ * read it. All sites share one attempt, and its outcome for a moment, unless the role changes.
  */
 final class LoginChecks {
   private static final long SHARED_NANOS = 2 * Scheduler.SECONDS;
-  private static final long FORGET_NANOS = 120 * Scheduler.SECONDS;
+  private static final long FORGET_NANOS = 7_200 * Scheduler.SECONDS;
   private static final int MAX_RUNNING = 4;
-  private static final int MAX_WAITING = 1_000;
+  private static final int MAX_WAITING = 10_000;
 
   /**
    * @param server differs after a failover
+   * @param mark where the watch on roles stood when it was tried
    */
   private record Passed(
-      Profile profile, String server, long startedNanos, boolean neededPassword) {}
+      Profile profile,
+      String server,
+      long startedNanos,
+      boolean neededPassword,
+      long mark,
+      boolean isWatched) {}
 
   private final Pool pool;
+  private final RoleWatch roles;
   private final Map<PostgresLogin, Passed> passed = new HashMap<>();
   private final Map<PostgresLogin, List<Consumer<Note>>> askers = new HashMap<>();
   private final ArrayDeque<PostgresLogin> waiting = new ArrayDeque<>();
   private int running;
 
-  LoginChecks(Pool pool) {
+  LoginChecks(Pool pool, RoleWatch roles) {
     this.pool = pool;
+    this.roles = roles;
     pool.scheduler.repeat(
         FORGET_NANOS, () -> passed.values().removeIf(each -> ageOf(each) > FORGET_NANOS));
   }
 
-  void check(PostgresLogin login, Consumer<Note> answer) {
+  /** Answers a stream that starts with a question about logins. */
+  void answer(Note question, Consumer<Note> answer) {
+    switch (question) {
+      case Note.Check check -> roles.whenLooking(() -> check(check.login(), answer));
+      case Note.AskRoles ask -> answer.accept(new Note.Roles(roles.newsSince(ask.since())));
+      default -> throw ByteReader.malformed();
+    }
+  }
+
+  private void check(PostgresLogin login, Consumer<Note> answer) {
     Passed known = passed.get(login);
-    if (known != null && known.profile.isMirrored() && ageOf(known) < SHARED_NANOS) {
+    if (known != null
+        && known.profile.isMirrored()
+        && ageOf(known) < SHARED_NANOS
+        && roles.spares(login.user(), known.mark)) {
       answer.accept(admitted(known));
     } else if (askers.containsKey(login)) {
       askers.get(login).add(answer);
@@ -66,7 +87,8 @@ final class LoginChecks {
   }
 
   private Note admitted(Passed check) {
-    return new Note.Admitted(check.profile, ageOf(check), check.neededPassword);
+    return new Note.Admitted(
+        check.profile, ageOf(check), check.neededPassword, check.mark, check.isWatched);
   }
 
   private long ageOf(Passed check) {
@@ -83,12 +105,15 @@ final class LoginChecks {
   private final class Check implements Reply<ServerConnection>, ServerConnection.Listener {
     private final PostgresLogin login;
     private final long startedNanos = pool.scheduler.nowNanos();
+    private final long mark = roles.mark();
+    private boolean isWatched;
     private boolean isAuthenticated;
     private boolean neededPassword;
     private boolean isOver;
 
     Check(PostgresLogin login) {
       this.login = login;
+      isWatched = roles.watches(login.user());
     }
 
     void start() {
@@ -98,6 +123,7 @@ final class LoginChecks {
     private void onAuthenticated(Authentication exchange) {
       isAuthenticated = true;
       neededPassword = exchange.wasAskedForPassword();
+      isWatched &= !exchange.sentPasswordInClear();
     }
 
     @Override
@@ -126,7 +152,7 @@ final class LoginChecks {
                     Map.copyOf(connection.reported),
                     Map.copyOf(SessionSql.settingsIn(outcome.rows())),
                     SessionSql.spreadingIn(outcome.rows()));
-            admit(new Passed(profile, server, startedNanos, neededPassword));
+            admit(new Passed(profile, server, startedNanos, neededPassword, mark, isWatched));
           });
     }
 
@@ -145,10 +171,16 @@ final class LoginChecks {
       Passed before = passed.get(login);
       if (error.state().equals(Pool.TOO_MANY_CONNECTIONS)) {
         pool.spareOne();
-        // PostgreSQL counts a role's connections only once it has found that it may log in.
-        if (isAuthenticated && before != null) {
-          admit(new Passed(before.profile, before.server, startedNanos, neededPassword));
+        // Our own connections may be what fills the role's limit. But PostgreSQL checks the right
+        // to connect after the limit, so this proves nothing of a role that has changed.
+        if (isAuthenticated && before != null && roles.spares(login.user(), before.mark)) {
+          admit(
+              new Passed(
+                  before.profile, before.server, startedNanos, neededPassword, mark, isWatched));
           return;
+        }
+        if (isAuthenticated) {
+          pool.retire(login);
         }
       }
       if (Note.Refused.of(error).endsLogin()) {

@@ -25,6 +25,7 @@ public final class PoolServer implements AutoCloseable {
 
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
   private final Pool pool;
+  private final RoleWatch roles;
   private final HomeEnd tunnel;
 
   /**
@@ -44,7 +45,8 @@ public final class PoolServer implements AutoCloseable {
     Network handedOver = new HandedOverNetwork(node, network, own);
     Dialler dialler = new Dialler(own, url, requiresPassword);
     pool = own.call(() -> new Pool(own, dialler, timeline, url.database(), size, metrics));
-    LoginChecks checks = own.call(() -> new LoginChecks(pool));
+    roles = own.call(() -> new RoleWatch(own, url));
+    LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, checks, peer.site(), stream);
     tunnel = own.call(() -> new HomeEnd(own, handedOver, new SecureRandom(), accept));
@@ -62,6 +64,7 @@ public final class PoolServer implements AutoCloseable {
     own.execute(pool::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
+    roles.close();
   }
 
   private record HandedOverNetwork(Scheduler node, Network network, Scheduler own)

@@ -24,8 +24,18 @@ public sealed interface Note {
    *
    * @param ageNanos how long ago it did
    * @param neededPassword false if it took the login on trust, whatever password that has
+   * @param mark where {@link RoleNews} stood by then
+   * @param isWatched whether it goes on taking the login for as long as that news spares the role
    */
-  record Admitted(Profile profile, long ageNanos, boolean neededPassword) implements Note {}
+  record Admitted(
+      Profile profile, long ageNanos, boolean neededPassword, long mark, boolean isWatched)
+      implements Note {}
+
+  /** Asks, as a stream's only message, which roles have changed since a mark. */
+  record AskRoles(long since) implements Note {}
+
+  /** The answer. */
+  record Roles(RoleNews news) implements Note {}
 
   /** It wants a password, and the login has none. */
   record PasswordWanted() implements Note {
@@ -146,7 +156,10 @@ public sealed interface Note {
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
+        out.int64(admitted.mark).bool(admitted.isWatched);
       }
+      case AskRoles ask -> out.int8('N').int64(ask.since);
+      case Roles roles -> roles.news.writeTo(out.int8('R'));
       case PasswordWanted _ -> out.int8('w');
       case Open open -> {
         open.login.writeTo(out.int8('o'));
@@ -187,7 +200,10 @@ public sealed interface Note {
     in.skip(FramedMessage.HEADER_BYTES);
     return switch (in.int8()) {
       case 'c' -> new Check(PostgresLogin.readFrom(in));
-      case 'a' -> new Admitted(Profile.readFrom(in), in.varLong(), in.bool());
+      case 'a' ->
+          new Admitted(Profile.readFrom(in), in.varLong(), in.bool(), in.int64(), in.bool());
+      case 'N' -> new AskRoles(in.int64());
+      case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted();
       case 'o' ->
           new Open(

@@ -1,6 +1,7 @@
 package tidemark.frontend.gateway;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,9 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -19,20 +20,31 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.RoleNews;
 import tidemark.passthrough.wire.Splitter;
 
 /**
- * The logins that PostgreSQL has accepted in the last few seconds. They are tried again in the
- * background, so that only the first crosses to home and a changed password still acts in time.
+ * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
+ * first crosses to home. Home's news of roles keeps them good, and has one tried again when its
+ * role changes. Those for which the news cannot vouch are tried again every few seconds.
  */
 final class Admissions {
   private static final long GOOD_NANOS = 9 * Scheduler.SECONDS;
   private static final long RECHECK_NANOS = 4 * Scheduler.SECONDS;
-  private static final long TICK_NANOS = 500 * Scheduler.MILLIS;
+  private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
+  private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
   private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
   private static final long UNUSED_NANOS = 600 * Scheduler.SECONDS;
-  private static final int MAX_UNUSED = 64;
-  private static final int MAX_ANSWER_BYTES = 1 << 20;
+
+  /** In case an extension decides who gets in. */
+  private static final long VOUCH_NANOS = 3_600 * Scheduler.SECONDS;
+
+  private static final int MAX_UNUSED = 10_000;
+
+  /** Further unused logins are forgotten rather than tried again. */
+  private static final int MAX_UNUSED_TRIED = 64;
+
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
 
   private record Role(String user, String database) {}
 
@@ -50,6 +62,8 @@ final class Admissions {
   /** For each role that has a login here, or has just written. */
   private final Map<Role, SharedToken> sharedTokens = new HashMap<>();
 
+  private int newsAwaited;
+
   Admissions(Gateway gateway) {
     this.gateway = gateway;
     scheduler = gateway.scheduler;
@@ -65,7 +79,7 @@ final class Admissions {
     logins.putLast(login, known);
     known.usedNanos = scheduler.nowNanos();
     known.waiters.add(new Waiter(onEnd, reply));
-    if (known.profile != null && known.ageNanos() < GOOD_NANOS) {
+    if (known.profile != null && !known.isInDoubt && known.ageNanos() < GOOD_NANOS) {
       known.admitWaiters();
     } else {
       known.check();
@@ -87,10 +101,15 @@ final class Admissions {
         logins.remove(known.login);
         continue;
       }
-      if (known.ageNanos() > RECHECK_NANOS && gateway.tunnel.isReachable()) {
-        known.check();
+      if (known.isDue() && gateway.tunnel.isReachable()) {
+        if (known.usedNanos == nowNanos || unused <= MAX_UNUSED_TRIED) {
+          known.check();
+        } else {
+          logins.remove(known.login);
+        }
       }
     }
+    askForNews();
     Set<Role> roles = logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet());
     sharedTokens
         .entrySet()
@@ -98,6 +117,28 @@ final class Admissions {
             shared ->
                 !roles.contains(shared.getKey())
                     && shared.getValue().forTables(null, System.nanoTime()) == 0);
+  }
+
+  private void askForNews() {
+    List<Known> asked =
+        logins.values().stream().filter(it -> it.profile != null && !it.isInDoubt).toList();
+    if (asked.isEmpty() || newsAwaited > 1 || !gateway.tunnel.isReachable()) {
+      return;
+    }
+    newsAwaited++;
+    long askedNanos = scheduler.nowNanos();
+    long[] marks = asked.stream().mapToLong(it -> it.mark).toArray();
+    new Question(
+            answer -> {
+              newsAwaited--;
+              for (int i = 0; i < marks.length && answer instanceof Note.Roles roles; i++) {
+                // One that has been tried since may be ahead of this news.
+                if (asked.get(i).triedNanos < askedNanos) {
+                  asked.get(i).hear(roles.news(), marks[i], askedNanos);
+                }
+              }
+            })
+        .ask(new Note.AskRoles(Arrays.stream(marks).min().orElseThrow()));
   }
 
   final class Known {
@@ -108,6 +149,14 @@ final class Admissions {
     private final List<Waiter> waiters = new ArrayList<>();
     private long acceptedNanos;
     private long usedNanos;
+
+    /** When home last answered a check. */
+    private long triedNanos;
+
+    private long mark;
+    private boolean isWatched;
+    private boolean neededPassword;
+    private boolean isInDoubt;
     private boolean isBeingChecked;
 
     private Known(PostgresLogin login) {
@@ -122,10 +171,57 @@ final class Admissions {
       return scheduler.nowNanos() - acceptedNanos;
     }
 
+    private boolean isDue() {
+      boolean isVouchedFor = isWatched && !isInDoubt && ageNanos() < LATE_NEWS_NANOS;
+      return scheduler.nowNanos() - triedNanos > (isVouchedFor ? VOUCH_NANOS : RECHECK_NANOS);
+    }
+
+    private void hear(RoleNews news, long since, long askedNanos) {
+      if (isInDoubt || !this.equals(logins.get(login))) {
+        return;
+      }
+      if (news.spares(login.user(), since)) {
+        mark = news.mark();
+        if (isWatched) {
+          confirm(askedNanos - news.ageNanos());
+        }
+      } else if (news.mark() != since) {
+        isInDoubt = true;
+        if (!sessions.isEmpty()) {
+          check();
+        }
+      }
+    }
+
+    private void confirm(long asOfNanos) {
+      acceptedNanos = Math.max(acceptedNanos, asOfNanos);
+      if (neededPassword) {
+        passwordsSeen.merge(roleOf(login), acceptedNanos, Math::max);
+      }
+    }
+
     private void check() {
       if (!isBeingChecked) {
         isBeingChecked = true;
-        new Check(this).start();
+        long askedNanos = scheduler.nowNanos();
+        new Question(answer -> onChecked(answer, askedNanos)).ask(new Note.Check(login));
+      }
+    }
+
+    private void onChecked(Note answer, long askedNanos) {
+      isBeingChecked = false;
+      triedNanos = scheduler.nowNanos();
+      switch (answer) {
+        case Note.Admitted admitted -> accept(admitted, askedNanos);
+        case Note.PasswordWanted _ -> refuse(Note.PasswordWanted.error(), true);
+        case Note.Refused refused -> {
+          isInDoubt |= !refused.reason().state().startsWith("57");
+          refuse(refused.reason(), refused.endsLogin());
+        }
+        default ->
+            refuse(
+                new SqlException("57P03", "the login cannot be checked: home does not answer"),
+                false);
       }
     }
 
@@ -140,7 +236,10 @@ final class Admissions {
     }
 
     private void accept(Note.Admitted answer, long askedNanos) {
-      acceptedNanos = askedNanos - answer.ageNanos();
+      mark = answer.mark();
+      isWatched = answer.isWatched();
+      neededPassword = answer.neededPassword();
+      isInDoubt = false;
       if (!answer.profile().equals(profile)) {
         profile = answer.profile();
       }
@@ -148,10 +247,9 @@ final class Admissions {
       if (!answer.profile().isMirrored()) {
         // A check in the background would keep that database from being dropped.
         logins.remove(login, this);
-      } else if (answer.neededPassword()) {
-        passwordsSeen.put(roleOf(login), scheduler.nowNanos());
       } else {
         passwordsSeen.remove(roleOf(login));
+        confirm(askedNanos - answer.ageNanos());
       }
     }
 
@@ -166,19 +264,19 @@ final class Admissions {
     }
   }
 
-  private final class Check implements Pipe.Listener {
-    private final Known known;
-    private final long askedNanos = scheduler.nowNanos();
+  /** A stream with one message each way. If it fails, the answer is {@link Note.Lost}. */
+  private final class Question implements Pipe.Listener {
+    private final Consumer<Note> then;
     private final Splitter answer = new Splitter("", MAX_ANSWER_BYTES);
     private @Nullable Pipe pipe;
 
-    Check(Known known) {
-      this.known = known;
+    Question(Consumer<Note> then) {
+      this.then = then;
     }
 
-    void start() {
+    void ask(Note question) {
       pipe = gateway.open(scheduler, PATIENCE_NANOS, this);
-      pipe.write(new Note.Check(known.login).message().bytes());
+      pipe.write(question.message().bytes());
     }
 
     @Override
@@ -187,33 +285,21 @@ final class Admissions {
       try {
         FramedMessage message = answer.next();
         if (message != null) {
-          heed(Note.read(message));
+          finish(Note.read(message));
         }
       } catch (SqlException malformed) {
         onEnd(true);
       }
     }
 
-    private void heed(Note note) {
-      finish();
-      switch (note) {
-        case Note.Admitted admitted -> known.accept(admitted, askedNanos);
-        case Note.PasswordWanted _ -> known.refuse(Note.PasswordWanted.error(), true);
-        case Note.Refused refused -> known.refuse(refused.reason(), refused.endsLogin());
-        default -> throw ByteReader.malformed();
-      }
-    }
-
     @Override
     public void onEnd(boolean wasOpen) {
-      finish();
-      known.refuse(
-          new SqlException("57P03", "the login cannot be checked: home does not answer"), false);
+      finish(new Note.Lost());
     }
 
-    private void finish() {
-      known.isBeingChecked = false;
+    private void finish(Note note) {
       Objects.requireNonNull(pipe).close();
+      then.accept(note);
     }
   }
 }

@@ -127,13 +127,17 @@ class SessionsTest {
   @Test
   void aChangedPasswordOrNologinActsInTime() throws Exception {
     fronted.direct("CREATE ROLE ann LOGIN PASSWORD 'old'; CREATE ROLE bob LOGIN PASSWORD 'old'");
+    fronted.direct("CREATE ROLE cy LOGIN PASSWORD 'old'");
     logIn("bob", "old").close();
+    logIn("cy", "old").close();
     try (Session open = new Session(logIn("ann", "old"))) {
       fronted.direct("ALTER ROLE ann PASSWORD 'new'; ALTER ROLE bob NOLOGIN");
+      fronted.direct("ALTER ROLE cy CONNECTION LIMIT 0");
       logIn("ann", "new").close();
       Thread.sleep(PROMISED);
       assertFails("28P01", () -> logIn("ann", "old"));
       assertFails("28000", () -> logIn("bob", "old"));
+      assertFails("53300", () -> logIn("cy", "old"));
       assertThrows(SQLException.class, () -> open.read("SELECT 1"));
     }
   }

@@ -1,0 +1,130 @@
+package tidemark.pool;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Finds, with no privilege, which roles have changed in anything that decides a login.
+ *
+ * <p>PostgreSQL shows no ordinary role that a password has changed. But a backend caches each role
+ * that it has looked up until that role's row changes, and it counts its own index scans. So a
+ * look-up that needs a scan tells of a change. The backend may also drop its whole cache, which
+ * only makes every role seem changed. Nothing else on this connection may look up a role.
+ */
+final class RoleReader {
+  /** A login trigger may refuse for any reason, so only a login can tell. */
+  private static final String SERVER =
+      """
+      SELECT concat_ws(' ', pg_conf_load_time(), d.xmin,
+          (SELECT sum(xmin::text::bigint + oid::bigint) FROM pg_extension),
+          (SELECT sum(xmin::text::bigint) FROM pg_db_role_setting
+            WHERE setrole = 0 AND setdatabase IN (0, d.oid))),
+        current_setting('track_counts')::boolean
+          AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login')
+      FROM pg_database d WHERE datname = current_database()
+      """;
+
+  /**
+   * The backend looks up its own role whenever it checks a right. Before PostgreSQL 16 it also
+   * looks up those whose rights that role inherits.
+   */
+  private static final String ROLES =
+      """
+      SELECT rolname,
+        concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit,
+          rolvaliduntil < now(), s.stamp, m.stamp),
+        ARRAY[pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass),
+          length(pg_get_userbyid(r.oid)),
+          pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)],
+        rolname = current_user OR (current_setting('server_version_num')::int < 160000
+          AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
+        r.oid, coalesce(m.groups, '{}')
+      FROM pg_roles r
+      LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
+        GROUP BY 1) s ON setrole = r.oid
+      LEFT JOIN (SELECT member, sum(xmin::text::bigint + roleid::bigint) AS stamp,
+        array_agg(roleid::bigint) AS groups FROM pg_auth_members GROUP BY 1) m ON member = r.oid
+      """;
+
+  /**
+   * What one look found.
+   *
+   * @param changed new and dropped roles too, and the members of those that changed
+   * @param watched the roles of which no change can escape the next look
+   */
+  record Look(boolean allChanged, Set<String> changed, Set<String> watched) {}
+
+  private record Server(String stamp, boolean showsEverything) {}
+
+  private record Role(
+      String name, String stamp, boolean wasScanned, boolean isOurs, long oid, List<Long> groups) {
+    static Role read(ResultSet row) throws SQLException {
+      Long[] scans = (Long[]) row.getArray(3).getArray();
+      boolean isOurs = row.getBoolean(4);
+      return new Role(
+          row.getString(1),
+          row.getString(2) + isOurs,
+          scans[2] > scans[0],
+          isOurs,
+          row.getLong(5),
+          List.of((Long[]) row.getArray(6).getArray()));
+    }
+  }
+
+  private final Link link;
+  private Server server = new Server("", false);
+  private Map<String, String> stamps = Map.of();
+
+  /** The roles for which a scan has been seen, which shows that the method works here. */
+  private final Set<String> proved = new HashSet<>();
+
+  RoleReader(Link link) {
+    this.link = link;
+  }
+
+  Look look() throws SQLException {
+    Server before = server;
+    server = link.one(SERVER, row -> new Server(row.getString(1), row.getBoolean(2)));
+    List<Role> roles = link.list(ROLES, Role::read);
+    Set<String> changed = new HashSet<>(stamps.keySet());
+    Map<String, String> found = new HashMap<>();
+    ArrayDeque<Role> spreading = new ArrayDeque<>();
+    for (Role role : roles) {
+      changed.remove(role.name);
+      found.put(role.name, role.stamp);
+      if (role.wasScanned || !role.stamp.equals(stamps.get(role.name))) {
+        spreading.add(role);
+      }
+      if (role.isOurs) {
+        proved.remove(role.name);
+      } else if (role.wasScanned) {
+        proved.add(role.name);
+      }
+    }
+    proved.removeAll(changed);
+    stamps = found;
+    addWithMembers(spreading, roles, changed);
+    return new Look(
+        !server.equals(before), changed, server.showsEverything ? Set.copyOf(proved) : Set.of());
+  }
+
+  /** Membership decides the right to connect, and which line of {@code pg_hba.conf} applies. */
+  private static void addWithMembers(ArrayDeque<Role> groups, List<Role> roles, Set<String> to) {
+    Map<Long, Set<Role>> members = new HashMap<>();
+    for (Role role : groups.isEmpty() ? List.<Role>of() : roles) {
+      role.groups.forEach(group -> members.computeIfAbsent(group, _ -> new HashSet<>()).add(role));
+    }
+    for (Role next; (next = groups.poll()) != null; ) {
+      if (to.add(next.name)) {
+        groups.addAll(members.getOrDefault(next.oid, Set.of()));
+      }
+    }
+  }
+}

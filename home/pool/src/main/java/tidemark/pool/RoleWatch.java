@@ -1,0 +1,150 @@
+package tidemark.pool;
+
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+import tidemark.passthrough.wire.RoleNews;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Keeps track of changes to PostgreSQL's roles while a site asks, so that a login need be tried
+ * again only after one. See journal/watching-logins.md.
+ */
+final class RoleWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RoleWatch.class);
+  private static final long LOOK_NANOS = 400 * Scheduler.MILLIS;
+  private static final long UNASKED_NANOS = 60 * Scheduler.SECONDS;
+  private static final int MAX_CHANGED = 100_000;
+
+  private final Scheduler scheduler;
+  private final PostgresUrl url;
+  private final Map<String, Long> changed = new HashMap<>();
+  private final List<Runnable> awaitingFirstLook = new ArrayList<>();
+  private Set<String> watched = Set.of();
+  private long mark = new SecureRandom().nextLong(1, 1L << 62);
+  private long allChanged = mark + 1;
+  private long lookedNanos;
+  private long askedNanos;
+  private boolean isWanted;
+  private boolean isSettled;
+  private boolean isLooking;
+
+  // These two belong to whichever thread is looking.
+  private volatile @Nullable Link link;
+  private volatile @Nullable RoleReader reader;
+
+  RoleWatch(Scheduler scheduler, PostgresUrl url) {
+    this.scheduler = scheduler;
+    this.url = url;
+    scheduler.repeat(LOOK_NANOS, this::tick);
+  }
+
+  /** Of the newest look. A login that is tried now meets all that it saw. */
+  long mark() {
+    return mark;
+  }
+
+  boolean watches(String role) {
+    return watched.contains(role);
+  }
+
+  /** Whether no look has found a change to a role since an earlier one. */
+  boolean spares(String role, long since) {
+    return new RoleNews(mark, 0, allChanged, changed).spares(role, since);
+  }
+
+  RoleNews newsSince(long since) {
+    whenLooking(() -> {});
+    Map<String, Long> later = new HashMap<>(changed);
+    later.values().removeIf(when -> when <= Math.max(since, allChanged));
+    return new RoleNews(mark, scheduler.nowNanos() - lookedNanos, allChanged, later);
+  }
+
+  /** Runs a task once the watch has begun, or has failed to. */
+  void whenLooking(Runnable task) {
+    askedNanos = scheduler.nowNanos();
+    if (isSettled) {
+      task.run();
+      return;
+    }
+    awaitingFirstLook.add(task);
+    if (!isWanted) {
+      isWanted = true;
+      tick();
+    }
+  }
+
+  private void tick() {
+    if (isLooking || !isWanted) {
+      return;
+    }
+    long startNanos = scheduler.nowNanos();
+    if (startNanos - askedNanos > UNASKED_NANOS) {
+      isWanted = false;
+      isSettled = false;
+      close();
+      return;
+    }
+    isLooking = true;
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              RoleReader.Look look = look();
+              scheduler.execute(() -> onLook(look, startNanos));
+            });
+  }
+
+  private RoleReader.@Nullable Look look() {
+    try {
+      RoleReader current = reader;
+      if (current == null) {
+        Link opened = Link.open(url);
+        link = opened;
+        current = new RoleReader(opened);
+        reader = current;
+      }
+      return current.look();
+    } catch (SQLException failure) {
+      LOG.debug("Cannot read PostgreSQL's roles: {}", Link.describe(failure));
+      close();
+      return null;
+    }
+  }
+
+  private void onLook(RoleReader.@Nullable Look look, long startNanos) {
+    isLooking = false;
+    isSettled = true;
+    if (look != null) {
+      mark++;
+      lookedNanos = startNanos;
+      watched = look.watched();
+      look.changed().forEach(role -> changed.put(role, mark));
+      if (look.allChanged() || changed.size() > MAX_CHANGED) {
+        allChanged = mark;
+        changed.clear();
+      }
+    }
+    List<Runnable> tasks = List.copyOf(awaitingFirstLook);
+    awaitingFirstLook.clear();
+    tasks.forEach(Runnable::run);
+  }
+
+  @Override
+  public void close() {
+    Link open = link;
+    reader = null;
+    link = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}
