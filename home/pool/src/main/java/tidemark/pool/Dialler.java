@@ -38,7 +38,7 @@ import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.SocketTypes;
 
-/** Opens connections, to the first of the URL's hosts that is a primary. */
+/** Opens connections, to the first of the URL's hosts that is the primary. */
 final class Dialler {
   private static final Logger LOG = LoggerFactory.getLogger(Dialler.class);
   private static final int CONNECT_MILLIS = 1_500;
@@ -196,6 +196,10 @@ final class Dialler {
     }
 
     void start() {
+      if (!url.succession().allows(host)) {
+        tryNextHost(unreachable("it is not the primary of the latest timeline"));
+        return;
+      }
       scheduler.schedule(LOGIN_NANOS, () -> tryNextHost(unreachable("it did not answer")));
       slowly(
           () -> new InetSocketAddress(InetAddress.getByName(host.name()), host.port()),
@@ -227,6 +231,14 @@ final class Dialler {
       }
       ServerConnection opened = new ServerConnection(scheduler, channel, login, this);
       connection = opened;
+      url.succession()
+          .enter(
+              channel,
+              host,
+              () -> {
+                var _ = channel.close();
+              });
+      channel.closeFuture().addListener(_ -> url.succession().leave(channel));
       if (tls.isWanted()) {
         opened.awaitByte(answer -> onTlsAnswer(opened, answer));
         opened.sendNow(sslRequest());

@@ -12,6 +12,7 @@ import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
@@ -53,10 +54,11 @@ public final class PostgresCommand {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = Requirements.all(link, url);
       if (Requirements.isSupportedVersion(link)) {
-        TableVerdict.afterSetUp(CatalogReader.read(link, tables.filter())).stream()
-            .map(PostgresCommand::describe)
-            .sorted()
-            .forEach(System.out::println);
+        ServerCatalog server = CatalogReader.read(link, tables.filter());
+        List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
+        verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);
+        Requirements.restrictions(server, verdicts)
+            .forEach(restriction -> System.out.println("note: " + restriction));
       }
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));
       return lacks.isEmpty() ? 0 : 1;

@@ -21,6 +21,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.pool.PoolServer;
+import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Positions;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
@@ -43,6 +44,7 @@ public final class ReplicaRole {
   private final @Nullable MirrorSettings postgres;
   private final int poolSize;
   private @Nullable Mirror mirror;
+  private @Nullable HostWatch hostWatch;
 
   /**
    * Given PostgreSQL's settings, its store is a mirror of that.
@@ -58,6 +60,7 @@ public final class ReplicaRole {
   }
 
   Role open(Wiring wiring) throws IOException {
+    hostWatch = postgres == null ? null : new HostWatch(postgres.url());
     mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
@@ -230,6 +233,9 @@ public final class ReplicaRole {
         pool.close();
       }
       store.close();
+      if (hostWatch != null) {
+        hostWatch.close();
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package tidemark.postgres.admin;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import tidemark.postgres.admin.Publisher.Step;
@@ -33,8 +34,13 @@ public final class Installation {
     for (int before = -1; tried.size() > before; ) {
       before = tried.size();
       ServerCatalog server = CatalogReader.read(link, filter);
-      for (Step step : Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of())) {
-        if (tried.add(step)) {
+      List<Step> steps = Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of());
+      for (List<Step> group : Steps.inGroups(steps.stream().filter(tried::add).toList())) {
+        if (Steps.tryTogether(link, group)) {
+          group.forEach(step -> report.accept("done: " + step.purpose()));
+          continue;
+        }
+        for (Step step : group) {
           attempt(link, step, report);
         }
       }
@@ -43,7 +49,7 @@ public final class Installation {
 
   private static void attempt(Link link, Step step, Consumer<String> report) throws SQLException {
     try {
-      link.transact(step.sql());
+      Steps.take(link, step);
       report.accept("done: " + step.purpose());
     } catch (SQLException e) {
       if (Link.isLocked(e)) {
@@ -80,7 +86,7 @@ public final class Installation {
   private static void insist(Link link, Step step) throws SQLException, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
-        link.transact(step.sql());
+        Steps.take(link, step);
         return;
       } catch (SQLException e) {
         if (!Link.isLocked(e) || tries == PATIENT_TRIES) {

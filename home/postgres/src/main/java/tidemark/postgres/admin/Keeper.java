@@ -107,24 +107,36 @@ public final class Keeper implements AutoCloseable {
     List<Step> ordered = new ArrayList<>(steps);
     ordered.removeAll(failed);
     ordered.addAll(failed);
-    long startNanos = System.nanoTime();
-    for (Step step : ordered) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
+    long waitedNanos = 0;
+    for (List<Step> group : Steps.inGroups(ordered)) {
+      if (Steps.tryTogether(link, group)) {
+        LOG.info("Done in PostgreSQL: publish {} tables", group.size());
+        continue;
       }
-      try {
-        link.transact(step.sql());
-        LOG.info("Done in PostgreSQL: {}", step.purpose());
-      } catch (SQLException e) {
-        if (!failed.remove(step)) {
-          LOG.warn("Cannot {} yet: {}", step.purpose(), Link.describe(e));
+      for (Step step : group) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
         }
-        failed.add(step);
+        long startNanos = System.nanoTime();
+        take(link, step);
+        waitedNanos += System.nanoTime() - startNanos;
+        if (waitedNanos > PERIOD_NANOS) {
+          nudge();
+          return;
+        }
       }
-      if (System.nanoTime() - startNanos > PERIOD_NANOS) {
-        nudge();
-        return;
+    }
+  }
+
+  private void take(Link link, Step step) {
+    try {
+      Steps.take(link, step);
+      LOG.info("Done in PostgreSQL: {}", step.purpose());
+    } catch (SQLException e) {
+      if (!failed.remove(step)) {
+        LOG.warn("Cannot {} yet: {}", step.purpose(), Link.describe(e));
       }
+      failed.add(step);
     }
   }
 

@@ -28,8 +28,16 @@ public final class Publisher {
   private static final String OPTIONS =
       "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
 
-  /** One transaction, and what it does in words. */
-  public record Step(String purpose, String sql) {}
+  /**
+   * One transaction, and what it does in words.
+   *
+   * @param table the one that it locks, or 0
+   */
+  public record Step(String purpose, String sql, long table, boolean onlyPublishes) {
+    Step(String purpose, String sql) {
+      this(purpose, sql, 0, false);
+    }
+  }
 
   private Publisher() {}
 
@@ -66,7 +74,12 @@ public final class Publisher {
       if (entry != null && entry.isSound() && leaf != null && !leaf.needsWholeRow()) {
         listed.add(table.oid());
       } else if (entry != null) {
-        steps.add(new Step("unpublish " + table.name(), alter(PUBLICATION, "DROP", table)));
+        steps.add(
+            new Step(
+                "unpublish " + table.name(),
+                alter(PUBLICATION, "DROP", table),
+                table.oid(),
+                false));
       }
     }
     if (publication == null) {
@@ -98,7 +111,7 @@ public final class Publisher {
                     .formatted(table.name()),
                 widenIdentity(table) + publish));
       } else if (!listed.contains(table.oid())) {
-        steps.add(new Step("publish " + table.name(), publish));
+        steps.add(new Step("publish " + table.name(), publish, table.oid(), true));
       }
     }
     return steps;

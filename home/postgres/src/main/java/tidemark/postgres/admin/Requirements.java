@@ -4,10 +4,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -66,6 +69,38 @@ public final class Requirements {
       requirements.checkPublication(url);
     }
     return requirements.lacks;
+  }
+
+  /** What publishing these tables will keep the application from doing, in whole sentences. */
+  public static List<String> restrictions(ServerCatalog server, List<TableVerdict> verdicts) {
+    Publication publication = server.publication();
+    long publisher = publication == null ? server.database().self() : publication.owner();
+    boolean hasVirtualColumns = server.database().serverVersion() >= 18_0000;
+    List<String> restrictions = new ArrayList<>();
+    restrictions.add(
+        ("PostgreSQL refuses to make a published table UNLOGGED%s. It refuses its updates and"
+                + " deletes from when it loses its key%s until Tidemark has unpublished it, which"
+                + " takes up to 2 s after the commit. Send such a migration through Tidemark, or"
+                + " begin it with ALTER PUBLICATION %s DROP TABLE name. Dynamic SQL, functions and"
+                + " DROP INDEX CONCURRENTLY always need the latter.")
+            .formatted(
+                hasVirtualColumns ? ", or to SET EXPRESSION of a virtual column" : "",
+                hasVirtualColumns
+                    ? ", or gains a generated column under REPLICA IDENTITY FULL,"
+                    : "",
+                ServerCatalog.PUBLICATION));
+    verdicts.stream()
+        .filter(verdict -> verdict instanceof Followable)
+        .map(verdict -> verdict.table().owner())
+        .distinct()
+        .filter(owner -> !server.rights(owner).actsAs(publisher))
+        .map(owner -> Link.quote(Objects.requireNonNull(server.roles().get(owner)).name()))
+        .forEach(
+            owner ->
+                restrictions.add(
+                    "%1$s owns tables but not the publication, so sending its migrations through Tidemark does not help. To mend it: ALTER PUBLICATION %2$s OWNER TO %1$s;"
+                        .formatted(owner, ServerCatalog.PUBLICATION)));
+    return restrictions;
   }
 
   /** Whether its catalog can be read at all. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import tidemark.postgres.connect.PostgresUrl.Host;
 
 /** One of Tidemark's own connections. One thread uses it, and any may close it. */
 public final class Link implements AutoCloseable {
@@ -52,10 +53,12 @@ public final class Link implements AutoCloseable {
   }
 
   private final Connection connection;
+  private final Succession succession;
   private volatile boolean isWaiting;
 
-  private Link(Connection connection) {
+  private Link(Connection connection, Succession succession) {
     this.connection = connection;
+    this.succession = succession;
   }
 
   public static Link open(PostgresUrl url) throws SQLException {
@@ -73,8 +76,41 @@ public final class Link implements AutoCloseable {
     return connect(url, name, settings, properties);
   }
 
+  /** To one host, be it a standby or a primary that has been replaced. */
+  static Link openUnguarded(PostgresUrl url, Host host) throws SQLException {
+    return connect(url, host, "tidemark", List.of(), new Properties());
+  }
+
+  /** To the first host that is the primary. The link is closed as soon as that is replaced. */
   private static Link connect(
       PostgresUrl url, String name, List<String> settings, Properties properties)
+      throws SQLException {
+    if (url.hosts().size() > 1) {
+      properties.setProperty("targetServerType", "primary");
+      properties.setProperty("hostRecheckSeconds", "0");
+    }
+    SQLException failure = new SQLException("no host is the primary of the latest timeline");
+    for (Host host : url.hosts()) {
+      try {
+        if (url.succession().allows(host)) {
+          Link link = connect(url, host, name, settings, properties);
+          url.succession().enter(link, host, link::close);
+          return link;
+        }
+      } catch (SQLException e) {
+        // What a server has said tells more than that another is down.
+        failure = failure.getSQLState() == null || isUnreachable(failure) ? e : failure;
+      }
+    }
+    throw failure;
+  }
+
+  private static boolean isUnreachable(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).startsWith("08");
+  }
+
+  private static Link connect(
+      PostgresUrl url, Host host, String name, List<String> settings, Properties properties)
       throws SQLException {
     properties.setProperty("user", url.user());
     if (url.password() != null) {
@@ -86,10 +122,6 @@ public final class Link implements AutoCloseable {
     properties.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS));
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("prepareThreshold", "1");
-    if (url.hosts().size() > 1) {
-      properties.setProperty("targetServerType", "primary");
-      properties.setProperty("hostRecheckSeconds", "0");
-    }
     properties.setProperty(
         "options",
         Stream.concat(SETTINGS.stream(), settings.stream())
@@ -98,8 +130,9 @@ public final class Link implements AutoCloseable {
     url.parameters().forEach((parameter, value) -> translate(parameter, value, properties));
     String address =
         "jdbc:postgresql://%s/%s"
-            .formatted(url.hostList(), URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
-    return new Link(Objects.requireNonNull(new Driver().connect(address, properties)));
+            .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
+    return new Link(
+        Objects.requireNonNull(new Driver().connect(address, properties)), url.succession());
   }
 
   private static void translate(String parameter, String value, Properties properties) {
@@ -198,6 +231,7 @@ public final class Link implements AutoCloseable {
   /** Does not wait for the thread that is using it, whose call then fails. */
   @Override
   public void close() {
+    succession.leave(this);
     if (isWaiting) {
       isWaiting = false;
       Thread.ofVirtual().start(this::cancelAndClose);

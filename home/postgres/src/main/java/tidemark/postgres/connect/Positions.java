@@ -86,7 +86,12 @@ public final class Positions {
             hosts.isEmpty()
                 ? url
                 : new PostgresUrl(
-                    hosts, url.database(), url.user(), url.password(), url.parameters()));
+                    hosts,
+                    url.database(),
+                    url.user(),
+                    url.password(),
+                    url.parameters(),
+                    url.succession()));
     linked = server;
     return positionAt(link);
   }

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param hosts tried in turn until one is a primary
  * @param password null to look in the password file
  * @param parameters those after the question mark that the other fields do not hold
+ * @param succession shared by all who connect through this URL
  */
 public record PostgresUrl(
     List<Host> hosts,
     String database,
     String user,
     @Nullable String password,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    Succession succession) {
   /** An IPv6 address keeps its brackets. */
   public record Host(String name, int port) {
     @Override
@@ -95,7 +97,7 @@ public record PostgresUrl(
     String user = take(given, "user", System.getProperty("user.name"));
     String database = take(given, "dbname", user);
     String password = given.remove("password");
-    return new PostgresUrl(hosts, database, user, password, Map.copyOf(given));
+    return new PostgresUrl(hosts, database, user, password, Map.copyOf(given), new Succession());
   }
 
   public String sslMode() {
@@ -112,7 +114,7 @@ public record PostgresUrl(
     return "postgresql://" + user + "@" + hostList() + "/" + database;
   }
 
-  String hostList() {
+  private String hostList() {
     return hosts.stream().map(Host::toString).collect(Collectors.joining(","));
   }
 

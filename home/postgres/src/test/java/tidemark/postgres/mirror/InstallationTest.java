@@ -69,7 +69,8 @@ class InstallationTest extends MirrorTest {
                 database,
                 plain.user(),
                 plain.password(),
-                Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()));
+                Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()),
+                plain.succession());
     assertThrows(SQLException.class, () -> Link.open(at.apply("localhost")));
     configure("ssl", "on");
     assertThrows(SQLException.class, () -> Link.open(at.apply("127.0.0.1")));

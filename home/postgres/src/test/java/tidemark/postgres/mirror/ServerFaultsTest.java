@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,9 @@ import tidemark.core.SqlState;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.HostWatch;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.catalog.Origin;
 import tidemark.testkit.Postgres;
 
@@ -170,6 +174,28 @@ class ServerFaultsTest extends MirrorTest {
     app = closing(new Client(standby.port(), database, "app"));
     app.run("UPDATE t SET n = 1");
     assertEquals("1,1;2,1;3,1", home.awaitServed(ALL));
+  }
+
+  @Test
+  void anOldPrimaryThatLivesOnIsLeftForGood() throws Exception {
+    discardServerAfterwards();
+    makeSmallTable();
+    Postgres standby = closing(server.startStandby());
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    startHome(1, new MirrorSettings(url, TableFilter.ALL, LIMITS));
+    assertMirrored(ALL);
+    standby.promote();
+    app = closing(new Client(standby.port(), database, "app"));
+    app.run("UPDATE t SET n = 1");
+    Wait.until("the new primary's rows", () -> "1,1;2,1;3,1".equals(home.select(ALL)));
+
+    PostgresUrl ofNewNode = url(standby);
+    closing(new HostWatch(ofNewNode));
+    assertEquals(String.valueOf(standby.port()), closing(Link.open(ofNewNode)).setting("port"));
+    standby.crash();
+    assertThrows(SQLException.class, () -> Link.open(url));
+    assertNoProof();
   }
 
   @Test

@@ -1,0 +1,96 @@
+package tidemark.postgres.connect;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.postgres.connect.PostgresUrl.Host;
+
+/** Keeps a URL's {@link Succession} current, over a connection to each of its several hosts. */
+public final class HostWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
+
+  /** For this long after a promotion, a read could still be passed to the old primary. */
+  private static final Duration STANDBY_PERIOD = Duration.ofMillis(20);
+
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final long FIRST_LOOK_SECONDS = 3;
+
+  /** The control file's timeline would trail a promotion by a checkpoint. */
+  private static final String TIMELINE =
+      """
+      SELECT CASE WHEN pg_is_in_recovery() THEN 0
+        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END
+      """;
+
+  private final PostgresUrl url;
+  private final List<Thread> threads = new ArrayList<>();
+  private final CountDownLatch unseen;
+
+  /** Returns once it has asked every host, so that an old primary is not used even at first. */
+  public HostWatch(PostgresUrl url) {
+    this.url = url;
+    List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
+    unseen = new CountDownLatch(hosts.size());
+    for (Host host : hosts) {
+      threads.add(Thread.ofPlatform().name("postgres-watch").daemon().start(() -> watch(host)));
+    }
+    try {
+      var _ = unseen.await(FIRST_LOOK_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void watch(Host host) {
+    boolean isFirst = true;
+    try {
+      while (true) {
+        try (Link link = Link.openUnguarded(url, host)) {
+          long system = system(link);
+          // The name of a host that has been replaced may come to stand for another server.
+          for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
+            long timeline = link.one(TIMELINE, row -> row.getLong(1));
+            if (timeline != 0) {
+              url.succession().onPrimary(host, new Succession.Reign(system, timeline));
+            }
+            noteLook(isFirst);
+            Thread.sleep(timeline == 0 ? STANDBY_PERIOD : PERIOD);
+            isWorthKeeping = timeline == 0 || url.succession().allows(host);
+          }
+        } catch (SQLException e) {
+          LOG.debug("Cannot watch {}", host, e);
+          noteLook(isFirst);
+          isFirst = false;
+        }
+        Thread.sleep(PERIOD);
+      }
+    } catch (InterruptedException _) {
+      // It has been closed.
+    }
+  }
+
+  /** Where a role may not ask, all hosts are taken to be of one system. */
+  private static long system(Link link) throws SQLException {
+    return link.one(
+            "SELECT has_function_privilege('pg_control_system()', 'EXECUTE')",
+            row -> row.getBoolean(1))
+        ? link.one("SELECT system_identifier FROM pg_control_system()", row -> row.getLong(1))
+        : 0;
+  }
+
+  private void noteLook(boolean isFirst) {
+    if (isFirst) {
+      unseen.countDown();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

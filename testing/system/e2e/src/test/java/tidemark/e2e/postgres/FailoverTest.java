@@ -1,0 +1,73 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** A synchronous standby is promoted, and nobody stops the old primary. */
+class FailoverTest {
+  private static final String READ = "SELECT n FROM t WHERE id = 1";
+  private static final String PASSED_THROUGH = "SELECT n FROM t, pg_sleep(0)";
+
+  @Test
+  void readsAndWritesLeaveTheOldPrimary(@TempDir Path dir) throws Exception {
+    try (Postgres old = Postgres.startLogical(Postgres.versions().getLast());
+        Postgres standby = old.startStandby();
+        Session first = connect(old.port())) {
+      first
+          .jdbc()
+          .createStatement()
+          .execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)");
+      first
+          .jdbc()
+          .createStatement()
+          .execute("ALTER SYSTEM SET synchronous_standby_names = standby");
+      first.read("SELECT pg_reload_conf()");
+      String url =
+          "--postgres=postgresql://tidemark@127.0.0.1:%d,127.0.0.1:%d/postgres"
+              .formatted(old.port(), standby.port());
+      try (DevCluster cluster =
+          DevCluster.start(dir, url, "--sites=eu=20", "--nodes=1", "--memory=64m")) {
+        int port = cluster.node(Fronted.FAR).sqlPort();
+        awaitLocal(port, "1");
+        assertEquals("1", read(port, PASSED_THROUGH));
+
+        standby.promote();
+        try (Session second = connect(standby.port())) {
+          second.jdbc().createStatement().execute("UPDATE t SET n = 2");
+          Eventually.expect("the pool to move", () -> read(port, PASSED_THROUGH).equals("2"));
+          assertEquals("3", read(port, "UPDATE t SET n = 3 RETURNING n"));
+          assertEquals("3", second.read(READ));
+          awaitLocal(port, "3");
+        }
+      }
+    }
+  }
+
+  private static void awaitLocal(int port, String answer) throws InterruptedException {
+    Eventually.expect(
+        "the site to answer " + answer,
+        () -> {
+          try (Session far = connect(port)) {
+            return far.read(READ).equals(answer) && !far.source().equals("postgres");
+          }
+        });
+  }
+
+  private static String read(int port, String sql) throws SQLException {
+    try (Session far = connect(port)) {
+      return far.read(sql);
+    }
+  }
+
+  private static Session connect(int port) throws SQLException {
+    return new Session(Fronted.connect(port, "postgres", "tidemark", "unused"));
+  }
+}
