@@ -84,6 +84,7 @@ public final class CatalogReader {
         ZoneReader.read(link),
         publication(),
         Fingerprint.read(link, tableIds),
+        Snapshot.read(link),
         StoredQueries.NONE);
   }
 
@@ -158,7 +159,8 @@ public final class CatalogReader {
             SELECT refobjsubid::int8 FROM pg_index
             JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
-            WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree'))
+            WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
+          relnatts
         %s AND relkind IN ('r', 'p')
         """
             .formatted(
@@ -190,7 +192,8 @@ public final class CatalogReader {
               columns.getOrDefault(oid, List.of()),
               indexes.getOrDefault(oid, List.of()),
               row.getBoolean(15),
-              new TreeSet<>(ids(row, 16)));
+              new TreeSet<>(ids(row, 16)),
+              row.getInt(17));
         });
   }
 
@@ -221,7 +224,7 @@ public final class CatalogReader {
           attnotnull AND (attrelid, attnum) NOT IN (
             SELECT conrelid, conkey[1] FROM pg_constraint
             WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0),
-          attgenerated <> '', attcollation, attndims
+          attgenerated <> '', attcollation, attndims, xmin
         FROM pg_attribute
         WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
         """,
@@ -234,7 +237,8 @@ public final class CatalogReader {
                 row.getBoolean(6),
                 row.getBoolean(7),
                 row.getLong(8),
-                row.getInt(9)),
+                row.getInt(9),
+                row.getString(10)),
         tableIds);
   }
 
@@ -267,7 +271,7 @@ public final class CatalogReader {
         SELECT t.oid, nspname, typname, typtype, typbasetype,
           CASE WHEN typlen = -1 THEN coalesce(rngsubtype, typelem) END,
           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-          ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid)::text,
+          ARRAY(SELECT xmin::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
           typlen, typtypmod, (SELECT prosrc FROM pg_proc WHERE oid = typoutput), typsend <> 0
         FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
         LEFT JOIN pg_range ON rngtypid = t.oid
@@ -280,7 +284,7 @@ public final class CatalogReader {
                 row.getLong(5),
                 row.getLong(6),
                 List.of((String[]) row.getArray(7).getArray()),
-                row.getString(8),
+                List.of((String[]) row.getArray(8).getArray()),
                 row.getInt(9),
                 row.getInt(10),
                 row.getString(11),

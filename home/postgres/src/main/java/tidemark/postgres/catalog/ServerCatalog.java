@@ -23,6 +23,7 @@ import tidemark.sql.catalog.Definitions.Routine;
  * @param hasUserCasts between such types
  * @param sources what all of the users' routines do, by name
  * @param publication Tidemark's, if it exists
+ * @param snapshot one that saw every change of the catalog that this has
  */
 public record ServerCatalog(
     Database database,
@@ -41,6 +42,7 @@ public record ServerCatalog(
     DifferingZones zones,
     @Nullable Publication publication,
     Fingerprint fingerprint,
+    Snapshot snapshot,
     StoredQueries storedQueries) {
   /** A table with fewer is quickly read whole. */
   static final int LARGE_ROWS = 50_000;
@@ -82,6 +84,7 @@ public record ServerCatalog(
    * @param partitions its own, of whatever kind
    * @param isLarge by PostgreSQL's estimate of its rows
    * @param indexedOtherwise the numbers of the columns in indexes other than plain B-trees
+   * @param width how many columns it has ever had
    */
   public record Relation(
       long oid,
@@ -103,7 +106,8 @@ public record ServerCatalog(
       List<Attribute> columns,
       List<Btree> indexes,
       boolean isLarge,
-      Set<Long> indexedOtherwise) {}
+      Set<Long> indexedOtherwise,
+      int width) {}
 
   /** A policy that limits what can be read. */
   public record Policy(long oid, Set<Long> roles, boolean isPermissive) {}
@@ -127,7 +131,8 @@ public record ServerCatalog(
       boolean notNull,
       boolean isGenerated,
       long collation,
-      int dimensions) {}
+      int dimensions,
+      String version) {}
 
   /**
    * A valid B-tree index.
@@ -160,7 +165,7 @@ public record ServerCatalog(
       long base,
       long element,
       List<String> labels,
-      String labelsVersion,
+      List<String> labelVersions,
       int length,
       int typmod,
       String output,
@@ -210,6 +215,7 @@ public record ServerCatalog(
         zones,
         publication,
         fingerprint,
+        snapshot,
         texts);
   }
 
