@@ -124,7 +124,7 @@ public final class LogCheck {
     if (group == RecentChanges.NO_GROUP) {
       RecentChanges.IndexLog index = log.index(range.indexId());
       if (index == null) {
-        return point.isKnownSince(afterTs);
+        return point.hasEveryIndex() && point.isKnownSince(afterTs);
       }
       heads = index.head;
       chain = ChangeArena.INDEX_CHAIN;

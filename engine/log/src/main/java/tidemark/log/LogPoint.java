@@ -83,6 +83,11 @@ public final class LogPoint {
     return ts >= log.startTs();
   }
 
+  /** False if a schema change after this point may have taken an index's changes with it. */
+  boolean hasEveryIndex() {
+    return closedTs >= log.removalTs();
+  }
+
   /** Whether nothing at all, of any kind, has been committed since. */
   boolean isQuietSince(long ts) {
     return ts >= lastChangeTs && isKnownSince(ts);
@@ -113,8 +118,7 @@ public final class LogPoint {
   private @Nullable List<IndexBulk> keptBulks(int indexId, long afterTs, long throughTs) {
     RecentChanges.IndexLog index = log.index(indexId);
     if (index == null) {
-      // A schema change after this point may have taken the index's changes with it.
-      return isKnownSince(closedTs) ? List.of() : null;
+      return hasEveryIndex() ? List.of() : null;
     }
     RecentChanges.Bulks bulks = index.bulks;
     if (bulks.afterTs() > afterTs) {

@@ -55,8 +55,11 @@ public final class RecentChanges {
   final Suspects suspects;
   private final Map<Integer, IndexLog> indexes = new ConcurrentHashMap<>();
 
-  /** Nothing is known of the time before this: the start, or the last schema change. */
+  /** Nothing is known of the time before this: the start, or the last whole catalog. */
   private volatile long startTs;
+
+  /** When an index last went, and its changes with it. */
+  private volatile long removalTs;
 
   private long closedTs;
   private long lastChangeTs;
@@ -77,7 +80,10 @@ public final class RecentChanges {
     return new LogPoint(this, closedTs, lastChangeTs, lastBulkTs, clock);
   }
 
-  /** Adds the next record. A schema change matches everything that was read before it. */
+  /**
+   * Adds the next record. A whole catalog matches everything that was read before it. A patch
+   * matches nothing, so whoever keeps results must let go of those whose plans it affects.
+   */
   public void append(LogRecord record) {
     switch (record) {
       case RowChange change -> KeyChange.forEach(change, this::append);
@@ -85,7 +91,7 @@ public final class RecentChanges {
       case Clock later -> clock = later.after(clock);
       case Touch touch -> indexToWrite(touch.table()).touchedTs = touch.commitTs();
       case SchemaChange schema -> {
-        startTs = schema.commitTs();
+        startTs = schema.isPatch() ? startTs : schema.commitTs();
         lastChangeTs = schema.commitTs();
         close(lastChangeTs);
       }
@@ -148,14 +154,23 @@ public final class RecentChanges {
 
   /** Lets go of what is kept for indexes that the last schema change removed. */
   public void retainIndexes(Predicate<Integer> exists) {
-    indexes.keySet().removeIf(id -> id != Touch.CATALOG && !exists.test(id));
+    List<Integer> gone =
+        indexes.keySet().stream().filter(id -> id != Touch.CATALOG && !exists.test(id)).toList();
+    if (!gone.isEmpty()) {
+      removalTs = closedTs;
+      gone.forEach(indexes::remove);
+    }
   }
 
   long startTs() {
     return startTs;
   }
 
-  /** Null if the index has had no change, or if it has gone since {@link #startTs} last moved. */
+  long removalTs() {
+    return removalTs;
+  }
+
+  /** Null if the index has had no change, or if it went no later than {@link #removalTs}. */
   @Nullable IndexLog index(int indexId) {
     return indexes.get(indexId);
   }

@@ -16,6 +16,7 @@ final class RecordCodec {
   private static final int PATCH = SCHEMA + 1;
   private static final int TOUCH = PATCH + 1;
   private static final int CLOCK = TOUCH + 1;
+  private static final int SCHEMA_PATCH = CLOCK + 1;
 
   private RecordCodec() {}
 
@@ -49,7 +50,8 @@ final class RecordCodec {
           bulk.statement().writeUnsigned(out);
         }
       }
-      case SchemaChange schema -> out.int8(SCHEMA).bytes(schema.catalog());
+      case SchemaChange schema ->
+          out.int8(schema.isPatch() ? SCHEMA_PATCH : SCHEMA).bytes(schema.catalog());
       case Touch touch -> out.int8(TOUCH).varLong(touch.table());
       case Clock clock -> out.int8(CLOCK).int64(clock.micros());
     }
@@ -73,7 +75,7 @@ final class RecordCodec {
               in.list(KeyRange::readFrom),
               in.list(ByteReader::varInt),
               in.bool() ? Call.readUnsigned(in) : null);
-      case SCHEMA -> new SchemaChange(commitTs, in.bytes());
+      case SCHEMA, SCHEMA_PATCH -> new SchemaChange(commitTs, in.bytes(), kind == SCHEMA_PATCH);
       case TOUCH -> new Touch(commitTs, in.varInt());
       case CLOCK -> new Clock(commitTs, in.int64());
       default -> throw ByteReader.malformed();

@@ -44,6 +44,11 @@ public final class Frontier {
     return plans.of(call.shape(), ts());
   }
 
+  /** False if a change of the catalog has taken its plan, so that no read can find it. */
+  boolean hasPlanOf(ProvenResult result) {
+    return plans.all.has(result.call().shape(), result.query());
+  }
+
   /** A fill as a result to keep, or null if it was made under another catalog. */
   public @Nullable ProvenResult adopt(Query query, Call call, Fill fill, Source source) {
     int steps = source == Source.HOME ? STEPS_TO_SAVE_A_TRIP_HOME : STEPS_TO_SAVE_A_HOP;

@@ -13,6 +13,8 @@ import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogChange;
+import tidemark.sql.plan.Plans;
 
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
 public final class LogView {
@@ -30,10 +32,10 @@ public final class LogView {
    * Takes in the next frame.
    *
    * @param onKeyChanges hears of each run of row changes just after it has been added
-   * @return whether the catalog changed
+   * @return whether the catalog was replaced whole, so that no plan or result has survived
    */
   public boolean apply(Frame frame, Consumer<List<KeyChange>> onKeyChanges) {
-    long versionBefore = catalog().version();
+    boolean isReplaced = false;
     List<KeyChange> run = new ArrayList<>();
     Consumer<KeyChange> addToRun = run::add;
     for (LogRecord next : frame.records()) {
@@ -45,8 +47,13 @@ public final class LogView {
         case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all));
         case Touch _, Clock _ -> changes.append(next);
         case SchemaChange schema -> {
-          Catalog catalog = Catalog.decode(schema.catalog()).withVersion(schema.commitTs());
+          Plans earlier = plans.all;
+          Catalog catalog = schema.applyTo(earlier.catalog());
           plans = new QueryPlans(catalog);
+          if (schema.isPatch()) {
+            plans.all.inherit(earlier, new CatalogChange(earlier.catalog(), catalog));
+          }
+          isReplaced |= !schema.isPatch();
           changes.append(schema);
           changes.retainIndexes(id -> catalog.tableOfIndex(id) != null);
         }
@@ -55,7 +62,7 @@ public final class LogView {
     takeIn(run, onKeyChanges);
     changes.close(frame.closedTs());
     frontier = new Frontier(changes.now(), plans);
-    return catalog().version() != versionBefore;
+    return isReplaced;
   }
 
   private void takeIn(List<KeyChange> run, Consumer<List<KeyChange>> onKeyChanges) {

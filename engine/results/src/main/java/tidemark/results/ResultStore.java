@@ -184,14 +184,18 @@ public final class ResultStore {
 
   /**
    * Checks the results that no read has checked since a timestamp, and drops those that writes have
-   * closed. Each call looks at one of the {@value #TABLES} tables. One thread calls it.
+   * closed or whose plans have gone. Each call looks at one of the {@value #TABLES} tables. One
+   * thread calls it.
    */
-  public void dropSomeClosed(long idleSinceTs, LogPoint log) {
+  public void dropSomeClosed(long idleSinceTs, Frontier frontier) {
     Contents all = contents;
     int number = nextCleaned++ & (TABLES - 1);
     for (ProvenResult result : all.tables.get(number).endedBefore(idleSinceTs, MAX_CHECKED)) {
-      result.extend(new LogCheck(log), log.closedTs());
-      if (result.isClosed()) {
+      boolean hasPlan = frontier.hasPlanOf(result);
+      if (hasPlan) {
+        result.extend(new LogCheck(frontier.point()), frontier.ts());
+      }
+      if (!hasPlan || result.isClosed()) {
         synchronized (all.tallies[number]) {
           all.settle(number, null, all.tables.get(number).removeExactly(result));
         }

@@ -114,8 +114,7 @@ final class RowKeeper {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
         case Touch _, Clock _ -> {}
-        case SchemaChange schema ->
-            adopt(Catalog.decode(schema.catalog()).withVersion(schema.commitTs()));
+        case SchemaChange schema -> adopt(schema.applyTo(plans.catalog()));
       }
     }
     ts = Math.max(ts, frame.closedTs());

@@ -36,6 +36,18 @@ public record Definitions(
   /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
 
+  Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
+    return new Definitions(
+        serverVersion,
+        otherRoles,
+        otherSchemas,
+        collations,
+        hasOwnCasts,
+        routines,
+        plainTypes,
+        zones);
+  }
+
   /**
    * A role.
    *
@@ -66,7 +78,11 @@ public record Definitions(
       Map<String, Entry> relations,
       Set<String> routines,
       Set<String> types,
-      Map<String, ServerType> enums) {}
+      Map<String, ServerType> enums) {
+    Schema with(Map<String, Entry> otherRelations) {
+      return new Schema(users, otherRelations, routines, types, enums);
+    }
+  }
 
   /** What the name of a relation stands for. */
   public sealed interface Entry {}

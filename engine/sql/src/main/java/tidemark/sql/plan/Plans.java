@@ -9,6 +9,7 @@ import tidemark.sql.Names;
 import tidemark.sql.Shape;
 import tidemark.sql.Viewpoint;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.Statement;
@@ -56,6 +57,22 @@ public final class Plans {
     return bytesOf(shape, plan) + BYTES_PER_COLUMN * written;
   }
 
+  /** Takes over an earlier catalog's plans that a change has left alone, as the same objects. */
+  public void inherit(Plans earlier, CatalogChange change) {
+    if (!change.isTotal()) {
+      earlier
+          .cache
+          .asMap()
+          .forEach(
+              (shape, plan) -> {
+                Viewpoint viewpoint = shape.viewpoint();
+                if (!change.affects(shape.sql(), viewpoint.schemas(), viewpoint.role())) {
+                  cache.put(shape, plan);
+                }
+              });
+    }
+  }
+
   /** Lets go of nearly all plans, now that there is a newer catalog. */
   public void retire() {
     cache.policy().eviction().orElseThrow().setMaximum(RETIRED_BYTES);
@@ -63,6 +80,11 @@ public final class Plans {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Whether this very plan is the shape's. */
+  public boolean has(Shape shape, Plan plan) {
+    return plan.equals(cache.policy().getIfPresentQuietly(shape));
   }
 
   /** Whether {@link #plan} would cost nothing. */

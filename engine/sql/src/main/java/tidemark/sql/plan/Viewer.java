@@ -22,7 +22,7 @@ public record Viewer(String role, Map<String, String> settings) {
   }
 
   /** The names in its search path, whether or not there are such schemas. */
-  List<String> searchPath() {
+  public List<String> searchPath() {
     return PATH_ITEM
         .matcher(setting("search_path", "\"$user\", public"))
         .results()

@@ -260,7 +260,10 @@ final class Judge {
     DataType type = server.types().get(oid);
     return type == null
         ? ""
-        : oid + type.labelVersions().toString() + typeVersion(type.base()) + typeVersion(type.element());
+        : oid
+            + type.labelVersions().toString()
+            + typeVersion(type.base())
+            + typeVersion(type.element());
   }
 
   private @Nullable UUID shapeIfPublished(List<Leaf> leaves, List<Object> shape) {

@@ -16,6 +16,7 @@ import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.plan.Footprint;
 import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
@@ -100,14 +101,34 @@ final class Verdicts {
   /** Throws the reason if the site may not answer. */
   Verdict on(Shape shape, View view, Catalog catalog) {
     if (plans.catalog().version() != catalog.version()) {
-      plans = new Plans(catalog, MAX_BYTES);
-      answers.invalidateAll();
+      adopt(catalog);
     }
-    Answer answer = answers.get(new Question(view, shape), this::judge);
+    Question question = new Question(view, shape);
+    Answer answer = answers.get(question, this::judge);
     if (answer.reason != null) {
       throw answer.reason;
     }
-    return Objects.requireNonNull(answer.verdict);
+    Verdict verdict = Objects.requireNonNull(answer.verdict);
+    if (verdict.catalogVersion != catalog.version()) {
+      verdict = verdict(question, verdict.served);
+      answers.put(question, new Answer(verdict, null));
+    }
+    return verdict;
+  }
+
+  /** A query that was proved stays so, unless the change may affect it. */
+  private void adopt(Catalog catalog) {
+    CatalogChange change = new CatalogChange(plans.catalog(), catalog);
+    plans = new Plans(catalog, MAX_BYTES);
+    answers
+        .asMap()
+        .entrySet()
+        .removeIf(
+            each -> {
+              Viewer viewer = each.getKey().view.viewer;
+              return each.getValue().reason != null
+                  || change.affects(each.getKey().shape.sql(), viewer.searchPath(), viewer.role());
+            });
   }
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */
@@ -126,12 +147,16 @@ final class Verdicts {
       if (question.view.zone == null) {
         throw LocalRun.because("only PostgreSQL knows the session's time zone");
       }
-      Verdict verdict = verdict(question.view, plans.catalog().version(), served);
-      verdict.tables = tablesOf(question);
-      return new Answer(verdict, null);
+      return new Answer(verdict(question, served), null);
     } catch (SqlException reason) {
       return new Answer(null, reason);
     }
+  }
+
+  private Verdict verdict(Question question, Served served) {
+    Verdict verdict = verdict(question.view, plans.catalog().version(), served);
+    verdict.tables = tablesOf(question);
+    return verdict;
   }
 
   private @Nullable List<Integer> tablesOf(Question question) {

@@ -193,7 +193,7 @@ public final class Holdings {
       plan.update();
       watchWarmth();
       // Left to fill the spare memory, dead results make the collector run three times as often.
-      results.dropSomeClosed(log.provenTs() - IDLE_RESULT_MICROS, log.frontier().point());
+      results.dropSomeClosed(log.provenTs() - IDLE_RESULT_MICROS, log.frontier());
     }
     if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
       holesRefreshedNanos = nowNanos;

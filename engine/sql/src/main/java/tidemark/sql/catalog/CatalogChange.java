@@ -1,0 +1,173 @@
+package tidemark.sql.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import tidemark.sql.Limits;
+import tidemark.sql.catalog.Definitions.Entry;
+import tidemark.sql.catalog.Definitions.Mirrored;
+import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Definitions.Schema;
+import tidemark.sql.catalog.Definitions.View;
+
+/**
+ * Which statements may mean something else under a mirror's later catalog. It goes by a statement's
+ * words, and errs towards saying that it may: a statement can depend on a relation or a type only
+ * by naming it, or by naming a view or a table with policies that does.
+ */
+public final class CatalogChange {
+  /** With more, searching every statement for each name costs more than planning it again. */
+  private static final int MAX_NAMES = 200;
+
+  /** An empty name stands for all that is in the schema. */
+  private record Name(String schema, String name) {}
+
+  private final Set<Name> names = new HashSet<>();
+  private final Set<String> roles = new HashSet<>();
+  private boolean isTotal;
+
+  public CatalogChange(Catalog before, Catalog after) {
+    Origin from = before.origin();
+    Origin to = after.origin();
+    isTotal = from == null || to == null || !CatalogPatch.haveSameGround(from, to);
+    if (from == null || to == null || isTotal) {
+      return;
+    }
+    Definitions old = from.definitions();
+    Definitions now = to.definitions();
+    roles.addAll(differing(old.roles(), now.roles(), CatalogChange::haveSameRights));
+    differing(old.schemas(), now.schemas(), Schema::equals)
+        .forEach(name -> addChanges(name, old, now));
+    List<Map.Entry<Name, Entry>> dependents = new ArrayList<>();
+    now.schemas()
+        .forEach(
+            (schemaName, schema) ->
+                schema
+                    .relations()
+                    .forEach(
+                        (name, entry) -> {
+                          if (entry instanceof Mirrored table
+                              && !Objects.equals(
+                                  before.table(table.name()), after.table(table.name()))) {
+                            names.add(new Name(schemaName, name));
+                          } else if (entry instanceof View
+                              || (entry instanceof Mirrored table && table.security() != null)) {
+                            dependents.add(Map.entry(new Name(schemaName, name), entry));
+                          }
+                        }));
+    while (names.size() <= MAX_NAMES
+        && dependents.removeIf(each -> affects(each.getValue()) && names.add(each.getKey()))) {
+      // Views may be made of views.
+    }
+    isTotal |= names.size() > MAX_NAMES;
+  }
+
+  /** Whether it may affect every statement. */
+  public boolean isTotal() {
+    return isTotal;
+  }
+
+  /**
+   * Whether it may affect a statement.
+   *
+   * @param path the schemas in which its bare names are looked for
+   * @param role the one as which it runs, or empty if that makes no difference to it
+   */
+  public boolean affects(String sql, Collection<String> path, String role) {
+    if (isTotal || roles.contains(role)) {
+      return true;
+    }
+    if (names.isEmpty()) {
+      return false;
+    }
+    String words = fold(sql);
+    return words.contains("u&\"")
+        || names.stream()
+            .anyMatch(
+                each ->
+                    (path.contains(each.schema) || has(words, each.schema))
+                        && (each.name.isEmpty() || has(words, each.name)));
+  }
+
+  private boolean affects(Entry entry) {
+    if (entry instanceof View view) {
+      return affects(view.sql(), List.of(), view.runsAs());
+    }
+    return Objects.requireNonNull(((Mirrored) entry).security()).policies().stream()
+        .anyMatch(policy -> affects(policy.condition(), List.of(), ""));
+  }
+
+  private void addChanges(String schemaName, Definitions old, Definitions now) {
+    // It is on every path.
+    isTotal |= schemaName.equals("pg_catalog");
+    Schema before = old.schemas().get(schemaName);
+    Schema after = now.schemas().get(schemaName);
+    if (before == null
+        || after == null
+        || !before.users().equals(after.users())
+        || !before.routines().equals(after.routines())) {
+      names.add(new Name(schemaName, ""));
+    } else {
+      Set<String> changed = differing(before.relations(), after.relations(), Entry::equals);
+      changed.addAll(differing(before.enums(), after.enums(), Object::equals));
+      before.types().stream().filter(name -> !after.types().contains(name)).forEach(changed::add);
+      after.types().stream().filter(name -> !before.types().contains(name)).forEach(changed::add);
+      changed.forEach(name -> names.add(new Name(schemaName, name)));
+    }
+  }
+
+  private static boolean haveSameRights(Role one, Role other) {
+    return one.holds().equals(other.holds())
+        && one.readsAll() == other.readsAll()
+        && one.bypassesPolicies() == other.bypassesPolicies();
+  }
+
+  private static <T> Set<String> differing(
+      Map<String, T> before, Map<String, T> after, BiPredicate<T, T> isSame) {
+    Set<String> keys = new HashSet<>(before.keySet());
+    keys.addAll(after.keySet());
+    keys.removeIf(
+        key -> {
+          T one = before.get(key);
+          T other = after.get(key);
+          return one != null && other != null && isSame.test(one, other);
+        });
+    return keys;
+  }
+
+  /** Whether a text may have a name as one of its words. */
+  private static boolean has(String words, String written) {
+    if (!written.chars().allMatch(c -> c < 0x80 && c != '"' && c != '\'')) {
+      return true;
+    }
+    String name = fold(written);
+    // A longer word is cut to this name.
+    boolean mayBeCut = name.length() > Limits.NAME_BYTES - Integer.BYTES;
+    for (int at = words.indexOf(name); at >= 0; at = words.indexOf(name, at + 1)) {
+      if (!isLetter(words, at - 1) && (mayBeCut || !isInWord(words, at + name.length()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isLetter(String text, int at) {
+    return at >= 0
+        && at < text.length()
+        && (Character.isLetter(text.charAt(at)) || text.charAt(at) == '_');
+  }
+
+  private static boolean isInWord(String text, int at) {
+    return isLetter(text, at) || (at < text.length() && Character.isDigit(text.charAt(at)));
+  }
+
+  private static String fold(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}
