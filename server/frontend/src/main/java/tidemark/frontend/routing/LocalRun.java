@@ -88,7 +88,7 @@ final class LocalRun {
   private final ParameterReporter reporter;
   private final LoginShare admission;
   private final SessionStatements session;
-  private final Map<String, LocalCursor> cursorsAtStart;
+  private Map<String, LocalCursor> cursorsAtStart;
 
   /** As they were when the group began, or its last transaction ended. */
   private PostgresSettings settingsAtStart;
@@ -101,9 +101,10 @@ final class LocalRun {
   private final List<Answered> answered = new ArrayList<>(1);
   private @Nullable Recall recall;
   private int newChars;
-  private int statementsRun;
-  private int readsInTransaction;
-  private boolean hasMetQuery;
+
+  /** Whether a later statement of the same transaction would have to share its snapshot or time. */
+  private boolean mustBeAlone;
+
   private boolean hasSuspended;
 
   LocalRun(Router router, State before, @Nullable RuntimeException impatience) {
@@ -150,6 +151,14 @@ final class LocalRun {
         || (hasSuspended && (state.status != 'I' || !endsInSync(group)))) {
       throw because("its portal outlasts its pipeline");
     }
+    // After a Flush the transaction goes on, and may yet fail or have to go to PostgreSQL.
+    if (state.status == 'I' && !state.skipsToSync && (mustBeAlone || hasChangedSession())) {
+      throw because("its transaction outlasts its pipeline");
+    }
+  }
+
+  private boolean hasChangedSession() {
+    return !state.settings.equals(settingsAtStart) || !state.cursors.equals(cursorsAtStart);
   }
 
   private static boolean endsInSync(List<WaitingMessage> group) {
@@ -212,9 +221,9 @@ final class LocalRun {
   void ready() {
     if (state.status == 'I') {
       state.endTransaction(true);
-      readsInTransaction = 0;
-      statementsRun = 0;
-      hasMetQuery = false;
+      mustBeAlone = false;
+      settingsAtStart = state.settings;
+      cursorsAtStart = state.cursors;
     }
     State shown = state;
     steps.add(Step.of(out -> reporter.ready(shown, out)));
@@ -222,6 +231,7 @@ final class LocalRun {
 
   void closeUnnamed() {
     changed.put("", null);
+    state.portals = SpentPortal.without(state.portals, "");
   }
 
   private void query(WaitingMessage request) {
@@ -268,7 +278,11 @@ final class LocalRun {
     if (!request.statement.isEmpty() && statement(request.statement) != null) {
       throw because("the statement's name is taken");
     }
+    if (!request.statement.isEmpty() && namespace.hasPreparedBySql && passage.isOpen()) {
+      throw because("PostgreSQL may have a statement of that name");
+    }
     RoutedStatement statement = namespace.create(request.statement, request.text());
+    statement.literals = state.settings.literals();
     changed.put(statement.name, statement);
     return statement;
   }
@@ -287,6 +301,7 @@ final class LocalRun {
 
   private Planned plan(RoutedStatement statement) {
     current = statement.text;
+    statement.requireReadAsUnder(state.settings);
     Planned planned = plan(statement.text, 0, statement);
     Verdict verdict = planned.verdict;
     if (verdict != null && !verdict.equals(statement.verdict)) {
@@ -351,7 +366,7 @@ final class LocalRun {
 
   private Verdict verdictOn(
       Statement.Plannable query, Text text, @Nullable RoutedStatement prepared) {
-    hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
+    state.hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
     QueriesView view = text.traits().namesOurs ? viewIn(query.shape()) : null;
     if (view != null) {
       return routing.verdicts.onOwn(
@@ -371,7 +386,7 @@ final class LocalRun {
   /** Throws if the session may see other tables or rows than everyone else. */
   void admitQuery(Text text) {
     current = text;
-    hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
+    state.hasMetQuery |= state.status == 'I' && !text.traits().namesOurs;
     if (state.status == 'E') {
       throw because(FAILED);
     }
@@ -393,10 +408,21 @@ final class LocalRun {
     if (unexecuted.containsKey(name) || state.cursors.containsKey(name)) {
       throw because("a portal is bound and not run");
     }
+    if (name.isEmpty()) {
+      state.portals = SpentPortal.without(state.portals, name);
+    } else if (SpentPortal.find(state.portals, name) != null) {
+      throw refusal("42P03", "cursor \"%s\" already exists", name);
+    }
+    SpentPortal.requireRoom(state.portals);
+  }
+
+  private static RuntimeException refusal(String sqlState, String format, String portal) {
+    return new SessionStatements.Refusal(
+        new SqlException(sqlState, format.formatted(FramedMessage.toText(portal))));
   }
 
   void admitKeptRows(Text text) {
-    statementsRun++;
+    state.statementsRun++;
     requireOwnSnapshot();
     reportLabels();
     answered.add(new Answered(text.shown(), Place.NODE));
@@ -466,6 +492,11 @@ final class LocalRun {
       steps.add(Step.of(routing.formats.of(columns, Formats.TEXT, zone())::describe));
       return;
     }
+    SpentPortal spent = request.isOfPortal ? SpentPortal.find(state.portals, request.portal) : null;
+    if (spent != null && spent.format() != null) {
+      steps.add(Step.of(spent.format()::describe));
+      return;
+    }
     Portal portal = request.isOfPortal ? portal(request.portal) : null;
     RoutedStatement statement =
         portal != null ? portal.statement : requireStatement(request.statement);
@@ -501,8 +532,28 @@ final class LocalRun {
   }
 
   private void execute(WaitingMessage request) {
+    SpentPortal spent = SpentPortal.find(state.portals, request.portal);
+    if (spent != null) {
+      String tag = spent.tag();
+      if (tag == null) {
+        throw refusal("55000", "portal \"%s\" cannot be run", request.portal);
+      }
+      steps.add(Step.of(out -> out.commandComplete(tag, tag.equals("SHOW") ? Answer.NO_COUNT : 0)));
+      return;
+    }
     Portal portal = portal(request.portal);
     unexecuted.remove(request.portal);
+    Planned planned = portal.planned;
+    String tag =
+        planned.phrase instanceof Phrase.FetchRows
+            ? "FETCH"
+            : planned.parsed.statement() instanceof Statement.Show
+                ? "SHOW"
+                : planned.verdict != null && planned.phrase == null ? "SELECT" : null;
+    if (!(planned.parsed.statement() instanceof Statement.Empty) || planned.phrase != null) {
+      state.portals =
+          new SpentPortal(request.portal, format(planned, portal.formats), tag, state.portals);
+    }
     current = portal.statement.text;
     Verdict verdict = portal.planned.verdict;
     if (verdict != null && !verdict.view.equals(state.settings.view(routing.verdicts))) {
@@ -542,6 +593,8 @@ final class LocalRun {
   private void close(WaitingMessage request) {
     if (!request.isOfPortal) {
       changed.put(request.statement, null);
+    } else if (SpentPortal.find(state.portals, request.portal) != null) {
+      state.portals = SpentPortal.without(state.portals, request.portal);
     } else if (unexecuted.remove(request.portal) == null
         && (passage.isOpen() || state.cursors.containsKey(request.portal))) {
       throw because("PostgreSQL may have the portal");
@@ -553,7 +606,7 @@ final class LocalRun {
   private @Nullable ResultRows run(
       Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
     state.takeToken(routing.resolve(planned.parsed.token()));
-    statementsRun++;
+    state.statementsRun++;
     Statement statement = planned.parsed.statement();
     if (planned.phrase != null) {
       follow(planned, arguments, formats, request, index);
@@ -655,10 +708,11 @@ final class LocalRun {
       return verdict.query.executeInSession(call, session);
     }
     requireOwnSnapshot();
-    if (verdict.query.isVolatile() && (state.status != 'I' || readsInTransaction > 1)) {
+    if (verdict.query.isVolatile() && (state.status != 'I' || state.readsRun > 1)) {
       // PostgreSQL could not be given the same time, if it had to go on with the transaction.
       throw because("it reads the clock inside a transaction");
     }
+    mustBeAlone |= verdict.query.isVolatile();
     Served served = verdict.served;
     byte[] all =
         served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
@@ -668,10 +722,11 @@ final class LocalRun {
   private void requireOwnSnapshot() {
     // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
     String isolation = session.isolation();
-    boolean isAlone = state.status == 'I' && readsInTransaction++ == 0;
+    boolean isAlone = state.status == 'I' && state.readsRun++ == 0;
     if (!isolation.startsWith("read ") && !(isAlone && isolation.equals("repeatable read"))) {
       throw because("its transaction is " + isolation);
     }
+    mustBeAlone |= !isolation.startsWith("read ");
   }
 
   private void reportLabels() {
@@ -687,6 +742,9 @@ final class LocalRun {
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
+    if (format.hasBinaryNan(rows)) {
+      throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
+    }
     reportLabels();
     if (request.type == 'Q') {
       steps.add(Step.of(format::describe));
@@ -701,7 +759,7 @@ final class LocalRun {
   private String command(Statement statement) {
     switch (statement) {
       case Statement.Begin begin -> {
-        if (hasMetQuery || !state.settings.equals(settingsAtStart)) {
+        if (state.hasMetQuery || !state.settings.equals(settingsAtStart)) {
           throw because("its transaction began before its BEGIN");
         }
         session.transaction.begin(begin.modes());
@@ -721,7 +779,7 @@ final class LocalRun {
         }
         return "RESET";
       }
-      case Statement.Discard(String what) when what.equals("ALL") && statementsRun == 1 -> {
+      case Statement.Discard(String what) when what.equals("ALL") && state.statementsRun == 1 -> {
         session.resetAll();
         deallocateAll();
         state.cursors = Map.of();
@@ -744,7 +802,7 @@ final class LocalRun {
   private String end(boolean commits) {
     session.requireNoTransactionAtHome();
     if (state.status == 'I') {
-      if (!state.settings.equals(settingsAtStart) || !state.cursors.equals(cursorsAtStart)) {
+      if (hasChangedSession()) {
         throw because("it ends a transaction that has changed a setting");
       }
       if (!"error".equals(state.settings.get("client_min_messages"))) {

@@ -32,6 +32,7 @@ final class LocalTransaction {
     state.status = 'T';
     state.isolation = state.settings.isolation;
     state.hasQueried = false;
+    state.beganNanos = System.nanoTime();
     state.deferred = "BEGIN" + adopt(modes) + ";";
   }
 
@@ -111,6 +112,7 @@ final class LocalTransaction {
       throw LocalRun.because("it undoes a setting");
     }
     state.savepoint = found;
+    state.portals = before.portals;
     state.staleness = before.staleness;
     state.stalenessAfterCommit = before.stalenessAfterCommit;
     state.deferred = before.deferred;

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -39,22 +40,37 @@ final class Outbound {
   private final Routing routing;
   private final RoutedNamespace namespace;
   private final Awaited<Sent> awaited;
+  private final ParameterReporter reporter;
   private final OwnSettings ownSettings;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
 
   /** The statements that this group has had the connection hold. */
   private final Set<RoutedStatement> ensured = new HashSet<>();
 
+  /** Parsed behind statements that may have changed the settings, which are not known yet. */
+  private final List<RoutedStatement> parsedInDoubt = new ArrayList<>(0);
+
   private final ByteWriter bytes = new ByteWriter();
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
 
-  Outbound(Routing routing, RoutedNamespace namespace, Awaited<Sent> awaited) {
+  Outbound(
+      Routing routing,
+      RoutedNamespace namespace,
+      ParameterReporter reporter,
+      Awaited<Sent> awaited) {
+    this.reporter = reporter;
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
     ownSettings = new OwnSettings(routing::tokenOffset);
+  }
+
+  /** PostgreSQL has answered all that was sent. */
+  void onAnswered() {
+    parsedInDoubt.forEach(statement -> statement.literals = reporter.literals());
+    parsedInDoubt.clear();
   }
 
   /** Takes all that has been written. */
@@ -88,6 +104,12 @@ final class Outbound {
       note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
+    if (state.hasMetQuery
+        && group.stream().map(this::textOf).anyMatch(it -> it != null && !it.traits().isData)) {
+      // After the query that came before a Flush, PostgreSQL refuses another isolation level.
+      runUnseen("SELECT WHERE false");
+    }
+    state.hasMetQuery = false;
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
   }
 
@@ -168,13 +190,18 @@ final class Outbound {
       changes = List.of(namespace.propose(statement.name, statement));
       ensured.add(statement);
     }
+    if (awaited.isEmpty() || !statement.text.mayHaveTimes()) {
+      statement.literals = reporter.literals();
+    } else if (parsedInDoubt.size() < MAX_PORTALS) {
+      parsedInDoubt.add(statement);
+    }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
     awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
   }
 
   private void bind(WaitingMessage request) {
-    RoutedStatement statement = ensure(request.statement);
+    RoutedStatement statement = ensureAsPrepared(request.statement);
     if (portals.size() >= MAX_PORTALS) {
       portals.clear();
     }
@@ -194,7 +221,7 @@ final class Outbound {
 
   private void describe(WaitingMessage request) {
     RoutedStatement statement =
-        request.isOfPortal ? portals.get(request.portal) : ensure(request.statement);
+        request.isOfPortal ? portals.get(request.portal) : ensureAsPrepared(request.statement);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
     pass(request, null, matters ? statement : null, List.of());
@@ -262,6 +289,7 @@ final class Outbound {
   private List<RoutedNamespace.Change> prepareFor(Text text) {
     Traits traits = text.traits();
     expectsTransaction = traits.leavesOpen(expectsTransaction);
+    namespace.hasPreparedBySql |= traits.prepares;
     traits.executed.forEach(this::ensure);
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
@@ -279,6 +307,21 @@ final class Outbound {
       }
     }
     return false;
+  }
+
+  /** Its literals keep the values that they had when the client prepared it. */
+  private @Nullable RoutedStatement ensureAsPrepared(String name) {
+    RoutedStatement statement = namespace.get(name);
+    if (statement == null
+        || statement.literals == null
+        || ensured.contains(statement)
+        || !statement.isReadOtherwise(reporter.literals())) {
+      return ensure(name);
+    }
+    runUnseen(FramedMessage.fromText(statement.literals.enter()));
+    ensure(name);
+    runUnseen(LiteralSettings.leave());
+    return statement;
   }
 
   private @Nullable RoutedStatement ensure(String name) {

@@ -20,6 +20,7 @@ final class ParameterReporter {
   private long token = Long.MIN_VALUE;
   private String source = "";
   private @Nullable PostgresSettings settings;
+  private @Nullable LiteralSettings literals;
 
   /** Shared with the login's profile until the first change. */
   private Map<String, String> told = Map.of();
@@ -38,6 +39,14 @@ final class ParameterReporter {
     boolean isReset =
         name.equals("application_name") && value.equals(initial.profile.reported().get(name));
     report(name, isReset ? initial.changed.getOrDefault(name, value) : value, out);
+  }
+
+  /** As they were at the last ReadyForQuery. */
+  LiteralSettings literals() {
+    if (literals == null) {
+      literals = LiteralSettings.of(name -> FramedMessage.toText(told.getOrDefault(name, "")));
+    }
+    return literals;
   }
 
   void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
@@ -87,6 +96,7 @@ final class ParameterReporter {
       Map<String, String> more = new HashMap<>(told);
       more.put(name, value);
       told = Map.copyOf(more);
+      literals = null;
       send(name, value, out);
     }
   }

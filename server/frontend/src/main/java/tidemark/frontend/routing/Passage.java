@@ -65,7 +65,7 @@ final class Passage implements Pipe.Listener {
 
   Passage(Router router) {
     this.router = router;
-    outbound = new Outbound(router.routing, router.namespace, awaited);
+    outbound = new Outbound(router.routing, router.namespace, router.reporter, awaited);
     recorder = new Recorder(router.routing, router.namespace);
     descriptions = new Descriptions(router.routing);
     session = router.routing.random.nextLong();
@@ -457,6 +457,8 @@ final class Passage implements Pipe.Listener {
     router.reporter.ready(state, out);
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction;
+      outbound.onAnswered();
+      router.timeouts.onPostgresReady();
       if (!isInTransaction && !isPinned) {
         close();
       }

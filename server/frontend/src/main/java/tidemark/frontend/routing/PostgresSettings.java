@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.Profile;
 
 /**
@@ -31,7 +32,7 @@ final class PostgresSettings {
   private static final Pattern OFFSET =
       Pattern.compile("<[+-]((?:0\\d|1[0-4])(?::[0-5]\\d)?)>[+-]\\1");
   private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
-  private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,8})(ms|s|min|h|)");
+  private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,9})(ms|s|min|h|d|)");
   private static final Set<String> TIMEOUTS =
       Set.of("statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout");
   private static final Map<String, Set<String>> CHOICES =
@@ -52,12 +53,14 @@ final class PostgresSettings {
 
   final String isolation;
   final boolean readsAsWeDo;
+  final IdleTimeouts.Limits timeouts;
 
   /** PostgreSQL takes any number of settings, of any length. */
   final long heldBytes;
 
   private Verdicts.@Nullable View view;
   private @Nullable String bearingOnAnswers;
+  private @Nullable LiteralSettings literals;
 
   PostgresSettings(Profile profile, Map<String, String> changed) {
     this.profile = profile;
@@ -68,6 +71,7 @@ final class PostgresSettings {
         "UTF8".equals(get("client_encoding"))
             && "on".equals(get("standard_conforming_strings"))
             && profile.isMirrored();
+    timeouts = IdleTimeouts.Limits.of(this);
   }
 
   /** Null if only PostgreSQL knows. */
@@ -83,8 +87,16 @@ final class PostgresSettings {
   }
 
   /** 0 for none. */
-  long timeoutMillis() {
-    return Math.max(0, millis(String.valueOf(get("statement_timeout"))));
+  long nanosOf(String timeout) {
+    String value = get(timeout);
+    return value == null || value.equals("0") ? 0 : Math.max(0, millis(value)) * Scheduler.MILLIS;
+  }
+
+  LiteralSettings literals() {
+    if (literals == null) {
+      literals = LiteralSettings.of(name -> get(name.toLowerCase(Locale.ROOT)));
+    }
+    return literals;
   }
 
   Verdicts.View view(Verdicts verdicts) {
@@ -114,10 +126,13 @@ final class PostgresSettings {
     return bearingOnAnswers;
   }
 
-  /** Null if it takes PostgreSQL to say whether the value is good. */
+  /**
+   * Null if it takes PostgreSQL to say whether the value is good. A value that is the default
+   * counts as a change too, since it outlasts a new default.
+   */
   @Nullable PostgresSettings with(String name, String value) {
     String accepted = accept(name, value);
-    if (accepted == null || accepted.equals(get(name))) {
+    if (accepted == null || accepted.equals(changed.get(name))) {
       return accepted == null ? null : this;
     }
     Map<String, String> more = new HashMap<>(changed);
@@ -197,6 +212,7 @@ final class PostgresSettings {
     }
     return Long.parseLong(parts.group(1))
         * switch (parts.group(2)) {
+          case "d" -> 86_400_000;
           case "h" -> 3_600_000;
           case "min" -> 60_000;
           case "s" -> 1_000;

@@ -62,6 +62,9 @@ final class Recall {
       return false;
     }
     run.admitQuery(text);
+    if (statement != null) {
+      statement.requireReadAsUnder(state.settings);
+    }
     if (request.type == 'Q') {
       run.closeUnnamed();
       sendRows(find(Part.QUERY, footprint, null, null, request), text, request);
@@ -86,6 +89,7 @@ final class Recall {
     run.admitQuery(statement.text);
     if (request.type == 'E') {
       portals.remove(request.portal);
+      state.portals = new SpentPortal(request.portal, null, "SELECT", state.portals);
       sendRows(
           find(Part.EXECUTE, portal.footprint, statement, portal.bind, request),
           statement.text,

@@ -100,7 +100,11 @@ final class Recorder {
   void send(WaitingMessage request, Runnable send) {
     RoutedStatement named = namespace.get(request.statement);
     Start current = start;
-    if (current != null && !follows(request, named, current)) {
+    if (current != null
+        && ((named != null
+                && request.type != 'P'
+                && named.isReadOtherwise(current.settings.literals()))
+            || !follows(request, named, current))) {
       stop();
     }
     Basis basis = start == null ? null : start.basis;

@@ -35,6 +35,9 @@ final class RoutedNamespace {
   /** Closed in the site, and perhaps still on the session's last connection. */
   private final Set<String> closed = new HashSet<>();
 
+  /** Whether the session has run a {@code PREPARE}, whose name only PostgreSQL then knows. */
+  boolean hasPreparedBySql;
+
   private long lastId;
   private long group;
   private long heldBytes;

@@ -30,10 +30,24 @@ final class RoutedStatement {
   /** What any connection that has it has parsed it under; null if that is not known. */
   Recorder.@Nullable Basis basis;
 
+  /** Those in force when the client prepared it; null until they are known. */
+  @Nullable LiteralSettings literals;
+
   RoutedStatement(long id, String name, Text text) {
     this.id = id;
     this.name = name;
     this.text = text;
+  }
+
+  /** Whether preparing it under these settings might give its literals other values. */
+  boolean isReadOtherwise(LiteralSettings current) {
+    return literals != null && !literals.equals(current) && text.mayHaveTimes();
+  }
+
+  void requireReadAsUnder(PostgresSettings settings) {
+    if (isReadOtherwise(settings.literals())) {
+      throw LocalRun.because("it was prepared under another time zone or date style");
+    }
   }
 
   /** Prepares it in such a way that the client's values keep their types. */

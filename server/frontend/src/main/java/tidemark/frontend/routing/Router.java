@@ -40,6 +40,7 @@ public final class Router {
   final Runnable wake;
   final RoutedNamespace namespace = new RoutedNamespace();
   final ParameterReporter reporter = new ParameterReporter();
+  final IdleTimeouts timeouts = new IdleTimeouts(this);
   final Passage passage;
   State state;
 
@@ -84,6 +85,7 @@ public final class Router {
 
   public void ready(Output out) {
     reporter.ready(state, out);
+    timeouts.onActivity();
   }
 
   /** Takes bytes from the client. */
@@ -159,6 +161,7 @@ public final class Router {
       isOver = true;
       lastWord = error;
       passage.close();
+      timeouts.stop();
       inbox.remove(inbox.requests().size());
       admission.leave();
     }
@@ -173,6 +176,7 @@ public final class Router {
       return false;
     }
     write(out);
+    timeouts.onActivity();
     return true;
   }
 
@@ -268,6 +272,7 @@ public final class Router {
     }
     LocalRun run = new LocalRun(this, state, impatience());
     try {
+      timeouts.requireUnmissed();
       run.run(group);
     } catch (SqlException reason) {
       LocalRun recalled = recall(run, group);
@@ -340,8 +345,8 @@ public final class Router {
     if (waitedNanos == 0) {
       return null;
     }
-    long limitMillis = state.settings.timeoutMillis();
-    if (isCancelled || (limitMillis > 0 && waitedNanos > limitMillis * Scheduler.MILLIS)) {
+    long limitNanos = state.settings.nanosOf("statement_timeout");
+    if (isCancelled || (limitNanos > 0 && waitedNanos > limitNanos)) {
       return new SessionStatements.Refusal(
           cancelled(isCancelled ? "user request" : "statement timeout"));
     }

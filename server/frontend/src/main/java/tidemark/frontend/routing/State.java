@@ -61,6 +61,15 @@ final class State {
   @Nullable Savepoint savepoint;
   boolean hasQueried;
 
+  /** When the site began its transaction. */
+  long beganNanos;
+
+  // Of what has run in the site since the last transaction, which a Flush does not end.
+  int statementsRun;
+  int readsRun;
+  boolean hasMetQuery;
+  @Nullable SpentPortal portals;
+
   /** By name. It is replaced, never changed. */
   Map<String, LocalCursor> cursors = Map.of();
 
@@ -88,6 +97,11 @@ final class State {
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;
+    copy.beganNanos = beganNanos;
+    copy.statementsRun = statementsRun;
+    copy.readsRun = readsRun;
+    copy.hasMetQuery = hasMetQuery;
+    copy.portals = portals;
     copy.cursors = cursors;
     copy.skipsToSync = skipsToSync;
     return copy;
@@ -110,7 +124,9 @@ final class State {
 
   /** Leaves a transaction failed, as PostgreSQL does after an error. */
   void fail(boolean isOpenAtHome) {
+    beganNanos = status == 'I' || beganNanos == 0 ? System.nanoTime() : beganNanos;
     status = 'E';
+    portals = null;
     deferred = (isOpenAtHome ? "" : savepoint == null ? "BEGIN;" : deferred) + FAIL;
   }
 
@@ -124,6 +140,7 @@ final class State {
     // After a query, PostgreSQL refuses another isolation level.
     String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
     forgetTransaction(false);
+    portals = null;
     return sql;
   }
 
@@ -139,6 +156,11 @@ final class State {
 
   void endTransaction(boolean committed) {
     status = 'I';
+    statementsRun = 0;
+    readsRun = 0;
+    beganNanos = 0;
+    hasMetQuery = false;
+    portals = null;
     forgetTransaction(committed);
     staleness = committed ? stalenessAfterCommit : stalenessAfterRollback;
     stalenessAfterCommit = staleness;

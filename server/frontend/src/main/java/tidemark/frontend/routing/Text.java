@@ -33,6 +33,7 @@ final class Text {
 
   private @Nullable Traits traits;
   private @Nullable String shown;
+  private @Nullable Boolean mayHaveTimes;
   private @Nullable List<Parsed> statements;
   private List<@Nullable Phrase> phrases = List.of();
   private @Nullable SqlException failure;
@@ -60,6 +61,18 @@ final class Text {
       shown = kind() == Kind.OTHER ? DIGITS.matcher(shown).replaceAll("?") : shown;
     }
     return shown;
+  }
+
+  /** Whether it is a query or a write with a string that may be read as a date or a time. */
+  boolean mayHaveTimes() {
+    if (mayHaveTimes == null) {
+      try {
+        mayHaveTimes = traits().isData && LiteralSettings.bearOn(FramedMessage.toText(sql));
+      } catch (SqlException _) {
+        mayHaveTimes = true;
+      }
+    }
+    return mayHaveTimes;
   }
 
   boolean isParsed() {

@@ -101,7 +101,11 @@ public final class Traits {
 
   boolean discardsAll;
   final List<String> deallocated = new ArrayList<>(0);
+  boolean prepares;
+
+  /** The prepared statements that it may run, explain or clash with. */
   final List<String> executed = new ArrayList<>(0);
+
   final Set<String> routines = new LinkedHashSet<>(0);
   final Set<String> customSettings = new LinkedHashSet<>(0);
 
@@ -253,6 +257,9 @@ public final class Traits {
       } else if (token.equals("(")) {
         takeCall();
       }
+      if (last.equals("execute") && traits.executed.size() < MAX_NAMES) {
+        traits.executed.add(token);
+      }
       takeTarget(token);
       third = second;
       second = last;
@@ -363,10 +370,12 @@ public final class Traits {
         case "prepare" -> {
           if (word(1).equals("transaction")) {
             traits.opensTransaction = false;
+          } else {
+            traits.prepares = true;
+            traits.executed.add(word(1));
           }
         }
         case "copy" -> traits.copies = true;
-        case "execute" -> traits.executed.add(word(1));
         case "discard" -> {
           traits.discardsAll |= word(1).equals("all");
           traits.deallocatesAll |= traits.discardsAll;

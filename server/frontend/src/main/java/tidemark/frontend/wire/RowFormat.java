@@ -23,12 +23,15 @@ public final class RowFormat {
   /** Results up to this size keep their bytes, so that the next hit is one copy. */
   private static final int MAX_REMEMBERED_BYTES = 64 << 10;
 
+  private static final byte[] NAN = Rows.encode(new Object[] {Double.NaN});
+
   private final List<ResultColumn> columns;
   private final Formats formats;
   private final ZoneId zone;
   private final SqlType[] types;
   private final boolean[] binary;
   private final byte[] description;
+  private boolean hasBinaryFloats;
 
   private RowFormat(List<ResultColumn> columns, Formats formats, ZoneId zone) {
     this.columns = columns;
@@ -45,6 +48,8 @@ public final class RowFormat {
         SqlType type = columns.get(i).type();
         types[i] = type;
         binary[i] = formats.isBinary(i);
+        hasBinaryFloats |=
+            binary[i] && (type.scalar() == SqlType.DOUBLE || type.scalar() == SqlType.REAL);
         ColumnSource source = columns.get(i).source();
         out.string(columns.get(i).name());
         if (source == null) {
@@ -63,6 +68,20 @@ public final class RowFormat {
   /** A RowDescription, or NoData. */
   public void describe(Output out) {
     out.raw(description);
+  }
+
+  /** Whether it may send a NaN's bits, of which rows keep only one form. */
+  public boolean hasBinaryNan(ResultRows result) {
+    if (!hasBinaryFloats) {
+      return false;
+    }
+    byte[] bytes = result.bytes();
+    for (int i = 0; i <= bytes.length - NAN.length; i++) {
+      if (bytes[i] == NAN[0] && Arrays.equals(bytes, i, i + NAN.length, NAN, 0, NAN.length)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Writes a whole result, unless it is large enough to need back-pressure. */

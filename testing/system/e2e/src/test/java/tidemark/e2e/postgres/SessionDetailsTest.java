@@ -2,14 +2,21 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.passthrough.wire.FramedMessage.FLUSH;
+import static tidemark.passthrough.wire.FramedMessage.SYNC;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** What a session has seen, set and prepared holds in the site as it does in PostgreSQL. */
 class SessionDetailsTest {
@@ -102,6 +109,127 @@ class SessionDetailsTest {
           assertTrue(writer.until("E").contains("C COMMIT|"));
           assertFindsJob(carrier, tokenOf(writer));
         }
+      }
+    }
+  }
+
+  private interface Story {
+    void play(RawClient client, List<String> lines) throws Exception;
+  }
+
+  private static void assertSame(Story story, String... options) throws Exception {
+    List<String> theirs = new ArrayList<>();
+    List<String> ours = new ArrayList<>();
+    try (RawClient client = direct(options)) {
+      story.play(client, theirs);
+    }
+    try (RawClient client = far(options)) {
+      story.play(client, ours);
+    }
+    assertEquals(withoutPlaces(theirs), withoutPlaces(ours));
+  }
+
+  /** An error of the site's names no line of PostgreSQL's source. */
+  private static List<String> withoutPlaces(List<String> lines) {
+    return lines.stream().map(line -> line.replaceFirst("^(E .*\\|M[^|]*).*", "$1")).toList();
+  }
+
+  @Test
+  void aSettingThatIsGivenItsCurrentValueOutlastsANewDefault() throws Exception {
+    try (RawClient client = far()) {
+      client.run("SET lock_timeout = 0");
+      List<String> lines = client.run("SELECT source FROM pg_settings WHERE name = 'lock_timeout'");
+      assertTrue(lines.get(1).endsWith("session"), lines::toString);
+    }
+  }
+
+  @Test
+  void aFlushDoesNotEndATransaction() throws Exception {
+    for (String first : List.of("SET TIME ZONE 'Asia/Tokyo'", "SELECT id FROM moment")) {
+      for (String second : List.of("SELECT 1 / 0", "BEGIN ISOLATION LEVEL SERIALIZABLE")) {
+        assertSame(
+            (client, lines) -> {
+              client.send(parse("", first), bind("", ""), execute("", 0), FLUSH);
+              lines.addAll(client.until("C"));
+              lines.addAll(client.exchange(parse("", second), bind("", ""), execute("", 0), SYNC));
+              lines.addAll(client.run("ROLLBACK"));
+              lines.addAll(client.run("SHOW timezone"));
+            });
+      }
+    }
+  }
+
+  @Test
+  void aPreparedLiteralKeepsItsValueUnderALaterZone() throws Exception {
+    String query = "SELECT count(*), min(at) FROM moment WHERE at = '2024-01-01 00:00'";
+    for (String sql : List.of(query, query + " AND random() < 2", query + " AND md5('') > ''")) {
+      assertSame(
+          (client, lines) -> {
+            client.run("SET TIME ZONE 'UTC'");
+            client.exchange(parse("early", sql), SYNC);
+            client.run("SET TIME ZONE 'Asia/Tokyo'");
+            client.exchange(parse("late", sql), SYNC);
+            for (String name : List.of("early", "late", "early", "late", "early")) {
+              lines.addAll(client.exchange(bind("", name), execute("", 0), SYNC));
+            }
+          });
+    }
+  }
+
+  @Test
+  void sqlAndTheProtocolShareTheNamesOfStatements() throws Exception {
+    assertSame(
+        (client, lines) -> {
+          client.exchange(parse("two", "SELECT id FROM moment"), SYNC);
+          lines.addAll(client.run("EXPLAIN (COSTS OFF) EXECUTE two"));
+          lines.addAll(client.run("PREPARE two AS SELECT 2"));
+          lines.addAll(client.run("PREPARE three AS SELECT 3"));
+          lines.addAll(client.exchange(parse("three", "SELECT id FROM moment"), SYNC));
+        });
+  }
+
+  @Test
+  void aPortalThatHasRunLastsAsLongAsItsTransaction() throws Exception {
+    for (String sql : List.of("SELECT id FROM moment", "SHOW timezone", "SET lock_timeout = 5")) {
+      for (String name : List.of("", "named")) {
+        assertSame(
+            (client, lines) -> {
+              client.run("BEGIN");
+              lines.addAll(client.exchange(parse("", sql), bind(name, ""), execute(name, 0), SYNC));
+              lines.addAll(client.exchange(FramedMessage.about('D', 'P', name), SYNC));
+              lines.addAll(client.exchange(execute(name, 0), SYNC));
+              lines.addAll(client.exchange(bind(name, ""), execute(name, 0), SYNC));
+              lines.addAll(client.run("ROLLBACK"));
+              lines.addAll(client.exchange(execute(name, 0), SYNC));
+            });
+      }
+    }
+  }
+
+  @Test
+  void aNanHasPostgresOwnBits() throws Exception {
+    FramedMessage inBinary =
+        FramedMessage.of('B', out -> out.raw(new byte[] {0, 0, 0, 0, 0, 0, 0, 1, 0, 1}));
+    FramedMessage nan = parse("", "SELECT 'Infinity'::float8 / 'Infinity'::float8");
+    assertSame(
+        (client, lines) -> lines.addAll(client.exchange(nan, inBinary, execute("", 0), SYNC)));
+  }
+
+  @Test
+  void anIdleSessionTimesOutAndABusyOneDoesNot() throws Exception {
+    assertSame((client, lines) -> lines.addAll(client.until("E")), "idle_session_timeout", "300");
+    assertSame(
+        (client, lines) -> {
+          client.run("BEGIN");
+          lines.addAll(client.until("E"));
+        },
+        "idle_in_transaction_session_timeout",
+        "300");
+    try (RawClient pinned = far("idle_session_timeout", "1500")) {
+      pinned.run("LISTEN nothing");
+      for (int i = 0; i < 20; i++) {
+        Thread.sleep(100);
+        assertTrue(pinned.run("SELECT id FROM moment").contains("C SELECT 1|"));
       }
     }
   }

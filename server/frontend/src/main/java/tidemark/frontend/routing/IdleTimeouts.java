@@ -1,0 +1,117 @@
+package tidemark.frontend.routing;
+
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.FramedMessage;
+
+/**
+ * Ends a session as PostgreSQL's timeouts for idleness and for transactions would. PostgreSQL sees
+ * to them itself while it has the session's transaction.
+ */
+final class IdleTimeouts {
+  /**
+   * PostgreSQL counts a session as idle while the site answers it. So the site does that only for
+   * the first part in this many of a timeout, which is as early as the timeout can then strike.
+   */
+  private static final int UNSEEN_PARTS = 50;
+
+  /** A session's timeouts, each 0 for none. */
+  record Limits(long idleNanos, long idleInTransactionNanos, long transactionNanos) {
+    static Limits of(PostgresSettings settings) {
+      return new Limits(
+          settings.nanosOf("idle_session_timeout"),
+          settings.nanosOf("idle_in_transaction_session_timeout"),
+          settings.nanosOf("transaction_timeout"));
+    }
+
+    boolean isNone() {
+      return (idleNanos | idleInTransactionNanos | transactionNanos) == 0;
+    }
+  }
+
+  private final Router router;
+  private long activeNanos;
+  private long heardNanos;
+  private long timerNanos;
+  private @Nullable Future<?> timer;
+
+  IdleTimeouts(Router router) {
+    this.router = router;
+  }
+
+  /** The client has been answered, or has sent something. */
+  void onActivity() {
+    if (!router.state.settings.timeouts.isNone()) {
+      activeNanos = System.nanoTime();
+      watch();
+    }
+  }
+
+  /** PostgreSQL has begun to count the session as idle. */
+  void onPostgresReady() {
+    heardNanos = System.nanoTime();
+  }
+
+  /** Throws if the next group has to go to PostgreSQL, to show it that the session is not idle. */
+  void requireUnmissed() {
+    Limits limits = router.state.settings.timeouts;
+    long limitNanos =
+        router.passage.isInTransaction() ? limits.idleInTransactionNanos : limits.idleNanos;
+    if (limitNanos != 0
+        && router.passage.isOpen()
+        && System.nanoTime() - heardNanos > limitNanos / UNSEEN_PARTS) {
+      throw LocalRun.because("its connection to PostgreSQL would time out as idle");
+    }
+  }
+
+  private void watch() {
+    State state = router.state;
+    Limits limits = state.settings.timeouts;
+    if (router.isOver() || router.passage.isInTransaction() || router.passage.isBusy()) {
+      return;
+    }
+    if (state.status != 'I') {
+      expire(state.beganNanos, limits.transactionNanos, "25P04", "transaction");
+    }
+    if (router.isBusy()) {
+      return;
+    }
+    if (state.status == 'I') {
+      expire(activeNanos, limits.idleNanos, "57P05", "idle-session");
+    } else {
+      expire(activeNanos, limits.idleInTransactionNanos, "25P03", "idle-in-transaction");
+    }
+  }
+
+  /** One timer serves many statements: when it fires early, it is only set again. */
+  private void expire(long sinceNanos, long limitNanos, String sqlState, String kind) {
+    if (limitNanos == 0) {
+      return;
+    }
+    long dueNanos = sinceNanos + limitNanos;
+    long leftNanos = dueNanos - System.nanoTime();
+    if (leftNanos <= 0) {
+      String message = "terminating connection due to " + kind + " timeout";
+      router.end(FramedMessage.error("FATAL", new SqlException(sqlState, message)));
+      router.wake.run();
+    } else if (timer == null || dueNanos - timerNanos < 0) {
+      stop();
+      timerNanos = dueNanos;
+      timer = router.routing.loop.schedule(this::onTimer, leftNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void onTimer() {
+    timer = null;
+    watch();
+  }
+
+  void stop() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package tidemark.frontend.routing;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.wire.RowFormat;
+
+/**
+ * The portals that the site has run to their end, newest first. Each lasts until it is closed or
+ * its transaction ends, and gives no more rows.
+ *
+ * @param format null if its rows were a kept answer
+ * @param tag of what it ran, if that has rows. Anything else cannot be run again.
+ */
+record SpentPortal(
+    String name, @Nullable RowFormat format, @Nullable String tag, @Nullable SpentPortal earlier) {
+  private static final int MAX_OPEN = 256;
+
+  static @Nullable SpentPortal find(@Nullable SpentPortal all, String name) {
+    SpentPortal each = all;
+    while (each != null && !each.name.equals(name)) {
+      each = each.earlier;
+    }
+    return each;
+  }
+
+  static @Nullable SpentPortal without(@Nullable SpentPortal all, String name) {
+    if (all == null || all.name.equals(name)) {
+      return all == null ? null : all.earlier;
+    }
+    return new SpentPortal(all.name, all.format, all.tag, without(all.earlier, name));
+  }
+
+  static void requireRoom(@Nullable SpentPortal all) {
+    int count = 0;
+    for (SpentPortal each = all; each != null; each = each.earlier) {
+      count++;
+    }
+    if (count >= MAX_OPEN) {
+      throw LocalRun.because("its transaction has many portals");
+    }
+  }
+}
