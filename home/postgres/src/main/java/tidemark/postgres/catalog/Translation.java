@@ -1,13 +1,16 @@
 package tidemark.postgres.catalog;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tidemark.core.SqlType;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.DeclaredType;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
@@ -19,13 +22,33 @@ public final class Translation {
 
   private Translation() {}
 
-  /** The tables are those that are served, and no index has had {@code nextId} or above. */
+  /**
+   * No index has had {@code nextId} or above.
+   *
+   * @param stored the tables whose rows sites may hold
+   * @param served those of them to which names lead
+   */
   public static Catalog catalog(
-      ServerCatalog server, List<Stored> served, long walOffset, int nextId) {
+      ServerCatalog server, List<Stored> stored, List<Stored> served, long walOffset, int nextId) {
     return Catalog.mirroring(
         new Origin(server.database().name(), walOffset, DefinitionsBuilder.build(server, served)),
         nextId,
-        served.stream().map(Translation::table).toList());
+        stored.stream().map(Translation::table).toList());
+  }
+
+  /** The first indexes of the tables to which names lead. */
+  public static Set<Integer> servedIn(Catalog catalog) {
+    Set<Integer> ids = new HashSet<>();
+    Origin origin = catalog.origin();
+    Definitions definitions = origin == null ? Definitions.NONE : origin.definitions();
+    for (Definitions.Schema schema : definitions.schemas().values()) {
+      for (Definitions.Entry entry : schema.relations().values()) {
+        if (entry instanceof Definitions.Mirrored table) {
+          ids.add(catalog.requireTable(table.name()).primaryKey().id());
+        }
+      }
+    }
+    return ids;
   }
 
   /** A name that no other table has. */

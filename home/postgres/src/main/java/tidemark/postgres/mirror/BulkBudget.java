@@ -21,13 +21,17 @@ final class BulkBudget {
   }
 
   boolean admits(StreamedCommit commit, long nowNanos) {
-    if (commit.changes().size() < BULK_ROWS) {
+    return admits(commit.changes().size(), commit.bytes(), nowNanos);
+  }
+
+  boolean admits(int rows, long size, long nowNanos) {
+    if (rows < BULK_ROWS) {
       return true;
     }
     double earned = (double) (nowNanos - lastNanos) / Scheduler.SECONDS * BYTES_PER_SECOND;
     lastNanos = nowNanos;
     // One that does not fit takes what is left, so that a steady flood is never listed in part.
-    bytes = Math.max(0, Math.min(MAX_BYTES, bytes + earned) - commit.bytes());
+    bytes = Math.max(0, Math.min(MAX_BYTES, bytes + earned) - size);
     return bytes > 0;
   }
 }

@@ -1,9 +1,12 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -20,14 +24,15 @@ import tidemark.postgres.seal.Demands;
 import tidemark.store.intake.Intake;
 
 /**
- * The threads and connections that copy tables. Each task is one short step, and goes to the back
- * of the queue after it, so a small table never waits for a large one.
+ * The threads and connections that copy and compare tables. Each task is one short step, and goes
+ * to the back of the queue after it, so a small table never waits for a large one.
  */
 final class Copier implements AutoCloseable {
   static final int WORKERS = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
+  private static final Duration STALL_PAUSE = Duration.ofMillis(100);
   private static final int IDLE_SECONDS = 2;
 
   /** One step of a copy. */
@@ -48,7 +53,7 @@ final class Copier implements AutoCloseable {
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
   private final Set<Link> busy = new HashSet<>();
-  private final Set<Merge> copies = new HashSet<>();
+  private final Set<Reading> copies = new HashSet<>();
   private boolean wasUsed;
   private boolean isClosed;
 
@@ -63,16 +68,41 @@ final class Copier implements AutoCloseable {
 
   synchronized void copy(MirroredTable table) {
     copies.add(table.merge());
-    new TableCopy(this, table, new PageReader(table, intake, demands, copiedRows)).start();
+    new TableCopy(this, table, intake, copiedRows).start();
+  }
+
+  synchronized TableCheck check(MirroredTable table, Comparison comparison, boolean isUrgent) {
+    copies.add(comparison);
+    return new TableCheck(this, table, intake, comparison, isUrgent);
+  }
+
+  /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
+  void awaitSeal(Reading reading, boolean isUrgent, boolean isLocked)
+      throws SQLException, InterruptedException {
+    BlockingQueue<Boolean> outcome = new ArrayBlockingQueue<>(1);
+    while (true) {
+      demands.add(isUrgent, Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
+      if (outcome.take()) {
+        return;
+      }
+      if (isLocked || reading.isAbandoned()) {
+        throw new SQLException("the stream is behind", Link.LOCKED);
+      }
+      Thread.sleep(STALL_PAUSE);
+    }
+  }
+
+  void later(long delayNanos, Runnable task) {
+    var _ = workers.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** A step that finds its table locked is run again. Any other failure ends the copy. */
-  void schedule(Merge merge, long delayNanos, Step step) {
-    var _ = workers.schedule(() -> run(merge, step), delayNanos, TimeUnit.NANOSECONDS);
+  void schedule(Reading reading, long delayNanos, Step step) {
+    later(delayNanos, () -> run(reading, step));
   }
 
-  private void run(Merge merge, Step step) {
-    if (merge.isAbandoned()) {
+  private void run(Reading reading, Step step) {
+    if (reading.isAbandoned()) {
       return;
     }
     Link link = null;
@@ -83,17 +113,17 @@ final class Copier implements AutoCloseable {
       isSound = true;
     } catch (SQLException e) {
       if (Link.isLocked(e)) {
-        schedule(merge, LOCKED_PAUSE_NANOS, step);
+        schedule(reading, LOCKED_PAUSE_NANOS, step);
       } else {
-        merge.fail(new SqlException(String.valueOf(e.getSQLState()), Link.describe(e)));
+        reading.fail(new SqlException(String.valueOf(e.getSQLState()), Link.describe(e)));
       }
     } catch (SqlException e) {
-      merge.fail(e);
+      reading.fail(e);
     } catch (InterruptedException _) {
-      merge.abandon();
+      reading.abandon();
     } catch (RuntimeException | OutOfMemoryError e) {
       LOG.error("A copy failed unexpectedly", e);
-      merge.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
+      reading.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
     } finally {
       giveBack(link, isSound);
     }
@@ -124,7 +154,8 @@ final class Copier implements AutoCloseable {
   }
 
   private synchronized void tidy() {
-    copies.removeIf(merge -> merge.isAbandoned() || merge.isWhole());
+    copies.removeIf(
+        reading -> reading.isAbandoned() || (reading instanceof Merge && reading.isWhole()));
     if (!wasUsed) {
       idle.forEach(Link::close);
       idle.clear();
@@ -132,11 +163,15 @@ final class Copier implements AutoCloseable {
     wasUsed = false;
   }
 
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
   /** Once it returns, nothing more is stored. */
   @Override
   public synchronized void close() {
     isClosed = true;
-    copies.forEach(Merge::abandon);
+    copies.forEach(Reading::abandon);
     workers.shutdownNow();
     idle.forEach(Link::close);
     busy.forEach(Link::close);

@@ -32,7 +32,8 @@ import tidemark.store.intake.Upstream;
 /**
  * Follows PostgreSQL for one tenure, over as many connections as that takes.
  *
- * <p>If one cannot go on from the last seal, a new history begins, and every table is copied again.
+ * <p>If one cannot go on from the last seal, the slot is made anew, and every table is compared
+ * with PostgreSQL's before it is served again.
  */
 final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
@@ -41,6 +42,9 @@ final class Following implements Upstream.Follower {
 
   /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
   private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
+
+  /** So many streams that end with no seal show that PostgreSQL cannot send what comes next. */
+  private static final int MAX_FRUITLESS_STREAMS = 5;
 
   private final MirrorSettings settings;
   private final Intake intake;
@@ -62,6 +66,13 @@ final class Following implements Upstream.Follower {
    */
   private boolean isEmpty;
 
+  /**
+   * Whether the store is known to be the newest that there has been. If it runs on an old copy of
+   * its disk, sites may have later rows, and only a new history makes them drop those.
+   */
+  private boolean isNewest;
+
+  private int fruitlessStreams;
   private long confirmedNanos = System.nanoTime();
 
   Following(MirrorSettings settings, Intake intake, Mirror.Counters counters) {
@@ -119,10 +130,16 @@ final class Following implements Upstream.Follower {
             current == null ? List.of() : current.status());
   }
 
+  @Nullable Verification verify() {
+    Tables current = tables;
+    return current == null || isStopped || trouble != null ? null : current.verify();
+  }
+
   private void run() {
     try {
-      if (intake.catalog().tables().isEmpty()) {
-        forgetAll();
+      if (intake.catalog().tables().isEmpty()
+          || ResumePoint.decode(intake.position()).anchor() == null) {
+        vouchForNothing();
       }
       while (!isStopped) {
         try (Link link = Link.open(settings.url())) {
@@ -159,7 +176,13 @@ final class Following implements Upstream.Follower {
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
+      isNewest |=
+          state != null && !state.isUsable() && state.confirmedPosition() <= anchor.position();
       startOver("the slot is lost, or is not where it was left");
+      return;
+    }
+    if (anchor != null && fruitlessStreams >= MAX_FRUITLESS_STREAMS) {
+      startOver("the stream keeps failing at one place: " + trouble);
       return;
     }
     if (anchor == null) {
@@ -184,15 +207,18 @@ final class Following implements Upstream.Follower {
                 settings.limits(),
                 keeper::rest);
         Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
-      Tables current = new Tables(intake, copier, server, settings.limits().heldBytes());
+      Tables current = new Tables(intake, copier, server, settings.limits().heldBytes(), counters);
       tables = current;
       ServerSource source =
           new ServerSource(link, slot, stream, settings.filter(), keeper, counters.fingerprints());
       setEmpty(false);
       Sealer sealer =
           new Sealer(source, new StoreTarget(source, current, intake, counters), demands);
+      fruitlessStreams++;
       if (sealer.rejoin()) {
+        isNewest = true;
         sealer.sealOnce();
+        fruitlessStreams = 0;
         LOG.info("Following {}", settings.url());
         trouble = null;
         sealer.run();
@@ -239,23 +265,29 @@ final class Following implements Upstream.Follower {
       Slot slot = Slot.of(link);
       takeOver(slot);
       slot.drop();
-      forgetAll();
+      vouchForNothing();
     }
   }
 
   private void startOver(String why) throws InterruptedException {
-    LOG.warn("Copying every table again: {}", why);
+    LOG.warn("Making a new slot, and comparing every table: {}", why);
+    fruitlessStreams = 0;
     counters.restarts().increment();
-    forgetAll();
+    vouchForNothing();
   }
 
-  private void forgetAll() throws InterruptedException {
+  /** The rows stay, but no name leads to them. */
+  private void vouchForNothing() throws InterruptedException {
     tables = null;
     long walOffset = ResumePoint.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
-    Catalog empty = Catalog.mirroring(origin, intake.catalog().nextId(), List.of());
+    Catalog old = intake.catalog();
+    byte[] sources = old.tables().isEmpty() ? Kept.encode(List.of()) : intake.sources();
     intake.startOver(
-        new Seal.Schema(empty, Kept.encode(List.of())), new ResumePoint(walOffset, null).encode());
+        new Seal.Schema(Catalog.mirroring(origin, old.nextId(), old.tables()), sources),
+        new ResumePoint(walOffset, null).encode(),
+        /* isNewHistory= */ !isNewest);
+    isNewest = true;
     setEmpty(true);
   }
 }

@@ -28,7 +28,7 @@ import tidemark.store.intake.RowKey;
  * <p>An update leaves out the large values that it did not change. If its row has not been read
  * yet, it waits here until a later snapshot supplies them.
  */
-final class Merge {
+final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
 
   /** One snapshot's reading. It is opened before the snapshot is taken. */
@@ -54,8 +54,6 @@ final class Merge {
   private Set<RowKey> sinceSeal = new HashSet<>();
   private long seals;
   private boolean isRead;
-  private volatile boolean isAbandoned;
-  private volatile @Nullable SqlException failure;
 
   Merge(Intake intake, long maxBytes) {
     this.intake = intake;
@@ -112,7 +110,7 @@ final class Merge {
     }
     window.touched.forEach(rows::forget);
     completed.forEach(rows::put);
-    if (!isAbandoned && rows.size() > 0) {
+    if (!isAbandoned() && rows.size() > 0) {
       intake.copy(rows);
     }
   }
@@ -127,24 +125,8 @@ final class Merge {
     isRead = true;
   }
 
+  @Override
   synchronized boolean isWhole() {
     return isRead && partials.isEmpty();
-  }
-
-  void fail(SqlException why) {
-    failure = why;
-    abandon();
-  }
-
-  @Nullable SqlException failure() {
-    return failure;
-  }
-
-  synchronized void abandon() {
-    isAbandoned = true;
-  }
-
-  boolean isAbandoned() {
-    return isAbandoned;
   }
 }

@@ -12,7 +12,13 @@ import tidemark.store.intake.Upstream;
 /** A PostgreSQL database as the store's upstream. It is followed while this replica leads. */
 public final class Mirror implements Upstream {
   record Counters(
-      LongAdder seals, LongAdder fingerprints, LongAdder copiedRows, LongAdder restarts) {}
+      LongAdder seals,
+      LongAdder fingerprints,
+      LongAdder copiedRows,
+      LongAdder restarts,
+      LongAdder comparedRows,
+      LongAdder repairedRows,
+      LongAdder wrongRows) {}
 
   private final MirrorSettings settings;
   private final Counters counters;
@@ -28,7 +34,14 @@ public final class Mirror implements Upstream {
             metrics.counter("tidemark_postgres_copied_rows_total", "Rows copied from PostgreSQL."),
             metrics.counter(
                 "tidemark_postgres_restarts_total",
-                "Times that the stream lost its place, so that every table was copied again."));
+                "Times that the stream lost its place, so that every table was compared again."),
+            metrics.counter(
+                "tidemark_postgres_compared_rows_total", "Rows compared with PostgreSQL's."),
+            metrics.counter(
+                "tidemark_postgres_repaired_rows_total", "Rows that a comparison put right."),
+            metrics.counter(
+                "tidemark_postgres_wrong_rows_total",
+                "Rows that differed from PostgreSQL's in a table that was being served."));
     for (MirrorStatus.State state : MirrorStatus.State.values()) {
       metrics.gauge(
           "tidemark_postgres_tables",
@@ -68,6 +81,12 @@ public final class Mirror implements Upstream {
     following = started;
     started.start();
     return started;
+  }
+
+  /** Compares every table now. Null unless this replica is following. Any thread may call it. */
+  public @Nullable Verification verify() {
+    Following current = following;
+    return current == null ? null : current.verify();
   }
 
   /** Null unless this replica leads. Any thread may call it. */

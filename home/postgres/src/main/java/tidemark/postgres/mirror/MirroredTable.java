@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -43,11 +45,17 @@ final class MirroredTable {
   private volatile Stored stored;
   private Delta delta;
 
-  /** Null once it is served. */
+  /** Null once it has been copied. */
   private volatile @Nullable Merge merge;
 
   /** Null unless it is keyless, and not yet served. */
   private volatile @Nullable Postponed postponed;
+
+  /** Null unless its rows may differ from PostgreSQL's. */
+  private volatile @Nullable Doubt doubt;
+
+  private @Nullable Comparison comparison;
+  private long wrongRows;
 
   private volatile String progress = "about to start";
 
@@ -74,6 +82,10 @@ final class MirroredTable {
 
   /** Takes up new names and rights. The shape is the same. */
   void describeAs(Followable source) {
+    Followable old = stored.source();
+    if (!source.leaves().equals(old.leaves()) || !Objects.equals(source.shape(), old.shape())) {
+      endComparison();
+    }
     stored = new Stored(source.withKeys(stored.source().keys()), stored.indexIds());
   }
 
@@ -121,6 +133,10 @@ final class MirroredTable {
       fill(after, before, true);
     }
     RowKey newKey = before == null ? oldKey : key(after);
+    if (copying == null && !isComplete(after)) {
+      applyPartial(oldKey, newKey, after);
+      return;
+    }
     if (!isComplete(after)) {
       @Nullable Object[] known = knownValues(oldKey, copying);
       if (known != null) {
@@ -132,12 +148,30 @@ final class MirroredTable {
     }
     if (isComplete(after)) {
       put(newKey, encode(after), copying);
-    } else if (copying != null) {
-      copying.putPartial(newKey, after);
     } else {
+      Objects.requireNonNull(copying).putPartial(newKey, after);
+    }
+  }
+
+  /** A table in doubt may lack the row. Nulls then stand in until it has been compared. */
+  private void applyPartial(RowKey oldKey, RowKey newKey, @Nullable Object[] after) {
+    @Nullable Object[] known = knownValues(oldKey, null);
+    if (known == null && doubt == null) {
       throw new SqlException(
           SqlState.INTERNAL_ERROR, "a row that was updated is not in the mirror");
     }
+    if (comparison != null) {
+      BitSet leftOut = new BitSet();
+      IntStream.range(0, after.length)
+          .filter(i -> Change.UNCHANGED.equals(after[i]))
+          .forEach(leftOut::set);
+      comparison.onPartial(oldKey, newKey, leftOut, known != null);
+    }
+    fill(after, known == null ? new Object[after.length] : known, false);
+    if (!newKey.equals(oldKey)) {
+      delta.put(oldKey, null);
+    }
+    delta.put(newKey, encode(after));
   }
 
   private void applyToBag(
@@ -148,14 +182,14 @@ final class MirroredTable {
         throw new SqlException(
             SqlState.INTERNAL_ERROR, "a row that was changed is not in the mirror");
       }
-      delta.put(key(Bag.keyed(before, count - 1)), null);
+      put(key(Bag.keyed(before, count - 1)), null, null);
     }
     if (after != null) {
       if (before != null) {
         fill(after, before, false);
       }
       @Nullable Object[] row = Bag.keyed(after, countOf(after));
-      delta.put(key(row), encode(row));
+      put(key(row), encode(row), null);
     }
   }
 
@@ -163,7 +197,12 @@ final class MirroredTable {
     return Bag.count(number -> row(key(Bag.keyed(values, number))) != null);
   }
 
-  private byte @Nullable [] row(RowKey key) {
+  /** Whether a stored row has the values of one that was read. Any thread may call it. */
+  boolean isSameRow(byte @Nullable [] kept, byte @Nullable [] read) {
+    return Arrays.equals(kept, read);
+  }
+
+  byte @Nullable [] row(RowKey key) {
     return delta.covers(key) ? delta.row(key) : intake.row(table, key);
   }
 
@@ -180,6 +219,9 @@ final class MirroredTable {
     delta.put(key, row);
     if (copying != null) {
       copying.onWhole(key);
+    }
+    if (comparison != null) {
+      comparison.onWhole(key);
     }
   }
 
@@ -246,11 +288,18 @@ final class MirroredTable {
     return positions;
   }
 
-  void onSealed() {
+  void discardDelta() {
     delta = new Delta(table);
+  }
+
+  void onSealed() {
+    discardDelta();
     Merge copying = merge;
     if (copying != null) {
       copying.onSealed();
+    }
+    if (comparison != null) {
+      comparison.onSealed();
     }
   }
 
@@ -273,15 +322,56 @@ final class MirroredTable {
     return Objects.requireNonNull(postponed);
   }
 
+  @Nullable Doubt doubt() {
+    return doubt;
+  }
+
+  void setDoubt(@Nullable Doubt value) {
+    doubt = value;
+  }
+
+  @Nullable Comparison comparison() {
+    return comparison;
+  }
+
+  void beginComparison(Comparison begun) {
+    comparison = begun;
+  }
+
+  /** If the table is still in doubt, another begins after the next seal. */
+  void endComparison() {
+    Doubt current = doubt;
+    if (comparison != null) {
+      comparison.end();
+      comparison = null;
+      doubt = current == null ? null : current.widened();
+    }
+  }
+
+  /** Those that differed from PostgreSQL's although the stream had been followed. */
+  long wrongRows() {
+    return wrongRows;
+  }
+
+  void countWrongRows(int rows) {
+    wrongRows += rows;
+  }
+
   void abandon() {
+    endComparison();
     Merge copying = merge;
     if (copying != null) {
       copying.abandon();
     }
   }
 
-  boolean isServed() {
+  /** Whether it is in the sites' catalog. */
+  boolean isCopied() {
     return merge == null;
+  }
+
+  boolean isServed() {
+    return isCopied() && doubt == null;
   }
 
   boolean isWhole() {

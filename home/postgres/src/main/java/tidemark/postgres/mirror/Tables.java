@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,8 +37,9 @@ import tidemark.store.intake.Seal;
  * The tables that are served or being copied, and what the next seal does to them. It belongs to
  * the sealer's thread, but for {@link #status}.
  *
- * <p>A table that cannot be vouched for is simply dropped, and copied afresh under new index ids.
- * One whose indexes have changed stays served while its successor is copied.
+ * <p>A table of which the stream has lost track is in {@link Doubt} until it has been compared with
+ * PostgreSQL's. One that cannot be kept is dropped, and copied afresh under new index ids. One
+ * whose indexes have changed stays served while its successor is copied.
  */
 final class Tables {
   private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
@@ -68,6 +70,8 @@ final class Tables {
   private final Map<UUID, Setback> setbacks = new ConcurrentHashMap<>();
 
   private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
+  private final Comparisons comparisons;
+  private final SelfCheck selfCheck;
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
@@ -75,19 +79,48 @@ final class Tables {
   private long bytes;
   private long latestMicros;
 
-  Tables(Intake intake, Copier copier, ServerCatalog server, long maxBytes) {
+  Tables(
+      Intake intake, Copier copier, ServerCatalog server, long maxBytes, Mirror.Counters counters) {
+    comparisons = new Comparisons(copier, bulkBudget, counters, maxBytes);
+    selfCheck = new SelfCheck(copier, comparisons);
     this.intake = intake;
     this.copier = copier;
     this.server = server;
     this.maxBytes = maxBytes;
     verdicts = TableVerdict.on(server);
     Map<UUID, Followable> sources = followableByShape();
+    Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.shape());
       if (source != null) {
-        add(MirroredTable.served(intake, source, kept));
+        MirroredTable table = MirroredTable.served(intake, source, kept);
+        add(table);
+        if (!vouched.contains(kept.indexIds().getFirst())) {
+          doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));
+        }
       }
     }
+  }
+
+  /** Any thread may call it. */
+  Verification verify() {
+    return selfCheck.verify();
+  }
+
+  /** Stops serving a table until it has been compared with PostgreSQL's, and put right. */
+  void doubt(MirroredTable table, Doubt doubt) {
+    if (!table.isCopied() || table.isKeyless()) {
+      drop(table, doubt.why());
+      return;
+    }
+    if (table.isServed()) {
+      LOG.info("Not serving {} until it has been compared: {}", table.name(), doubt.why());
+    }
+    table.endComparison();
+    Doubt earlier = table.doubt();
+    table.setDoubt(earlier == null ? doubt : earlier.and(doubt));
+    table.setProgress("about to be compared");
+    isRearranged = true;
   }
 
   ServerCatalog server() {
@@ -102,7 +135,7 @@ final class Tables {
     setbacks.keySet().retainAll(sources.keySet());
     for (MirroredTable table : all) {
       Followable source = sources.get(table.shape());
-      if (source == null || !(table.isServed() || table.hasKeysOf(source))) {
+      if (source == null || !(table.isCopied() || table.hasKeysOf(source))) {
         drop(table, "its definition, its file or its publication has changed");
       } else {
         table.describeAs(source);
@@ -133,7 +166,7 @@ final class Tables {
     latestMicros = Math.max(latestMicros, commit.anchor().micros());
     for (long leaf : commit.spoiled()) {
       for (MirroredTable table : holdersOf(leaf)) {
-        drop(table, "one transaction has changed too much of it");
+        doubt(table, Doubt.lostTrack("one transaction has changed too much of it"));
       }
     }
     boolean isListed = bulkBudget.admits(commit, System.nanoTime());
@@ -150,9 +183,11 @@ final class Tables {
         }
       }
       while (bytes > maxBytes) {
-        drop(
-            Collections.max(changed, Comparator.comparingLong(each -> each.delta().bytes())),
-            "too much of it has changed since the last seal");
+        MirroredTable largest =
+            Collections.max(changed, Comparator.comparingLong(each -> each.delta().bytes()));
+        bytes -= largest.delta().bytes();
+        largest.discardDelta();
+        doubt(largest, Doubt.lostTrack("too much of it has changed since the last seal"));
       }
     }
   }
@@ -177,25 +212,54 @@ final class Tables {
       isRearranged = false;
       startCopies();
     }
+    all.forEach(comparisons::maybeRepair);
+    selfCheck.onSealed(all);
   }
 
   private void settleCopies() {
     long nowNanos = System.nanoTime();
     boolean mayJoin = nowNanos - joinedNanos >= JOIN_SPACING_NANOS;
     for (MirroredTable table : all) {
-      SqlException failure = table.isServed() ? null : table.failure();
+      SqlException failure = table.isCopied() ? null : table.failure();
       if (failure != null) {
         setBack(table, failure);
-      } else if (mayJoin && !table.isServed() && table.isWhole()) {
+      } else if (mayJoin && !table.isCopied() && table.isWhole()) {
         serve(table);
         joinedNanos = nowNanos;
+      } else if (table.isCopied()) {
+        settleComparison(table, mayJoin, nowNanos);
       }
+    }
+  }
+
+  private void settleComparison(MirroredTable table, boolean mayJoin, long nowNanos) {
+    try {
+      Comparisons.Outcome outcome = comparisons.settle(table);
+      if (outcome != Comparisons.Outcome.NOTHING) {
+        changed.add(table);
+      }
+      if (outcome == Comparisons.Outcome.FOUND_WRONG) {
+        doubt(table, Doubt.wrong());
+      } else if (outcome == Comparisons.Outcome.PROVED && mayJoin) {
+        Comparison done = Objects.requireNonNull(table.comparison());
+        LOG.info(
+            "Serving {} again: {} rows compared, {} put right",
+            table.name(),
+            done.comparedRows(),
+            done.correctedRows());
+        table.setDoubt(null);
+        table.endComparison();
+        isRearranged = true;
+        joinedNanos = nowNanos;
+      }
+    } catch (SqlException e) {
+      setBack(table, e);
     }
   }
 
   private void serve(MirroredTable table) {
     all.stream()
-        .filter(other -> other.isServed() && other.shape().equals(table.shape()))
+        .filter(other -> other.isCopied() && other.shape().equals(table.shape()))
         .forEach(other -> drop(other, "a copy with its new indexes is ready"));
     try {
       table.serve();
@@ -208,22 +272,26 @@ final class Tables {
   }
 
   private Seal.@Nullable Schema schemaIfChanged(long walOffset) {
-    List<MirroredTable> served =
+    List<MirroredTable> copied =
         all.stream()
-            .filter(MirroredTable::isServed)
+            .filter(MirroredTable::isCopied)
             .sorted(Comparator.comparing(table -> table.stored().indexIds().getFirst()))
             .toList();
     Catalog current = intake.catalog();
     int nextId =
-        served.stream()
+        copied.stream()
             .flatMap(table -> table.stored().indexIds().stream())
             .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
     Catalog catalog =
         Translation.catalog(
-            server, served.stream().map(MirroredTable::stored).toList(), walOffset, nextId);
+            server,
+            copied.stream().map(MirroredTable::stored).toList(),
+            copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
+            walOffset,
+            nextId);
     return Arrays.equals(catalog.withVersion(current.version()).encode(), current.encode())
         ? null
-        : new Seal.Schema(catalog, Kept.encode(served.stream().map(MirroredTable::kept).toList()));
+        : new Seal.Schema(catalog, Kept.encode(copied.stream().map(MirroredTable::kept).toList()));
   }
 
   private void startCopies() {
@@ -235,7 +303,7 @@ final class Tables {
         wanted.remove(table.shape());
         Setback setback = setbacks.get(table.shape());
         if (setback != null
-            && table.isServed()
+            && table.isCopied()
             && nowNanos - setback.untilNanos > LAST_RETRY_NANOS) {
           setbacks.remove(table.shape());
         }
@@ -284,7 +352,7 @@ final class Tables {
   }
 
   private void drop(MirroredTable table, String why) {
-    if (table.isServed()) {
+    if (table.isCopied()) {
       LOG.info("No longer serving this copy of {}: {}", table.name(), why);
     }
     table.abandon();
@@ -321,9 +389,11 @@ final class Tables {
     MirroredTable table = tables.get(shape);
     Setback setback = setbacks.get(shape);
     if (table != null) {
+      Doubt doubt = table.doubt();
+      String cause = doubt == null ? "" : ", as " + doubt.why();
       return table.isServed()
           ? new TableStatus(name, State.SERVED, "")
-          : new TableStatus(name, State.COPYING, table.progress());
+          : new TableStatus(name, State.COPYING, table.progress() + cause);
     }
     return setback == null
         ? new TableStatus(name, State.COPYING, "about to start")

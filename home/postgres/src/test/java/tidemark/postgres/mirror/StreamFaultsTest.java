@@ -1,7 +1,10 @@
 package tidemark.postgres.mirror;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.origin.History;
 
 /** What the stream gets wrong, or cannot send. */
 class StreamFaultsTest extends MirrorTest {
@@ -31,5 +34,23 @@ class StreamFaultsTest extends MirrorTest {
       app.run("ROLLBACK TO s", "COMMIT");
       assertStillMirrored(index, "SELECT count(*) FROM t");
     }
+  }
+
+  @Test
+  void aValueThatEndsTheStreamIsLeftBehind() throws Exception {
+    connect("tidemark").run("CREATE EXTENSION isn");
+    app.run("CREATE TABLE book (id int PRIMARY KEY)", "INSERT INTO book VALUES (1)");
+    serveSmallTable();
+    assertMirrored("SELECT * FROM book");
+    int index = indexOf("t");
+    History history = home.history();
+    app.run(
+        "BEGIN; ALTER TABLE book ADD isbns isbn[]; UPDATE book SET isbns = '{0-393-04002-X}'",
+        "UPDATE t SET n = 0 WHERE id = 1; COMMIT",
+        "DELETE FROM t WHERE id = 2");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+    assertEquals(index, indexOf("t"));
+    assertEquals(history, home.history());
+    awaitPassedThrough("book", "isbns");
   }
 }

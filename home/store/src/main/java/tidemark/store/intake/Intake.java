@@ -2,6 +2,7 @@ package tidemark.store.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -10,7 +11,9 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.log.Clock;
@@ -24,6 +27,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;
+import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StorageKeys;
@@ -155,8 +159,12 @@ public final class Intake {
   /** A row at the head, or null. */
   public byte @Nullable [] row(Table table, RowKey key) {
     try (Head head = new Head()) {
-      return head.row(table.primaryKey().id(), key);
+      return head.row(table, key);
     }
+  }
+
+  public Head head() {
+    return new Head();
   }
 
   /** Blocks until copied rows would hold up neither the seals nor the replicas. */
@@ -191,12 +199,19 @@ public final class Intake {
   }
 
   /**
-   * Deletes every table, and starts a new history. Caches then drop all that they have, even those
-   * that are ahead of this store because it runs on an old copy of its disk.
+   * Replaces the catalog, and deletes the tables that the new one lacks. With a new history caches
+   * drop all that they have, even those that are ahead of this store because it runs on an old copy
+   * of its disk.
    */
-  public void startOver(Seal.Schema empty, byte[] newPosition) throws InterruptedException {
-    UUID history = new UUID(lineage, ThreadLocalRandom.current().nextLong());
-    seal(new Seal(closedTs() + 1, 0, 0, List.of(), empty, Set.of(), newPosition), history, _ -> {});
+  public void startOver(Seal.Schema schema, byte[] newPosition, boolean isNewHistory)
+      throws InterruptedException {
+    UUID history = isNewHistory ? new UUID(lineage, ThreadLocalRandom.current().nextLong()) : null;
+    Set<Integer> kept = new TreeSet<>();
+    schema
+        .catalog()
+        .tables()
+        .forEach(table -> table.indexes().forEach(index -> kept.add(index.id())));
+    seal(new Seal(closedTs() + 1, 0, 0, List.of(), schema, kept, newPosition), history, _ -> {});
   }
 
   private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied)
@@ -387,7 +402,7 @@ public final class Intake {
   }
 
   /** The rows at the head as it is now. Any thread may read them. */
-  private final class Head implements AutoCloseable {
+  public final class Head implements AutoCloseable {
     private final List<Delta> newestFirst = new ArrayList<>();
     private final View durable;
 
@@ -396,6 +411,33 @@ public final class Intake {
         checkOpen();
         inFlight.reversed().forEach(sent -> newestFirst.addAll(sent.deltas));
         durable = view.retain();
+      }
+    }
+
+    public byte @Nullable [] row(Table table, RowKey key) {
+      return row(table.primaryKey().id(), key);
+    }
+
+    /**
+     * Gives a table's keys in order, without what is still on its way to the disk, until the action
+     * returns false.
+     *
+     * @param after null to start with the first
+     * @return whether it has come to the end
+     */
+    public boolean forEachDurableKey(
+        Table table, @Nullable RowKey after, Predicate<RowKey> action) {
+      KeyRange all = KeyRange.all(table.primaryKey().id());
+      byte[] low =
+          after == null ? all.low() : Arrays.copyOf(after.bytes(), after.bytes().length + 1);
+      try (LayeredRows rows = new LayeredRows(durable.layers());
+          Cursor keys = rows.entries(new KeyRange(all.indexId(), low, all.high()), false)) {
+        while (keys.next()) {
+          if (!action.test(new RowKey(StorageKeys.indexKey(keys.key())))) {
+            return false;
+          }
+        }
+        return true;
       }
     }
 

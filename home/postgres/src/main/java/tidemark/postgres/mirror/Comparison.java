@@ -1,0 +1,200 @@
+package tidemark.postgres.mirror;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.store.intake.Delta;
+import tidemark.store.intake.RowKey;
+
+/**
+ * Compares a stored table with PostgreSQL's while the stream goes on changing both. Any thread may
+ * use it.
+ *
+ * <p>It reasons as a {@link Merge} does. A value that the stream has not written between the seal
+ * before a snapshot and a seal after it was the same throughout, so the store must have what the
+ * snapshot showed. Where it does not, the next seal corrects it, and the sites hear of that as of
+ * any change.
+ *
+ * <p>The stream leaves out large values that an update did not change. They stay as they were
+ * stored, and are compared like the rest. But if the row gets a new key it may escape the reading,
+ * and if it is missing there is nothing to take them from. Such a row is a suspect until it has
+ * been looked up.
+ */
+final class Comparison extends Reading {
+  private static final int BYTES_PER_SUSPECT = 200;
+  private static final BitSet NO_COLUMNS = new BitSet();
+
+  /** It is opened before a snapshot is taken. */
+  final class Window implements AutoCloseable {
+    /** For each key that the stream has touched, the columns that it has not written. */
+    private final Map<RowKey, BitSet> unwritten = new HashMap<>(sinceSeal);
+
+    @Override
+    public void close() {
+      synchronized (Comparison.this) {
+        windows.remove(this);
+      }
+    }
+  }
+
+  /** Rows as a window's snapshot had them. */
+  private record Findings(Window window, Delta rows) {}
+
+  final SeenKeys seen;
+
+  private final LongAdder allComparedRows;
+  private final boolean trustsStore;
+  private final long maxSuspects;
+  private final List<Window> windows = new ArrayList<>();
+  private final List<Findings> waiting = new ArrayList<>();
+  private final Set<RowKey> suspects = new LinkedHashSet<>();
+  private Map<RowKey, BitSet> sinceSeal = new HashMap<>();
+  private long settlements;
+  private long comparedRows;
+  private long correctedRows;
+  private boolean isRead;
+
+  /** It must begin just after a seal. */
+  Comparison(boolean trustsStore, long maxBytes, AtomicLong freeBytes, LongAdder allComparedRows) {
+    this.allComparedRows = allComparedRows;
+    this.trustsStore = trustsStore;
+    maxSuspects = maxBytes / BYTES_PER_SUSPECT;
+    seen = new SeenKeys(freeBytes);
+  }
+
+  /** The stream has given the key's whole row, or deleted it. */
+  synchronized void onWhole(RowKey key) {
+    touch(key, NO_COLUMNS);
+    suspects.remove(key);
+  }
+
+  /** An update has left out some columns, which were taken from the stored row if there was one. */
+  synchronized void onPartial(RowKey oldKey, RowKey newKey, BitSet leftOut, boolean wasStored) {
+    boolean hasMoved = !oldKey.equals(newKey);
+    boolean isSuspect = !wasStored || (hasMoved && (!isRead || suspects.contains(oldKey)));
+    if (hasMoved) {
+      onWhole(oldKey);
+    }
+    touch(newKey, hasMoved ? NO_COLUMNS : leftOut);
+    if (isSuspect && !trustsStore && suspects.add(newKey) && suspects.size() > maxSuspects) {
+      throw new SqlException(SqlState.OVERLOADED, "it changes too fast to be compared");
+    }
+  }
+
+  private void touch(RowKey key, BitSet unwritten) {
+    sinceSeal.merge(key, unwritten, Comparison::common);
+    windows.forEach(window -> window.unwritten.merge(key, unwritten, Comparison::common));
+  }
+
+  private static BitSet common(BitSet one, BitSet other) {
+    BitSet both = (BitSet) one.clone();
+    both.and(other);
+    return both;
+  }
+
+  /** Follows each seal that has changed the table. */
+  synchronized void onSealed() {
+    sinceSeal = new HashMap<>();
+  }
+
+  synchronized Window open() {
+    Window window = new Window();
+    windows.add(window);
+    return window;
+  }
+
+  /** Hands rows to the next seal, and waits for that. The stream must have passed the snapshot. */
+  synchronized void report(Window window, Delta rows) throws InterruptedException {
+    waiting.add(new Findings(window, rows));
+    for (long before = settlements; settlements == before && !isAbandoned(); ) {
+      wait();
+    }
+  }
+
+  /**
+   * On the sealer's thread, puts right the rows that were reported, and gives how many differed.
+   */
+  synchronized int settle(MirroredTable table, BulkBudget budget) {
+    int total = 0;
+    for (Findings findings : waiting) {
+      Delta rows = findings.rows;
+      boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
+      for (RowKey key : rows.keys()) {
+        BitSet unwritten = findings.window.unwritten.get(key);
+        if (unwritten != null && unwritten.isEmpty()) {
+          continue;
+        }
+        suspects.remove(key);
+        byte[] stored = table.row(key);
+        byte[] right = unwritten == null ? rows.row(key) : patch(stored, rows.row(key), unwritten);
+        if (!table.isSameRow(stored, right)) {
+          total++;
+          table.delta().put(key, right);
+          if (!isListed) {
+            table.delta().countBulkRow();
+          }
+        }
+      }
+    }
+    waiting.clear();
+    settlements++;
+    correctedRows += total;
+    notifyAll();
+    return total;
+  }
+
+  private static byte @Nullable [] patch(
+      byte @Nullable [] stored, byte @Nullable [] read, BitSet columns) {
+    if (stored == null || read == null) {
+      return read;
+    }
+    @Nullable Object[] values = Rows.decode(read);
+    @Nullable Object[] newer = Rows.decode(stored);
+    for (int i = 0; i < Math.min(values.length, newer.length); i++) {
+      values[i] = columns.get(i) ? values[i] : newer[i];
+    }
+    return MirroredTable.encode(values);
+  }
+
+  synchronized void onCompared(long rows) {
+    comparedRows += rows;
+    allComparedRows.add(rows);
+  }
+
+  synchronized long comparedRows() {
+    return comparedRows;
+  }
+
+  synchronized long correctedRows() {
+    return correctedRows;
+  }
+
+  synchronized List<RowKey> suspects(int most) {
+    return suspects.stream().limit(most).toList();
+  }
+
+  /** Every row but the suspects has been compared, and the stream has passed each snapshot. */
+  synchronized void onRead() {
+    isRead = true;
+  }
+
+  @Override
+  synchronized boolean isWhole() {
+    return isRead && suspects.isEmpty();
+  }
+
+  void end() {
+    abandon();
+    seen.release();
+  }
+}

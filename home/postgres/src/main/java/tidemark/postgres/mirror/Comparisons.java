@@ -1,0 +1,95 @@
+package tidemark.postgres.mirror;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+
+/**
+ * Starts comparisons, and takes what they find into the seals. It belongs to the sealer's thread.
+ */
+final class Comparisons {
+  private static final Logger LOG = LoggerFactory.getLogger(Comparisons.class);
+
+  /** After this many the table is copied afresh. */
+  private static final int MAX_FAILURES = 3;
+
+  /** What a seal has done to a table that is being compared. */
+  enum Outcome {
+    NOTHING,
+    CORRECTED,
+    FOUND_WRONG,
+    PROVED
+  }
+
+  private final Copier copier;
+  private final BulkBudget budget;
+  private final Mirror.Counters counters;
+  private final long maxBytes;
+  private final AtomicLong freeBytes;
+
+  Comparisons(Copier copier, BulkBudget budget, Mirror.Counters counters, long maxBytes) {
+    this.copier = copier;
+    this.budget = budget;
+    this.counters = counters;
+    this.maxBytes = maxBytes;
+    freeBytes = new AtomicLong(maxBytes);
+  }
+
+  /** Only just after a seal. */
+  Comparison check(MirroredTable table, boolean isUrgent) {
+    Comparison comparison = begin(table);
+    copier.check(table, comparison, isUrgent).startCheck();
+    return comparison;
+  }
+
+  /** Only just after a seal. While a table is not published, there is nothing to be proved. */
+  void maybeRepair(MirroredTable table) {
+    Doubt doubt = table.doubt();
+    if (doubt != null && table.comparison() == null && table.stored().source().shape() != null) {
+      copier.check(table, begin(table), /* isUrgent= */ true).startRepair(doubt.addedLeaves());
+    }
+  }
+
+  private Comparison begin(MirroredTable table) {
+    Comparison comparison =
+        new Comparison(table.isServed(), maxBytes, freeBytes, counters.comparedRows());
+    table.beginComparison(comparison);
+    return comparison;
+  }
+
+  /** Throws {@code SqlException} if the table cannot be put right in this way. */
+  Outcome settle(MirroredTable table) {
+    Comparison comparison = table.comparison();
+    Doubt doubt = table.doubt();
+    if (comparison == null) {
+      return Outcome.NOTHING;
+    }
+    SqlException failure = comparison.failure();
+    if (failure != null && doubt != null) {
+      if (doubt.failures() >= MAX_FAILURES) {
+        throw failure;
+      }
+      table.endComparison();
+      table.setDoubt(doubt.failed());
+      return Outcome.NOTHING;
+    }
+    int rows = comparison.settle(table, budget);
+    counters.repairedRows().add(rows);
+    if (doubt == null || doubt.wasWrong()) {
+      counters.wrongRows().add(rows);
+      table.countWrongRows(rows);
+    }
+    if (doubt == null && rows > 0) {
+      LOG.error(
+          "At least {} rows of {} differ from PostgreSQL's, and may have been served. Repairing it",
+          rows,
+          table.name());
+      return Outcome.FOUND_WRONG;
+    }
+    if (doubt != null && comparison.isWhole()) {
+      return Outcome.PROVED;
+    }
+    return rows > 0 ? Outcome.CORRECTED : Outcome.NOTHING;
+  }
+}

@@ -1,0 +1,31 @@
+package tidemark.postgres.mirror;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+
+/** The reading of one table, which a {@link Copier} does in steps. Any thread may use it. */
+abstract class Reading {
+  private volatile boolean isAbandoned;
+  private volatile @Nullable SqlException failure;
+
+  /** Whether the store now has every row as PostgreSQL does. */
+  abstract boolean isWhole();
+
+  final void fail(SqlException why) {
+    failure = why;
+    abandon();
+  }
+
+  final @Nullable SqlException failure() {
+    return failure;
+  }
+
+  final synchronized void abandon() {
+    isAbandoned = true;
+    notifyAll();
+  }
+
+  final boolean isAbandoned() {
+    return isAbandoned;
+  }
+}
