@@ -80,7 +80,7 @@ class SpellingTest {
   void mutatedConstructsNeverMeanSomethingElse() {
     // A recursive query that is changed may never end.
     List<String> finite = constructs.stream().filter(sql -> !sql.contains("recursive")).toList();
-    judgeRandom(dice -> altered(dice.pick(finite), true, dice));
+    judgeRandom(List.of(dice -> altered(dice.pick(finite), true, dice)));
   }
 
   @Test
@@ -126,17 +126,18 @@ class SpellingTest {
 
   @Test
   void respelledAndMutatedStatementsNeverMeanSomethingElse() {
-    judgeRandom(SpellingTest::statement);
+    // Most mutants are errors, so a second batch is only respelled.
+    judgeRandom(List.of(SpellingTest::statement, SpellingTest::respelled));
   }
 
-  private static void judgeRandom(Function<Dice, String> statements) {
+  private static void judgeRandom(List<Function<Dice, String>> batches) {
     Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
     List<String> wrong = new ArrayList<>();
     long[] seeds = Scenario.seeds(6);
     for (long seed : seeds) {
       Dice dice = new Dice(seed);
-      for (int i = 0; i < STATEMENTS_PER_SEED; i++) {
-        String sql = statements.apply(dice);
+      for (int i = 0; i < batches.size() * STATEMENTS_PER_SEED; i++) {
+        String sql = batches.get(i / STATEMENTS_PER_SEED).apply(dice);
         Ruling ruling = referee.judge(sql);
         counts.merge(ruling.verdict(), 1, Integer::sum);
         if (ruling.verdict() == Verdict.WRONG) {
@@ -148,13 +149,19 @@ class SpellingTest {
     wrong.sort(Comparator.comparingInt(String::length));
     assertTrue(wrong.isEmpty(), String.join("\n", wrong.stream().limit(200).toList()));
     int answered = counts.get(Verdict.SAME_ANSWER);
-    assertTrue(answered * 8 > seeds.length * STATEMENTS_PER_SEED, "too few were answered");
+    assertTrue(answered * 5 > seeds.length * batches.size() * STATEMENTS_PER_SEED, "too few were answered");
     assertTrue(counts.get(Verdict.UNSUPPORTED) * 4 < answered, "too many were unsupported");
   }
 
   private static String statement(Dice dice) {
     boolean fromCorpus = dice.percent(65);
     return altered(fromCorpus ? dice.pick(corpus) : new Shadows(dice).query(), fromCorpus, dice);
+  }
+
+  private static String respelled(Dice dice) {
+    Respelling text = new Respelling(dice.pick(corpus), keywords, dice);
+    text.respell();
+    return text.text();
   }
 
   private static String altered(String sql, boolean fromCorpus, Dice dice) {
