@@ -45,7 +45,10 @@ start_standard_cluster() {
 }
 
 await_copies() {
-  until "$servers" status --dir "$cluster" | grep 'following. Tables: [1-9].* 0 being copied'; do
+  local port
+  port=$(jq '[.nodes[] | select(.role == "db")][0].http_port' "$cluster/cluster.json")
+  until curl --silent "http://127.0.0.1:$port/v1/cluster" |
+    jq -en '[input.postgres.tables[]?.state | ascii_downcase] | any(. == "served") and all(. != "copying")' &>/dev/null; do
     kill -0 "$dev_pid"
     sleep 1
   done

@@ -50,6 +50,11 @@ final class CacheCommand extends NodeCommand {
           "Threads that serve clients. Default: one for each core that the process may use.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
+  /**
+   * Keeps reads local when the rows outgrow memory, and makes a restart warm in seconds. It is off
+   * because only an operator can choose where the database's rows may be stored. Turn it on
+   * wherever a cache has a local disk. See journal/rows-on-disk.md and journal/warm-restart.md.
+   */
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",

@@ -91,6 +91,11 @@ abstract class NodeCommand implements Callable<Integer> {
           "Without --secrets, the names to which the HTTP port answers, besides --host, localhost and addresses.")
   private List<String> httpNames = List.of();
 
+  /**
+   * Finds queries that a site answers otherwise than PostgreSQL does, and stops running them. It is
+   * off because each audit is a read at PostgreSQL, which a cache is there to spare. Turn it on at
+   * about 0.001 for a new application or release. See journal/proving-a-read.md.
+   */
   @Option(
       names = "--audit",
       paramLabel = "SHARE",

@@ -1,5 +1,6 @@
 package tidemark.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
@@ -174,7 +175,10 @@ public final class Postgres implements AutoCloseable {
     }
     Optional<Path> found =
         candidates.stream().filter(bin -> Files.isExecutable(bin.resolve("initdb"))).findFirst();
-    assumeTrue(found.isPresent(), "PostgreSQL's initdb is not on PATH or in " + DEBIAN_VERSIONS);
+    String lack = "PostgreSQL's initdb is not on PATH or in " + DEBIAN_VERSIONS;
+    // A pipeline that skipped these tests would look as green as one that passed them.
+    assertTrue(found.isPresent() || System.getenv("CI") == null, lack);
+    assumeTrue(found.isPresent(), lack);
     return found.get().resolve("initdb").toRealPath().resolveSibling("");
   }
 }

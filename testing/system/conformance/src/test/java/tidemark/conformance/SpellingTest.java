@@ -149,7 +149,9 @@ class SpellingTest {
     wrong.sort(Comparator.comparingInt(String::length));
     assertTrue(wrong.isEmpty(), String.join("\n", wrong.stream().limit(200).toList()));
     int answered = counts.get(Verdict.SAME_ANSWER);
-    assertTrue(answered * 5 > seeds.length * batches.size() * STATEMENTS_PER_SEED, "too few were answered");
+    assertTrue(
+        answered * 5 > seeds.length * batches.size() * STATEMENTS_PER_SEED,
+        "too few were answered");
     assertTrue(counts.get(Verdict.UNSUPPORTED) * 4 < answered, "too many were unsupported");
   }
 
