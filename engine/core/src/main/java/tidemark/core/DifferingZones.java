@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 public record DifferingZones(Set<String> names) {
   public static final DifferingZones NONE = new DifferingZones(Set.of());
 
+  public static final String REASON = "PostgreSQL has other rules than Tidemark for ";
+
   private static final Pattern WORD = Pattern.compile("[A-Za-z]{2}[\\w/+-]*");
 
   public static DifferingZones of(Collection<String> names) {
@@ -24,16 +26,16 @@ public record DifferingZones(Set<String> names) {
 
   /** Throws 0A000 if a zone's name, or the text of a time, names one of them. */
   public void requireNoneIn(CharSequence text) {
-    if (names.isEmpty()) {
-      return;
+    if (isAnyIn(text)) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, REASON + "a time zone that it names");
     }
-    for (var words = WORD.matcher(text); words.find(); ) {
-      if (names.contains(Comparisons.upper(words.group()))) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "PostgreSQL has other rules than Tidemark for the time zone " + words.group());
-      }
-    }
+  }
+
+  public boolean isAnyIn(CharSequence text) {
+    return !names.isEmpty()
+        && WORD.matcher(text)
+            .results()
+            .anyMatch(word -> names.contains(Comparisons.upper(word.group())));
   }
 
   public void writeTo(ByteWriter out) {

@@ -20,5 +20,8 @@ public final class SqlState {
   /** A result is too large for one message, and is to be asked for in pages. No client sees it. */
   public static final String NEEDS_PAGES = "54T01";
 
+  /** Passes between nodes only: the query has run out of patience, and is left to PostgreSQL. */
+  public static final String TOO_SLOW = "54T02";
+
   private SqlState() {}
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import tidemark.core.DifferingZones;
 import tidemark.core.SqlType;
 import tidemark.sql.Shape;
 import tidemark.sql.Viewpoint;
@@ -154,7 +155,10 @@ final class Proof {
     }
     require("datestyle", readsMonthFirst() || !compilation.vetting.readsDates());
     if (compilation.usesTimeZone || compilation.vetting.types().contains(SqlType.TIMESTAMPTZ)) {
-      definitions.zones().requireNoneIn(viewer.setting("timezone", ""));
+      String zone = viewer.setting("timezone", "");
+      if (definitions.zones().isAnyIn(zone)) {
+        throw Refusal.because(DifferingZones.REASON + "the time zone " + zone);
+      }
     }
     if (compilation.writesIntervals) {
       require("intervalstyle", "postgres");

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.sql.Call;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.View;
@@ -16,26 +17,31 @@ import tidemark.store.rows.Watcher;
 final class QueryRun implements Watcher, AutoCloseable {
   private static final long TIME_LIMIT_NANOS = 60 * Scheduler.SECONDS;
   private static final long POLL_MILLIS = 100;
+  private static final long ROWS_PER_CHECKPOINT = 4096;
 
   /** A result's bytes are copied as they grow, and again on their way out. */
   private static final int COPIES_OF_RESULT = 4;
 
+  private final Call call;
   private final Environment environment;
   private final AtomicLong allHeldBytes;
   private final long maxHeldBytes;
   private final long maxResultBytes;
   private final BooleanSupplier isWanted;
   private long deadlineNanos;
+  private long rows;
   private long workingBytes;
   private long resultBytes;
 
   /** {@code allHeldBytes} is what all of the replica's queries hold. */
   QueryRun(
+      Call call,
       Environment environment,
       AtomicLong allHeldBytes,
       long maxHeldBytes,
       long maxResultBytes,
       BooleanSupplier isWanted) {
+    this.call = call;
     this.environment = environment;
     this.allHeldBytes = allHeldBytes;
     this.maxHeldBytes = maxHeldBytes;
@@ -56,8 +62,13 @@ final class QueryRun implements Watcher, AutoCloseable {
 
   @Override
   public void onCheckpoint() {
-    if (environment.nanos().getAsLong() > deadlineNanos) {
+    long leftNanos = deadlineNanos - environment.nanos().getAsLong();
+    if (leftNanos < 0) {
       throw StoreErrors.timedOut();
+    }
+    rows += ROWS_PER_CHECKPOINT;
+    if (call.isOverdue(TIME_LIMIT_NANOS - leftNanos, rows)) {
+      throw Call.tooSlow();
     }
   }
 

@@ -154,7 +154,12 @@ public final class Reads {
               Runnable outcome;
               try (QueryRun run =
                   new QueryRun(
-                      environment, heldBytes, maxHeldBytes, maxResultBytes, reply::isWanted)) {
+                      call,
+                      environment,
+                      heldBytes,
+                      maxHeldBytes,
+                      maxResultBytes,
+                      reply::isWanted)) {
                 run.requireWanted();
                 if (scheduler.nowNanos() - arrivalNanos > MAX_WAIT_NANOS) {
                   throw refusal();

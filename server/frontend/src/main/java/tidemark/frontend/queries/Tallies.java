@@ -1,5 +1,7 @@
 package tidemark.frontend.queries;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,12 @@ public final class Tallies {
   private final Executor loop;
   private final Map<String, Tally> tallies = new HashMap<>();
   private long chars;
+  private final Cache<String, Pace> paces =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CHARS)
+          .<String, Pace>weigher((query, _) -> ENTRY_CHARS + query.length())
+          .build();
 
   /** The caller has {@link #handOver} run every {@link #HAND_OVER_MILLIS}. */
   public Tallies(QueryStatistics node, Executor loop) {
@@ -43,6 +51,19 @@ public final class Tallies {
   public Tally ofShown(String query, Kind kind) {
     Tally tally = tallies.get(query);
     return tally != null ? tally : open(query, query, kind);
+  }
+
+  /** That of a text whose literals have been lifted out, and whose trips are timed from now on. */
+  public Pace paceOf(String sql) {
+    return paces.get(Redaction.shapeOf(sql), _ -> new Pace());
+  }
+
+  /** PostgreSQL has answered a text, as it is shown. */
+  public void onTrip(String query, long nanos) {
+    Pace pace = paces.getIfPresent(query);
+    if (pace != null) {
+      pace.onTrip(nanos);
+    }
   }
 
   private Tally open(String key, String query, Kind kind) {

@@ -2,6 +2,7 @@ package tidemark.frontend.routing;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.Tallies;
@@ -12,10 +13,20 @@ import tidemark.frontend.queries.Tallies;
  * @param culprit the text that the cause is about; null if it is about all, or if there is none
  * @param isReadable whether a site can tell the values in the session's texts from the rest
  * @param startNanos when the group's turn came
+ * @param leftNanos when the site gave it up
  */
 record Departure(
-    @Nullable SqlException cause, @Nullable Text culprit, boolean isReadable, long startNanos) {
+    @Nullable SqlException cause,
+    @Nullable Text culprit,
+    boolean isReadable,
+    long startNanos,
+    long leftNanos) {
   private static final String UNREADABLE = "(statements whose values a site cannot pick out)";
+
+  Departure(
+      @Nullable SqlException cause, @Nullable Text culprit, boolean isReadable, long startNanos) {
+    this(cause, culprit, isReadable, startNanos, System.nanoTime());
+  }
 
   /** Counts one of the group's statements, whose answer has just come. */
   void count(Text text, Tallies tallies) {
@@ -23,6 +34,9 @@ record Departure(
     tallies
         .ofShown(shown, isReadable ? text.kind() : Kind.OTHER)
         .add(Place.POSTGRES, System.nanoTime() - startNanos, why(text, shown));
+    if (cause != null && cause.is(SqlState.TOO_SLOW)) {
+      tallies.onTrip(shown, System.nanoTime() - leftNanos);
+    }
   }
 
   private String why(Text text, String shown) {

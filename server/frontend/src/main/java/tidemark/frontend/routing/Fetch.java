@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.origin.ReadResult;
+import tidemark.sql.Call;
 
 /**
  * A request to the backend, kept on the message that needs it. It may have been made ahead of that
@@ -26,6 +27,10 @@ final class Fetch<T> implements Reply<T> {
   boolean isEarly;
 
   boolean wasDropped;
+
+  /** Null unless it is a read. */
+  @Nullable Call call;
+
   private LongConsumer account = _ -> {};
   private long chargedBytes;
   private @Nullable Runnable waiter;

@@ -7,6 +7,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Pace;
 import tidemark.frontend.session.Parameters;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
@@ -29,9 +30,6 @@ final class LocalReads {
   private static final long REST_NANOS = Scheduler.SECONDS;
 
   private static final long MAX_BYTES = 128 << 20;
-
-  private static final String GAVE_UP =
-      "it met values that a site cannot be sure to compute alike, as in a sum of doubles";
 
   private final Router router;
   private final Routing routing;
@@ -132,9 +130,15 @@ final class LocalReads {
         || !serves(fetch, verdict, token)
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
-        throw LocalRun.because(GAVE_UP);
+        throw LocalRun.because(verdict.whyGaveUp);
       }
       verdict.gaveUpNanos = 0;
+      Pace pace = verdict.pace;
+      if (pace != null && pace.isHopeless(arguments, System.nanoTime())) {
+        throw Call.tooSlow();
+      }
+      long patienceNanos =
+          pace == null ? Pace.LEAST_PATIENCE_NANOS : pace.patienceNanos(System.nanoTime());
       long nowMicros = verdict.query.isVolatile() ? nowMicros(request) : 0;
       if (nowMicros < 0) {
         return null;
@@ -143,7 +147,10 @@ final class LocalReads {
       request.keep(index, asked);
       asked.isEarly = isAhead;
       asked.chargeTo(router.onFetchedBytes);
-      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros);
+
+      Call call =
+          new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
+      asked.call = call;
       routing.backend.read(
           new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion),
           0,
@@ -270,7 +277,13 @@ final class LocalReads {
     if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
         && fetch.basis instanceof Verdict verdict) {
       verdict.gaveUpNanos = System.nanoTime() | 1;
-      throw LocalRun.because(GAVE_UP);
+      verdict.whyGaveUp = "as it ran in the site, " + error.getMessage();
+      throw LocalRun.because(verdict.whyGaveUp);
+    }
+    if (error.is(SqlState.TOO_SLOW) && fetch.basis instanceof Verdict verdict) {
+      verdict.pace = routing.tallies.paceOf(verdict.shape.sql());
+      verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), System.nanoTime());
+      throw error;
     }
     hasFallenBack = error.state().equals(SqlState.READ_REFUSED);
     // The message of an error in running it may quote a row.

@@ -3,6 +3,7 @@ package tidemark.frontend.routing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.frontend.queries.Pace;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;
@@ -30,6 +31,11 @@ final class Verdict {
 
   /** When it last met data that only PostgreSQL can compute on; 0 if it has not lately. */
   long gaveUpNanos;
+
+  String whyGaveUp = "";
+
+  /** Null until a call has been too slow. */
+  @Nullable Pace pace;
 
   Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat format) {
     this.view = view;

@@ -2,6 +2,7 @@ package tidemark.cache.read;
 
 import java.util.function.LongPredicate;
 import tidemark.core.Scheduler;
+import tidemark.sql.Call;
 
 /** How long one run over held rows may go on, in rows' worth of work and in time. */
 public final class Patience implements LongPredicate {
@@ -33,6 +34,15 @@ public final class Patience implements LongPredicate {
 
   public static Patience ofWorker(Scheduler scheduler) {
     return new Patience(scheduler, WORKER_WORK, WORKER_NANOS);
+  }
+
+  /** For a worker, where PostgreSQL would answer instead. */
+  static LongPredicate ofCall(Scheduler scheduler, Call call) {
+    long startNanos = scheduler.nowNanos();
+    return work -> {
+      long elapsedNanos = scheduler.nowNanos() - startNanos;
+      return elapsedNanos < WORKER_NANOS && !call.isOverdue(elapsedNanos, work);
+    };
   }
 
   @Override

@@ -5,6 +5,7 @@ import tidemark.core.Interest;
 import tidemark.core.Scheduler;
 import tidemark.results.Frontier;
 import tidemark.rows.StoredRows;
+import tidemark.sql.Call;
 
 /** Runs one read on a worker's thread, at the newest frontier: its rows need the least undoing. */
 final class WorkerAttempts {
@@ -31,7 +32,7 @@ final class WorkerAttempts {
             ? new Lookup(lookup.held(), newest, lookup.query(), lookup.key(), lookup.kept())
             : lookup;
     LongPredicate brief = Patience.ofLoop(scheduler);
-    LongPredicate patient = patience(interest);
+    LongPredicate patient = patience(demand, interest);
     boolean[] overran = {false};
     LongPredicate noting =
         work -> {
@@ -40,7 +41,7 @@ final class WorkerAttempts {
         };
     Attempt attempt = runs.run(current, demand, () -> wantsGaps, noting, StoredRows.NONE);
     shapes.record(demand.call, overran[0]);
-    return attempt;
+    return orTooSlow(attempt, demand, interest);
   }
 
   /** Reads from the disk what memory lacks. A kept result is patched if it can be. */
@@ -61,12 +62,29 @@ final class WorkerAttempts {
               }
               return current.settles(demand)
                   ? new Attempt.Answered(current.keptFill(demand))
-                  : runs.run(current, demand, () -> wantsGaps, patience(interest), stored);
+                  : orTooSlow(
+                      runs.run(
+                          current, demand, () -> wantsGaps, patience(demand, interest), stored),
+                      demand,
+                      interest);
             });
   }
 
-  private LongPredicate patience(Interest interest) {
-    return Patience.ofWorker(scheduler).and(_ -> interest.isWanted());
+  private LongPredicate patience(Demand demand, Interest interest) {
+    LongPredicate limit =
+        demand.call.patienceNanos() > 0
+            ? Patience.ofCall(scheduler, demand.call)
+            : Patience.ofWorker(scheduler);
+    return limit.and(_ -> interest.isWanted());
+  }
+
+  /** Home would follow the same plan, and so do no better than this node has. */
+  private static Attempt orTooSlow(Attempt attempt, Demand demand, Interest interest) {
+    return attempt instanceof Attempt.TooLong
+            && demand.call.patienceNanos() > 0
+            && interest.isWanted()
+        ? new Attempt.Failed(Call.tooSlow(), Long.MAX_VALUE)
+        : attempt;
   }
 
   private boolean isLate(Demand demand) {

@@ -1,0 +1,67 @@
+package tidemark.frontend.queries;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import tidemark.core.Scheduler;
+import tidemark.sql.Call;
+
+/**
+ * How long a site may work on one shape's calls before they are left to PostgreSQL. That is as long
+ * as a trip there has taken. A shape that has lost the comparison gets only a brief try, so that
+ * its cheap calls stay in the site, and now and then a whole one again.
+ */
+public final class Pace {
+  /** Before any trip has been timed, and at least. */
+  public static final long LEAST_PATIENCE_NANOS = 60 * Scheduler.MILLIS;
+
+  static final long BRIEF_NANOS = 5 * Scheduler.MILLIS;
+  static final long FIRST_REST_NANOS = Scheduler.SECONDS;
+  private static final long LONGEST_REST_NANOS = 60 * Scheduler.SECONDS;
+
+  private static final int MAX_SLOW_CALLS = 32;
+
+  /** The hashes of the arguments of calls that have lately run out. */
+  private final SequencedSet<Integer> slowCalls = new LinkedHashSet<>();
+
+  private long tripNanos;
+
+  /** The patience of the last whole try that ran out. */
+  private long triedNanos;
+
+  private long restNanos;
+  private long restsSinceNanos;
+
+  public long patienceNanos(long nowNanos) {
+    long whole = Math.max(LEAST_PATIENCE_NANOS, tripNanos);
+    boolean hasHadItsChance = whole < triedNanos + triedNanos / 2;
+    return hasHadItsChance && nowNanos - restsSinceNanos < restNanos ? BRIEF_NANOS : whole;
+  }
+
+  /** Whether even a brief try would only delay a call, whose answer may well be kept. */
+  public boolean isHopeless(byte[] arguments, long nowNanos) {
+    return patienceNanos(nowNanos) == BRIEF_NANOS && slowCalls.contains(Arrays.hashCode(arguments));
+  }
+
+  public void onTooSlow(Call call, long nowNanos) {
+    slowCalls.add(Arrays.hashCode(call.arguments()));
+    if (slowCalls.size() > MAX_SLOW_CALLS) {
+      slowCalls.removeFirst();
+    }
+    if (call.patienceNanos() == BRIEF_NANOS) {
+      return;
+    }
+    long sinceNanos = nowNanos - restsSinceNanos;
+    if (sinceNanos >= restNanos) {
+      boolean isStillSlow = sinceNanos < restNanos + LONGEST_REST_NANOS;
+      restNanos = Math.clamp(isStillSlow ? 2 * restNanos : 0, FIRST_REST_NANOS, LONGEST_REST_NANOS);
+    }
+    restNanos = Math.max(restNanos, FIRST_REST_NANOS);
+    triedNanos = call.patienceNanos();
+    restsSinceNanos = nowNanos;
+  }
+
+  void onTrip(long nanos) {
+    tripNanos = tripNanos == 0 ? nanos : (3 * tripNanos + nanos) / 4;
+  }
+}

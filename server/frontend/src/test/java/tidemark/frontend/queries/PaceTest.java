@@ -1,0 +1,45 @@
+package tidemark.frontend.queries;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+
+class PaceTest {
+  private final Pace pace = new Pace();
+
+  @Test
+  void aShapeGetsAsLongAsATripTakesBeforeItIsGivenUp() {
+    runOut(pace.patienceNanos(0), 0);
+    assertEquals(Pace.BRIEF_NANOS, pace.patienceNanos(1));
+    assertTrue(pace.isHopeless(new byte[] {1}, 1));
+    assertFalse(pace.isHopeless(new byte[] {2}, 1));
+    pace.onTrip(400 * MILLIS);
+    assertEquals(400 * MILLIS, pace.patienceNanos(2));
+    runOut(400 * MILLIS, 3);
+    assertEquals(Pace.BRIEF_NANOS, pace.patienceNanos(4));
+  }
+
+  @Test
+  void aShapeThatStaysSlowIsTriedAgainLessAndLessOften() {
+    int wholeTries = 0;
+    for (long now = 0; now < 300 * SECONDS; now += 100 * MILLIS) {
+      long patience = pace.patienceNanos(now);
+      wholeTries += patience == Pace.BRIEF_NANOS ? 0 : 1;
+      runOut(patience, now);
+      pace.onTrip(20 * MILLIS);
+    }
+    assertEquals(10, wholeTries);
+  }
+
+  private void runOut(long patienceNanos, long nowNanos) {
+    pace.onTooSlow(
+        new Call(new Shape("", List.of()), new byte[] {1}, "UTC", 0, patienceNanos), nowNanos);
+  }
+}
