@@ -22,6 +22,7 @@ import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.net.PendingRequest;
 import tidemark.net.PendingRequests;
+import tidemark.net.Ration;
 import tidemark.origin.Layout;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -111,8 +112,8 @@ public final class HomeClient {
   private long writesSentNanos;
 
   private String lastLeader = "";
-  private @Nullable String obstacle;
-  private long obstacleNanos;
+  private volatile @Nullable String obstacle;
+  private volatile long obstacleNanos;
 
   public HomeClient(
       Scheduler scheduler,
@@ -192,7 +193,7 @@ public final class HomeClient {
       submitTo(
           proved && read.pinnedTs() == 0 ? reader() : route.leader(),
           kind,
-          out -> read.writeTo(out.varLong(ration.wantedPerSecond())),
+          out -> read.writeTo(out.varLong(ration.wantedPerSecond(nowNanos))),
           in -> {
             takeGrant(in);
             return decoder.apply(in);

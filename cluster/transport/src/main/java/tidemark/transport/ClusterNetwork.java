@@ -3,12 +3,12 @@ package tidemark.transport;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
@@ -55,12 +55,13 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
   private final NodeContext node;
   private final QuicEndpoint farSites;
-  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
-  private final Map<String, PeerConnection> connections = new HashMap<>();
+  private final Map<Service, Receiver> receivers = new ConcurrentHashMap<>();
+  private final Map<Service, EventLoopScheduler> threads = new ConcurrentHashMap<>();
+  private final Map<String, PeerConnection> connections = new ConcurrentHashMap<>();
   private final Map<String, Peer> keptConnected = new HashMap<>();
   private final Map<String, Outage> outages = new HashMap<>();
   private final Set<String> hintsDue = new HashSet<>();
-  private Cut cut = Cut.NONE;
+  private volatile Cut cut = Cut.NONE;
   private volatile boolean acceptsFarSites;
   private volatile @Nullable Channel listener;
   private volatile boolean closed;
@@ -110,6 +111,40 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   /** May be called from any thread. */
   public Credentials credentials() {
     return node.credentials();
+  }
+
+  /**
+   * The network for services that live on another thread, and are called on that. What they
+   * exchange with other sites does not touch the node's thread, so it cannot delay the log.
+   */
+  public Network on(EventLoopScheduler thread) {
+    return new Network() {
+      @Override
+      public Peer self() {
+        return node.self();
+      }
+
+      @Override
+      public void listen(Service service, Receiver receiver) {
+        threads.put(service, thread);
+        receivers.put(service, receiver);
+      }
+
+      @Override
+      public void send(Peer to, Service service, Lane lane, byte[] message) {
+        PeerConnection connection = connections.get(to.name());
+        Envelope envelope = Envelope.of(service, lane, message);
+        if (connection != null && !isCutFrom(to) && connection.sendFrom(thread, envelope)) {
+          node.traffic().sent(to, envelope);
+        } else {
+          node.scheduler().execute(() -> ClusterNetwork.this.send(to, service, lane, message));
+        }
+      }
+    };
+  }
+
+  private EventLoopScheduler threadOf(Service service) {
+    return threads.getOrDefault(service, node.scheduler());
   }
 
   public void cut(Cut from) {
@@ -231,6 +266,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
   private void deliver(Peer from, Envelope message) {
     Receiver receiver = receivers.get(message.service());
+    EventLoopScheduler thread = threadOf(message.service());
+    if (!thread.eventLoop().inEventLoop()) {
+      thread.execute(() -> deliver(from, message));
+      return;
+    }
     if (receiver == null) {
       node.traffic().dropped(Drop.MALFORMED, 1);
       return;
@@ -254,7 +294,9 @@ public final class ClusterNetwork implements Network, AutoCloseable {
               () -> {
                 hintsDue.remove(peer.name());
                 if (!closed) {
-                  receivers.values().forEach(receiver -> receiver.onUnreachable(peer));
+                  receivers.forEach(
+                      (service, receiver) ->
+                          threadOf(service).execute(() -> receiver.onUnreachable(peer)));
                 }
               });
     }
@@ -271,13 +313,20 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     public void onMessage(PeerConnection connection, Envelope message) {
       Peer from = connection.peer();
       // In case the newest has closed, and this one has outlived it.
-      connections.putIfAbsent(from.name(), connection);
+      if (node.scheduler().eventLoop().inEventLoop()) {
+        connections.putIfAbsent(from.name(), connection);
+      }
       if (isCutFrom(from)) {
         node.traffic().dropped(Drop.CUT, 1);
       } else {
         node.traffic().received(from, message);
         deliver(from, message);
       }
+    }
+
+    @Override
+    public EventLoopScheduler threadOf(Service service) {
+      return ClusterNetwork.this.threadOf(service);
     }
 
     @Override

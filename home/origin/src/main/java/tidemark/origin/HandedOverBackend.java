@@ -102,4 +102,14 @@ public final class HandedOverBackend implements Backend {
   public boolean isReady() {
     return backend.isReady();
   }
+
+  @Override
+  public boolean isCold() {
+    return backend.isCold();
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    return backend.obstacle();
+  }
 }

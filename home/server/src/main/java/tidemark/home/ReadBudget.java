@@ -6,7 +6,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
-import tidemark.protocol.Ration;
+import tidemark.net.Ration;
 
 /** The reads that one site may forward, and their division among its nodes once they want more. */
 final class ReadBudget {
@@ -43,7 +43,7 @@ final class ReadBudget {
     if (rationed ? due : allowance.left() < UNTROUBLED_PART * perSecond && (due || !admitted)) {
       dividedNanos = nowNanos;
       dividedPerSecond = perSecond;
-      grant = FairShare.level(wishes(nowNanos).toArray(), (long) (GRANTED_PART * perSecond));
+      grant = Ration.fairLevel(wishes(nowNanos).toArray(), (long) (GRANTED_PART * perSecond));
     }
     return admitted;
   }

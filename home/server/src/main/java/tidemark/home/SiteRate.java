@@ -2,7 +2,7 @@ package tidemark.home;
 
 import java.util.function.Supplier;
 import tidemark.core.Scheduler;
-import tidemark.protocol.Ration;
+import tidemark.net.Ration;
 
 /**
  * Finds how many reads a second each site may send, from how long work waits for the replica's own
@@ -100,7 +100,9 @@ final class SiteRate {
       }
     }
     long level =
-        Double.isFinite(allowed) ? FairShare.level(wishes.get(), (long) allowed) : Ration.UNLIMITED;
+        Double.isFinite(allowed)
+            ? Ration.fairLevel(wishes.get(), (long) allowed)
+            : Ration.UNLIMITED;
     if (level == Ration.UNLIMITED && lateSinceNanos == 0) {
       allowed = Double.POSITIVE_INFINITY;
     }

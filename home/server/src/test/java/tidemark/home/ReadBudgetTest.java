@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
-import tidemark.protocol.Ration;
+import tidemark.net.Ration;
 
 class ReadBudgetTest {
   private final ReadBudget budget = new ReadBudget(() -> 1_000);

@@ -6,14 +6,19 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
@@ -85,11 +90,12 @@ public final class Node {
             metrics,
             new SplittableRandom(new SecureRandom().nextLong()));
     role = roleFactory.create(wiring);
+    EventLoopScheduler http = new EventLoopScheduler("http");
     frontend =
         new Frontend(
-            scheduler.eventLoop(),
-            scheduler.serverChannelClass(),
-            role.backend(),
+            http.eventLoop(),
+            http.serverChannelClass(),
+            new HandedOverBackend(role.backend(), scheduler, http),
             new Frontend.SqlLoops(
                 Lanes.over(
                     scheduler.newLoops(ThreadPlacement.CLIENT_LOOPS, role.sqlLoops()),
@@ -99,24 +105,33 @@ public final class Node {
                 loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
             metrics,
             security);
-    Gateway gateway =
-        scheduler.call(
-            () ->
-                new Gateway(
-                    scheduler,
-                    network,
-                    settings.replicas(),
-                    role::leader,
-                    role::mode,
-                    wiring.random()));
     frontend.routeThrough(
-        gateway,
+        newGateway(),
         metrics,
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
+  }
+
+  /** On a thread of its own, so that what is passed through cannot delay the log or its proofs. */
+  private Gateway newGateway() {
+    EventLoopScheduler own = new EventLoopScheduler("gateway");
+    Supplier<Peer> leader = sampled(role::leader);
+    Supplier<Gateway.Mode> mode = sampled(role::mode);
+    RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    return own.call(
+        () ->
+            new Gateway(own, wiring.network().on(own), settings.replicas(), leader, mode, random));
+  }
+
+  /** Lets any thread see what only the node's may ask, a moment late. */
+  private <T> Supplier<T> sampled(Supplier<T> source) {
+    EventLoopScheduler node = wiring.scheduler();
+    AtomicReference<T> latest = new AtomicReference<>(node.call(source));
+    node.repeat(20 * Scheduler.MILLIS, () -> latest.set(source.get()));
+    return () -> Objects.requireNonNull(latest.get());
   }
 
   /** A cache that serves clients on so many threads. It does not listen yet. */
@@ -148,7 +163,7 @@ public final class Node {
     frontend.listenHttp(
         address(settings.httpPort()),
         settings.httpNames(),
-        new Pages(wiring.metrics(), status).routes());
+        new Pages(wiring.scheduler(), wiring.metrics(), status).routes());
     LOG.info(
         "{} of site {} listens on {}: SQL port {}, HTTP port {}, node port {}; {}",
         settings.self().name(),

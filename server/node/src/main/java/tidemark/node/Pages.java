@@ -19,7 +19,7 @@ import tidemark.node.status.Gathered;
 import tidemark.node.status.Overview;
 import tidemark.node.status.StatusExchange;
 
-/** The HTTP pages for operators. They are put together off the scheduler thread. */
+/** The HTTP pages for operators. Only their figures are taken on the node's thread. */
 final class Pages {
   private static final Logger LOG = LoggerFactory.getLogger(Pages.class);
   private static final int MAX_WAITING = 32;
@@ -35,20 +35,24 @@ final class Pages {
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MAX_WAITING),
           Thread.ofPlatform().name("pages").daemon().factory());
+  private final Executor node;
   private final PrometheusMetrics metrics;
   private final StatusExchange status;
 
-  Pages(PrometheusMetrics metrics, StatusExchange status) {
+  Pages(Executor node, PrometheusMetrics metrics, StatusExchange status) {
+    this.node = node;
     this.metrics = metrics;
     this.status = status;
   }
 
   List<HttpRoute> routes() {
     return List.of(
-        get("/metrics", (_, respond) -> metrics(respond)),
-        get("/v1/cluster", (_, respond) -> status.gather(heard -> overview(heard, respond))),
-        get("/v1/node", (_, respond) -> overview(status.own(), respond)),
-        new HttpRoute("POST", "/v1/forget", false, this::forget),
+        get("/metrics", onNode((_, respond) -> metrics(respond))),
+        get(
+            "/v1/cluster",
+            onNode((_, respond) -> status.gather(heard -> overview(heard, respond)))),
+        get("/v1/node", onNode((_, respond) -> overview(status.own(), respond))),
+        new HttpRoute("POST", "/v1/forget", false, onNode(this::forget)),
         file("/", "text/html; charset=utf-8", "page/index.html"),
         file("/status.js", SCRIPT, "page/status.js"),
         file("/cells.js", SCRIPT, "page/cells.js"),
@@ -57,6 +61,10 @@ final class Pages {
         file("/status.css", STYLE, "page/status.css"),
         file("/uplot.js", SCRIPT, PLOTS + "uPlot.iife.min.js"),
         file("/uplot.css", STYLE, PLOTS + "uPlot.min.css"));
+  }
+
+  private HttpRoute.Handler onNode(HttpRoute.Handler handler) {
+    return (request, respond) -> node.execute(() -> handler.handle(request, respond));
   }
 
   private void forget(HttpRoute.Request request, Consumer<Response> respond) {

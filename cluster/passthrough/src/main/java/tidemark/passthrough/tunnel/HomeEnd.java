@@ -28,16 +28,28 @@ public final class HomeEnd implements Network.Receiver {
   private final Scheduler scheduler;
   private final Network network;
   private final RandomGenerator random;
+  private final Rationer rationer;
   private final BiFunction<Peer, Stream, Stream.Listener> accept;
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private boolean isLeaving;
 
+  /** One that rations nothing. */
   public HomeEnd(
       Scheduler scheduler,
       Network network,
       RandomGenerator random,
       BiFunction<Peer, Stream, Stream.Listener> accept) {
+    this(scheduler, network, random, (_, _) -> List.of(), accept);
+  }
+
+  public HomeEnd(
+      Scheduler scheduler,
+      Network network,
+      RandomGenerator random,
+      Rationer rationer,
+      BiFunction<Peer, Stream, Stream.Listener> accept) {
+    this.rationer = rationer;
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
@@ -73,6 +85,7 @@ public final class HomeEnd implements Network.Receiver {
     private final Peer peer;
     private final long caller;
     private final long epoch = random.nextLong();
+    private final LongTransfers transfers = new LongTransfers();
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
 
     // Which streams have ended: those that the newest ping leaves out, and those closed since.
@@ -99,7 +112,9 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
-      send(new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving), Lane.REQUEST);
+      List<Long> grants = rationer.grant(peer.name(), ping.wishes());
+      send(
+          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, grants), Lane.REQUEST);
     }
 
     private boolean isLeftOut(long stream) {
@@ -110,7 +125,8 @@ public final class HomeEnd implements Network.Receiver {
       long id = segment.stream();
       if (!isLeftOut(id) && !closed.contains(id)) {
         streams
-            .computeIfAbsent(id, _ -> new Stream(epoch, id, this, it -> accept.apply(peer, it)))
+            .computeIfAbsent(
+                id, _ -> new Stream(epoch, id, this, transfers, it -> accept.apply(peer, it)))
             .receive(segment);
       }
     }
@@ -125,6 +141,7 @@ public final class HomeEnd implements Network.Receiver {
 
     void tick() {
       if (scheduler.nowNanos() - heardNanos < GIVE_UP_NANOS) {
+        transfers.tick();
         streams.values().forEach(Stream::tick);
       } else {
         byCaller.remove(caller);

@@ -27,6 +27,7 @@ public final class SiteEnd implements Network.Receiver {
   private final Supplier<Peer> leader;
   private final long caller;
   private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Rationer.Wishing rations;
   private final Runnable onReachable;
   private long nextStream;
   private boolean isWanted;
@@ -42,7 +43,9 @@ public final class SiteEnd implements Network.Receiver {
       List<Peer> replicas,
       Supplier<Peer> leader,
       RandomGenerator random,
+      Rationer.Wishing rations,
       Runnable onReachable) {
+    this.rations = rations;
     this.scheduler = scheduler;
     this.network = network;
     this.leader = leader;
@@ -51,7 +54,16 @@ public final class SiteEnd implements Network.Receiver {
     replicas.forEach(replica -> links.put(replica.name(), new Link(replica)));
     network.listen(Service.POSTGRES_REPLY, this);
     scheduler.repeat(PING_NANOS, this::ping);
-    scheduler.repeat(Stream.TICK_NANOS, () -> links.values().forEach(Link::tick));
+    scheduler.repeat(Stream.TICK_NANOS, this::tick);
+  }
+
+  private void tick() {
+    links.values().forEach(Link::tick);
+    Link link = best();
+    List<Long> wishes = rations.wishes();
+    if (link != null && !wishes.isEmpty()) {
+      link.ping(wishes);
+    }
   }
 
   /** Replicas are called on only while this is set. */
@@ -65,7 +77,7 @@ public final class SiteEnd implements Network.Receiver {
 
   private void ping() {
     if (isWanted) {
-      links.values().forEach(Link::ping);
+      links.values().forEach(link -> link.ping(List.of()));
     }
   }
 
@@ -79,7 +91,7 @@ public final class SiteEnd implements Network.Receiver {
     if (link == null) {
       return null;
     }
-    Stream stream = new Stream(link.epoch, nextStream++, link, _ -> listener);
+    Stream stream = new Stream(link.epoch, nextStream++, link, link.transfers, _ -> listener);
     link.streams.put(stream.id, stream);
     return stream;
   }
@@ -109,6 +121,7 @@ public final class SiteEnd implements Network.Receiver {
 
   private final class Link implements Stream.Carrier {
     private final Peer replica;
+    private final LongTransfers transfers = new LongTransfers();
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private long epoch;
     private long answeredPingNanos;
@@ -128,20 +141,26 @@ public final class SiteEnd implements Network.Receiver {
       return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
     }
 
-    void ping() {
+    void ping(List<Long> wishes) {
       List<Long> open = List.copyOf(streams.keySet());
-      send(new TunnelMessage.Ping(caller, scheduler.nowNanos(), nextStream, open), Lane.REQUEST);
+      send(
+          new TunnelMessage.Ping(caller, scheduler.nowNanos(), nextStream, open, wishes),
+          Lane.REQUEST);
     }
 
     void tick() {
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
         endAll();
       } else {
+        transfers.tick();
         streams.values().forEach(Stream::tick);
       }
     }
 
     void receive(TunnelMessage frame) {
+      if (frame instanceof TunnelMessage.Pong pong && pong.caller() == caller) {
+        rations.onGrants(pong.grants());
+      }
       if (frame instanceof TunnelMessage.Pong pong
           && pong.caller() == caller
           && pong.sentNanos() > answeredPingNanos) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
+import tidemark.passthrough.tunnel.LongTransfers.Sent;
 
 /**
  * One end of a stream. The network repeats lost packets itself, so a segment is only sent again in
@@ -50,11 +51,10 @@ public final class Stream {
     }
   }
 
-  private record Sent(long number, byte[] bytes) {}
-
   final long id;
   private final long epoch;
   private final Carrier carrier;
+  private final LongTransfers transfers;
   private final Listener listener;
   private final ArrayDeque<byte[]> unsent = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> unacknowledged = new ArrayDeque<>(2);
@@ -70,12 +70,22 @@ public final class Stream {
   private boolean reportIsDue;
   private int idleTicks;
   private int resent = FIRST_RESENT;
+
+  /** From when it has much on its way until it has nothing. */
+  private boolean isLong;
+
   private boolean over;
 
-  Stream(long epoch, long id, Carrier carrier, Function<Stream, Listener> listener) {
+  Stream(
+      long epoch,
+      long id,
+      Carrier carrier,
+      LongTransfers transfers,
+      Function<Stream, Listener> listener) {
     this.epoch = epoch;
     this.id = id;
     this.carrier = carrier;
+    this.transfers = transfers;
     this.listener = listener.apply(this);
   }
 
@@ -90,7 +100,7 @@ public final class Stream {
 
   public void interrupt() {
     if (!over) {
-      sendNew(NOTHING);
+      sendNew(NOTHING, false);
     }
   }
 
@@ -98,14 +108,14 @@ public final class Stream {
   public void consumed(long totalBytes) {
     consumed = Math.max(consumed, totalBytes);
     if (!over && consumed - consumedAsReported >= REPORT_BYTES) {
-      send(TunnelMessage.Segment.NONE, NOTHING);
+      send(TunnelMessage.Segment.NONE, NOTHING, false);
     }
   }
 
   /** Drops whatever is on its way. Only the end that opened a stream closes it. */
   public void close() {
     if (!over) {
-      over = true;
+      stop();
       carrier.onClose(this);
     }
   }
@@ -120,16 +130,26 @@ public final class Stream {
 
   void end() {
     if (!over) {
-      over = true;
+      stop();
       listener.onEnd();
     }
   }
 
+  private void stop() {
+    over = true;
+    unacknowledged.forEach(transfers::onDropped);
+    unacknowledged.clear();
+  }
+
   void receive(TunnelMessage.Segment segment) {
-    while (!unacknowledged.isEmpty() && unacknowledged.peek().number <= segment.received()) {
-      unacknowledgedBytes -= unacknowledged.remove().bytes.length;
+    while (!unacknowledged.isEmpty() && unacknowledged.peek().number() <= segment.received()) {
+      Sent arrived = unacknowledged.remove();
+      unacknowledgedBytes -= arrived.bytes().length;
+      transfers.onArrived(arrived);
       idleTicks = 0;
     }
+    isLong &= !unacknowledged.isEmpty() || !unsent.isEmpty();
+    transfers.giveTurns();
     consumedThere = Math.max(consumedThere, segment.consumed());
     reportIsDue |= segment.number() != TunnelMessage.Segment.NONE;
     if (segment.number() > lastReceived) {
@@ -157,45 +177,64 @@ public final class Stream {
     if (unacknowledged.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES / 2) {
       idleTicks = 0;
       resent = FIRST_RESENT;
+    } else if (!unacknowledged.isEmpty() && transfers.isStillQueued(unacknowledged.peek())) {
+      idleTicks = 0;
     } else if (++idleTicks >= TICKS_BEFORE_RESENDING) {
       idleTicks = 0;
       resend();
     }
     if (reportIsDue) {
-      send(TunnelMessage.Segment.NONE, NOTHING);
+      send(TunnelMessage.Segment.NONE, NOTHING, false);
     }
   }
 
   private void resend() {
     if (unacknowledged.isEmpty()) {
       // The report that opens the window may have been lost. A repeat asks for another.
-      send(lastSent, NOTHING);
+      send(lastSent, NOTHING, false);
     } else {
-      unacknowledged.stream().limit(resent).forEach(sent -> send(sent.number, sent.bytes));
+      unacknowledged.stream()
+          .limit(resent)
+          .forEach(sent -> send(sent.number(), sent.bytes(), sent.isLong()));
       resent = Math.min(resent * 2, MOST_RESENT);
     }
   }
 
   private void sendWhatFits() {
-    while (!over && !unsent.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES) {
-      sendNew(unsent.remove());
+    while (canSend() && !isLong) {
+      sendNew(unsent.remove(), false);
+      isLong = unacknowledgedBytes > REPORT_BYTES;
+    }
+    if (canSend()) {
+      transfers.await(this);
     }
   }
 
-  private void sendNew(byte[] bytes) {
-    sentBytes += bytes.length;
-    unacknowledgedBytes += bytes.length;
-    unacknowledged.add(new Sent(++lastSent, bytes));
-    send(lastSent, bytes);
+  /** Says whether it wants another turn. */
+  boolean sendInTurn() {
+    if (canSend()) {
+      sendNew(unsent.remove(), true);
+    }
+    return canSend();
   }
 
-  private void send(long number, byte[] bytes) {
+  private boolean canSend() {
+    return !over && !unsent.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES;
+  }
+
+  private void sendNew(byte[] bytes, boolean isInTurn) {
+    sentBytes += bytes.length;
+    unacknowledgedBytes += bytes.length;
+    unacknowledged.add(transfers.onSent(++lastSent, bytes, isInTurn));
+    send(lastSent, bytes, isInTurn);
+  }
+
+  private void send(long number, byte[] bytes, boolean isPaced) {
     reportIsDue = false;
     consumedAsReported = consumed;
     // A long transfer is paced, and needs no redundancy. As bulk it would starve on a busy link.
-    boolean isLong = bytes.length > 0 && unacknowledgedBytes > REPORT_BYTES;
     carrier.send(
         new TunnelMessage.Segment(epoch, id, lastReceived, consumed, number, bytes),
-        isLong ? Lane.AWAITED : Lane.REQUEST);
+        isPaced ? Lane.AWAITED : Lane.REQUEST);
   }
 }

@@ -12,7 +12,7 @@ sealed interface TunnelMessage {
    *
    * @param caller differs at each start of the node
    */
-  record Ping(long caller, long sentNanos, long nextStream, List<Long> open)
+  record Ping(long caller, long sentNanos, long nextStream, List<Long> open, List<Long> wishes)
       implements TunnelMessage {}
 
   /**
@@ -21,7 +21,7 @@ sealed interface TunnelMessage {
    * @param epoch names home's memory of the caller, and is never used again once that is lost
    * @param isLeaving whether it wants no more streams
    */
-  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving)
+  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving, List<Long> grants)
       implements TunnelMessage {}
 
   /**
@@ -46,13 +46,15 @@ sealed interface TunnelMessage {
               .int64(ping.caller)
               .varLong(ping.sentNanos)
               .varLong(ping.nextStream)
-              .list(ping.open, (stream, to) -> to.varLong(stream));
+              .list(ping.open, (stream, to) -> to.varLong(stream))
+              .list(ping.wishes, (wish, to) -> to.varLong(wish));
       case Pong pong ->
           out.int8('o')
               .int64(pong.caller)
               .varLong(pong.sentNanos)
               .int64(pong.epoch)
-              .bool(pong.isLeaving);
+              .bool(pong.isLeaving)
+              .list(pong.grants, (grant, to) -> to.varLong(grant));
       case Segment segment ->
           out.int8('s')
               .int64(segment.epoch)
@@ -69,8 +71,15 @@ sealed interface TunnelMessage {
   static TunnelMessage decode(byte[] message) {
     ByteReader in = new ByteReader(message);
     return switch (in.int8()) {
-      case 'i' -> new Ping(in.int64(), in.varLong(), in.varLong(), in.list(ByteReader::varLong));
-      case 'o' -> new Pong(in.int64(), in.varLong(), in.int64(), in.bool());
+      case 'i' ->
+          new Ping(
+              in.int64(),
+              in.varLong(),
+              in.varLong(),
+              in.list(ByteReader::varLong),
+              in.list(ByteReader::varLong));
+      case 'o' ->
+          new Pong(in.int64(), in.varLong(), in.int64(), in.bool(), in.list(ByteReader::varLong));
       case 's' ->
           new Segment(
               in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());

@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
+import tidemark.passthrough.wire.Rations;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.Weather;
 import tidemark.testkit.World;
@@ -72,7 +74,15 @@ class TunnelTest {
       home = startHome();
       Peer replica = home.self();
       SimNode node = world.start("eu-1", "eu");
-      site = new SiteEnd(node, node, List.of(replica), () -> replica, world.newRandom(), () -> {});
+      site =
+          new SiteEnd(
+              node,
+              node,
+              List.of(replica),
+              () -> replica,
+              world.newRandom(),
+              new Rations(node::nowNanos),
+              () -> {});
       site.setWanted(true);
     }
 
@@ -83,6 +93,7 @@ class TunnelTest {
               node,
               node,
               world.newRandom(),
+              (_, wishes) -> wishes,
               (_, stream) -> {
                 End end = new End();
                 end.stream = stream;
@@ -161,6 +172,25 @@ class TunnelTest {
     assertTrue(started.size() > 250);
     assertEquals(Set.copyOf(started).size(), started.size());
     assertTrue(rig.accepted.stream().allMatch(end -> end.hasEnded));
+  }
+
+  @Test
+  void longTransfersShareAThinLinkAndCrossItOnce() {
+    Rig rig = new Rig(1, Weather.CALM);
+    int size = 3 << 20;
+    List<End> far = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      far.add(rig.open(new byte[1]));
+    }
+    rig.await(() -> rig.accepted.size() == far.size());
+    rig.world.links().setCapacity("eu", 4 << 20);
+    AtomicLong carried = new AtomicLong();
+    rig.world.links().setTap((_, _, _, _, message) -> carried.addAndGet(message.length));
+    rig.accepted.forEach(home -> home.stream().write(new byte[size]));
+    rig.world.runFor(6 * SECONDS);
+    assertTrue(far.stream().allMatch(end -> end.received.size() > size / 6));
+    rig.await(() -> far.stream().allMatch(end -> end.received.size() == size));
+    assertTrue(carried.get() < 1.15 * size * far.size(), carried + " bytes");
   }
 
   @Test

@@ -1,6 +1,9 @@
 package tidemark.transport.quic;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import tidemark.core.ByteReader;
@@ -14,16 +17,20 @@ import tidemark.transport.wire.PeerConnection;
 final class FarConnection implements PeerConnection {
   private final NodeContext node;
   private final Peer peer;
-  private final Handover outbound;
-  private final Handover inbound;
+  private final Executor quicThread;
+  private final Consumer<List<Envelope>> transmit;
+
+  // Each by the thread at the node's end.
+  private final Map<Executor, Handover> outbound = new ConcurrentHashMap<>();
+  private final Map<Executor, Handover> inbound = new HashMap<>();
 
   /** Calls {@code transmit} on the QUIC thread with the messages of each turn of the node. */
   FarConnection(
       NodeContext node, Peer peer, Executor quicThread, Consumer<List<Envelope>> transmit) {
     this.node = node;
     this.peer = peer;
-    outbound = new Handover(node.scheduler(), quicThread, transmit);
-    inbound = new Handover(quicThread, node.scheduler(), this::deliver);
+    this.quicThread = quicThread;
+    this.transmit = transmit;
   }
 
   @Override
@@ -33,7 +40,17 @@ final class FarConnection implements PeerConnection {
 
   @Override
   public boolean send(Envelope message) {
-    return outbound.add(message);
+    return sendFrom(node.scheduler(), message);
+  }
+
+  @Override
+  public boolean sendFrom(Executor thread, Envelope message) {
+    Handover known = outbound.get(thread);
+    if (known == null) {
+      known = new Handover(thread, quicThread, transmit);
+      outbound.put(thread, known);
+    }
+    return known.add(message);
   }
 
   /** Called on the QUIC thread. */
@@ -41,7 +58,11 @@ final class FarConnection implements PeerConnection {
     if (!message.isMessage()) {
       throw ByteReader.malformed();
     }
-    if (!inbound.add(message)) {
+    Handover handover =
+        inbound.computeIfAbsent(
+            node.events().threadOf(message.service()),
+            thread -> new Handover(quicThread, thread, this::deliver));
+    if (!handover.add(message)) {
       node.traffic().dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
     }
   }

@@ -1,16 +1,16 @@
 package tidemark.transport.wire;
 
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import tidemark.core.Metrics;
 import tidemark.net.Network.Lane;
 import tidemark.net.Peer;
 
-/** The network's counters. */
+/** The network's counters. Safe for any thread. */
 public final class NetworkCounters {
   /** Why a message was dropped. */
   public enum Drop {
@@ -24,8 +24,8 @@ public final class NetworkCounters {
 
   private final Metrics metrics;
   private final Map<Drop, LongAdder> drops = new EnumMap<>(Drop.class);
-  private final Map<String, Map<Lane, Counters>> sentBySite = new HashMap<>();
-  private final Map<String, Map<Lane, Counters>> receivedBySite = new HashMap<>();
+  private final Map<String, Map<Lane, Counters>> sentBySite = new ConcurrentHashMap<>();
+  private final Map<String, Map<Lane, Counters>> receivedBySite = new ConcurrentHashMap<>();
 
   public NetworkCounters(Metrics metrics) {
     this.metrics = metrics;
@@ -40,7 +40,6 @@ public final class NetworkCounters {
     }
   }
 
-  /** May be called from any thread, unlike the others. */
   public void dropped(Drop reason, int messages) {
     Objects.requireNonNull(drops.get(reason)).add(messages);
   }
@@ -59,7 +58,7 @@ public final class NetworkCounters {
 
   private void count(
       Map<String, Map<Lane, Counters>> bySite, String direction, String site, Envelope message) {
-    Map<Lane, Counters> byLane = bySite.computeIfAbsent(site, _ -> new EnumMap<>(Lane.class));
+    Map<Lane, Counters> byLane = bySite.computeIfAbsent(site, _ -> new ConcurrentHashMap<>());
     Counters counters = byLane.get(message.lane());
     if (counters == null) {
       String[] labels = {"direction", direction, "lane", label(message.lane()), "peer_site", site};

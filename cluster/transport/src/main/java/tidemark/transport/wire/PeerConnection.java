@@ -1,5 +1,7 @@
 package tidemark.transport.wire;
 
+import java.util.concurrent.Executor;
+import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 
 /** The way to one peer, as the node's thread sees it. */
@@ -9,7 +11,11 @@ public interface PeerConnection {
     /** A peer has dialled this node and said who it is. */
     void onAccepted(PeerConnection connection);
 
+    /** On the thread of its service. */
     void onMessage(PeerConnection connection, Envelope message);
+
+    /** Where a service's messages are taken. Any thread may ask. */
+    Executor threadOf(Service service);
 
     /** The peer is not answering, though the connection may yet recover. */
     void onSilent(PeerConnection connection);
@@ -21,4 +27,9 @@ public interface PeerConnection {
 
   /** False if the message was dropped because too much is queued. */
   boolean send(Envelope message);
+
+  /** Sends from another thread than the node's. False if that has to go by way of the node's. */
+  default boolean sendFrom(Executor thread, Envelope message) {
+    return false;
+  }
 }

@@ -6,16 +6,24 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.SiteEnd;
+import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Rations;
 
 /** Its public methods may be called on any thread. */
 public final class Gateway {
   private static final long TICK_NANOS = 100 * Scheduler.MILLIS;
+
+  /** More reads do not wait for a home that is silent, lest they fill the application's pool. */
+  private static final int MAX_UNOPENED = 32;
 
   /** What a node knows about its database. */
   public enum Mode {
@@ -32,12 +40,14 @@ public final class Gateway {
   final Set<Pipe> unopened = new LinkedHashSet<>();
 
   private final Supplier<Mode> knownMode;
+  private final Rations rations;
   private final Admissions admissions;
+  private volatile int unopenedCount;
   private volatile Mode mode;
   private volatile boolean isReachable;
 
   /**
-   * Call it on the node's thread.
+   * Call it on the scheduler's thread, where it also asks the suppliers.
    *
    * @param knownMode what the node has learnt in other ways
    */
@@ -51,7 +61,8 @@ public final class Gateway {
     this.scheduler = scheduler;
     this.knownMode = knownMode;
     mode = knownMode.get();
-    tunnel = new SiteEnd(scheduler, network, replicas, leader, random, this::onReachable);
+    rations = new Rations(scheduler::nowNanos);
+    tunnel = new SiteEnd(scheduler, network, replicas, leader, random, rations, this::onReachable);
     admissions = new Admissions(this);
     scheduler.repeat(TICK_NANOS, this::tick);
   }
@@ -63,6 +74,17 @@ public final class Gateway {
   /** Whether the pool has answered lately, whatever the log is doing. */
   public boolean isReachable() {
     return isReachable;
+  }
+
+  /** Why a group should fail at once instead of opening a stream, or null if it may go. */
+  public @Nullable SqlException refusalOf(Note.Need need) {
+    if (!rations.admit(need)) {
+      return new SqlException(
+          SqlState.OVERLOADED, "the statement was not run: PostgreSQL has no room for more reads");
+    }
+    return need != Note.Need.WRITE && !isReachable && unopenedCount >= MAX_UNOPENED
+        ? new SqlException(SqlState.READ_REFUSED, "the statement was not run: home does not answer")
+        : null;
   }
 
   /**
@@ -105,5 +127,6 @@ public final class Gateway {
     tunnel.setWanted(mode == Mode.POSTGRES || !unopened.isEmpty());
     isReachable = tunnel.isReachable();
     List.copyOf(unopened).forEach(Pipe::tryToOpen);
+    unopenedCount = unopened.size();
   }
 }

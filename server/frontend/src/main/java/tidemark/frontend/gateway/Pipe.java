@@ -38,7 +38,7 @@ public final class Pipe {
   private long consumedBytes;
   private boolean isClosed;
 
-  // On the node's thread.
+  // On the gateway's thread.
   private final List<byte[]> early = new ArrayList<>();
   private @Nullable Stream stream;
   private long deadlineNanos;
