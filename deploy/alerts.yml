@@ -178,7 +178,18 @@ groups:
           severity: warning
         annotations:
           summary: The replication slot retains {{ $value | humanize1024 }}B of WAL.
-          description: At its limit every table is copied again, and with no limit PostgreSQL's disk fills.
+          description: At its limit every table is read again, and with no limit PostgreSQL's disk fills.
+
+      - alert: TidemarkMirrorWasWrong
+        # The second half is for rows that were found before the first scrape.
+        expr: |
+          increase(tidemark_postgres_wrong_rows_total[1h]) > 0
+          or (tidemark_postgres_wrong_rows_total > 0 unless tidemark_postgres_wrong_rows_total offset 1h)
+        labels:
+          severity: critical
+        annotations:
+          summary: The mirror differed from PostgreSQL, and sites may have given wrong answers.
+          description: It is being repaired. The leader's log names the table.
 
       - alert: TidemarkCopySlow
         expr: max(tidemark_postgres_tables{state="copying"}) > 0

@@ -16,6 +16,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 
 - [The mirror and its seals](mirror-and-seals.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
+- [Comparing the mirror with PostgreSQL](compare-and-repair.md)
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)

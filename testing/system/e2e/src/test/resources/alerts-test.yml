@@ -201,6 +201,18 @@ tests:
           - { labels: '{alertname="TidemarkCopySlow"}', value: 1 }
           - { labels: '{alertname="TidemarkMoreTablesPassedThrough"}', value: 1 }
 
+  - name: the mirror is found to differ
+    interval: 1m
+    input_series:
+      - { series: tidemark_postgres_wrong_rows_total, values: 0+0x69 3+0x80 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 65m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 72m
+        exp_samples:
+          - { labels: '{alertname="TidemarkMirrorWasWrong"}', value: 1 }
+      - { expr: ALERTS, eval_time: 140m, exp_samples: [] }
+
   - name: a certificate has a week left, and another cannot be used
     interval: 1m
     input_series:

@@ -54,7 +54,8 @@ final class DbCommand extends NodeCommand {
   @Option(
       names = "--control-port",
       paramLabel = "PORT",
-      description = "On loopback, for `tidemark backup`. Default: any free one.")
+      description =
+          "On loopback, for `tidemark backup` and `postgres verify`. Default: any free one.")
   private int controlPort;
 
   @Option(
@@ -116,7 +117,13 @@ final class DbCommand extends NodeCommand {
                     PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT),
             poolSize);
     Node node = Node.replica(settings, replica);
-    Control.serve(dataDir, controlPort, _ -> BackupCommand.answer(replica.backUp()));
+    Control.serve(
+        dataDir,
+        controlPort,
+        request ->
+            request.getFirst().equals(VerifyCommand.REQUEST)
+                ? VerifyCommand.answer(replica.verify())
+                : BackupCommand.answer(replica.backUp()));
     return node;
   }
 }

@@ -20,6 +20,7 @@ import tidemark.postgres.connect.PostgresUrl;
 
 /** Checks a PostgreSQL database, prepares it for Tidemark, and undoes that. */
 @Command(
+    subcommands = VerifyCommand.class,
     synopsisSubcommandLabel = "COMMAND",
     description = {
       "Prepare a PostgreSQL database for Tidemark to run in front of it.",

@@ -105,7 +105,7 @@ final class StatusLines {
   }
 
   /** A table's name may hold anything, including commands to a terminal. */
-  private static void line(String text) {
+  static void line(String text) {
     System.out.println(text.replaceAll("\\p{Cc}", " "));
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
+import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.home.HomeLimits;
@@ -26,6 +27,7 @@ import tidemark.postgres.connect.Positions;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.mirror.MirrorStatus;
+import tidemark.postgres.mirror.Verification;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.store.DiskDatabase;
@@ -74,6 +76,23 @@ public final class ReplicaRole {
   public Backup backUp() throws IOException {
     Serving role = Objects.requireNonNull(serving);
     return role.store.backup(role.provedTs());
+  }
+
+  /** Starts to compare the mirror with PostgreSQL. */
+  public Verification verify() throws IOException {
+    if (mirror == null) {
+      throw new IOException("this node does not run in front of PostgreSQL");
+    }
+    try {
+      Verification verification = mirror.verify();
+      if (verification == null) {
+        throw new IOException(
+            "this node is not following PostgreSQL: `tidemark status` shows which one leads");
+      }
+      return verification;
+    } catch (SqlException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   private StoreSettings storeSettings(Wiring wiring) {

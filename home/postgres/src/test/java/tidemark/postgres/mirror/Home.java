@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +95,23 @@ final class Home implements AutoCloseable {
 
   MirrorStatus status() {
     return running.get(leader()).mirror.status();
+  }
+
+  /** What a verification finds, as {@code table:wrong rows}. */
+  List<String> verify() throws IOException, InterruptedException {
+    Verification verification =
+        Wait.forValue("the mirror", () -> running.get(leader()).mirror.verify());
+    List<String> lines = new ArrayList<>();
+    while (verification.hasMore()) {
+      Verification.Finding found = verification.poll(Duration.ofMillis(20));
+      if (found != null) {
+        lines.add(
+            found.table()
+                + ":"
+                + (found.obstacle() == null ? found.wrongRows() : found.obstacle()));
+      }
+    }
+    return lines;
   }
 
   /** Asks the leader once. */

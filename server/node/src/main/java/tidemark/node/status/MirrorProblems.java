@@ -69,7 +69,7 @@ final class MirrorProblems {
           "slot size",
           WARNING,
           retained + ", of the " + size(slot.limitBytes()) + " allowed.",
-          "Beyond that PostgreSQL gives it up, and every table is copied again." + cause);
+          "Beyond that PostgreSQL gives it up, and every table is read again." + cause);
     } else if (slot.limitBytes() < 0 && slot.retainedBytes() > MUCH_WAL_BYTES) {
       add(
           "slot size",

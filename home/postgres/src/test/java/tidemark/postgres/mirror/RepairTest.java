@@ -1,0 +1,169 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import tidemark.origin.History;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.stream.StreamLimits;
+
+/** The mirror is compared with PostgreSQL, and what differs is put right. */
+class RepairTest extends MirrorTest {
+  private static final String ALL = "SELECT * FROM t ORDER BY id";
+
+  @Test
+  void whatChangesBehindTheStreamsBackIsFoundUnasked() throws Exception {
+    serveSmallTable();
+    int index = indexOf("t");
+    changeSilently("t", "id < 3", "INSERT INTO t VALUES (4, 40)");
+    Wait.until("the differences", () -> home.count("postgres_wrong_rows") > 0);
+    assertMirrored(ALL);
+    assertEquals(index, indexOf("t"));
+    assertEquals(3, home.count("postgres_wrong_rows"));
+  }
+
+  @Test
+  void aVerificationReportsEachTable() throws Exception {
+    app.run("CREATE TABLE bag (n int)", "ALTER TABLE bag REPLICA IDENTITY FULL");
+    app.run("INSERT INTO bag VALUES (1), (1), (2)");
+    serveSmallTable();
+    assertMirrored("SELECT count(*) FROM bag");
+    assertEquals(List.of("public.bag:0", "public.t:0"), home.verify());
+    changeSilently("t", "id = 2", "INSERT INTO t VALUES (4, 40)");
+    changeSilently("bag", "ctid = '(0,1)'", "INSERT INTO bag VALUES (3)");
+    home.verify();
+    assertMirrored(ALL);
+    assertMirrored("SELECT n FROM bag ORDER BY n");
+    assertEquals(List.of("public.bag:0", "public.t:0"), home.verify());
+  }
+
+  /** With no memory for the keys that were seen, each is looked up, and none may be missed. */
+  @Test
+  void everyKindOfKeyIsFoundAgain() throws Exception {
+    app.run("CREATE TYPE mood AS ENUM ('sad', 'it''s ok')");
+    app.run(
+        """
+        CREATE TABLE t (a text COLLATE "en-x-icu", b real, c numeric, d timestamptz, e date,
+          f bytea, g char(4), h uuid, i mood, j bool, k float8, l time, m timestamp,
+          PRIMARY KEY (a, b, c, d, e, f, g, h, i, j, k, l, m))
+        """,
+        """
+        INSERT INTO t SELECT (ARRAY['é''', 'B\\', ''])[n % 3 + 1], n / 7.0, n / 3.0,
+          CASE WHEN n = 1 THEN 'infinity' ELSE now() - n * interval '3 years' END,
+          date '0002-01-01' - n, int4send(n), 'a ', gen_random_uuid(), 'it''s ok', n % 2 = 0,
+          (ARRAY['-0', 'NaN', '1e-300'])[n % 3 + 1]::float8, '24:00', localtimestamp
+        FROM generate_series(1, 1500) n
+        """);
+    startHome(1, settings(1));
+    assertMirrored("SELECT count(*) FROM t");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  @Test
+  void aLostSlotCostsOnlyTheRowsThatChanged() throws Exception {
+    app.run("CREATE TABLE t (id int PRIMARY KEY, n int)", "CREATE INDEX ON t (n)");
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(1, 60000) g");
+    startHome();
+    assertMirrored("SELECT count(*) FROM t");
+    int index = indexOf("t");
+    History history = home.history();
+    Client holder = loseTheSlot();
+    app.run("UPDATE t SET n = 0 WHERE id % 20 = 0", "DELETE FROM t WHERE id % 20 = 1");
+    app.run("INSERT INTO t VALUES (0, 0)");
+    assertNull(home.select("SELECT count(*) FROM t"));
+    holder.run("COMMIT");
+    assertMirrored("SELECT count(*), sum(n) FROM t");
+    assertStillMirrored(index, "SELECT count(*), sum(id) FROM t WHERE n = 0");
+    assertEquals(history, home.history());
+    assertEquals(6_001, home.count("postgres_repaired_rows"));
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  /** Large values are left out of updates, which also move rows between keys and partitions. */
+  @Test
+  void comparisonsAreExactWhileRowsMove() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, body text) PARTITION BY HASH (id)",
+        "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
+        "CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0)",
+        "CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)",
+        "INSERT INTO t SELECT 2 * g, 0, repeat(md5(g::text), 100) FROM generate_series(0, 2999) g");
+    startHome();
+    assertMirrored("SELECT count(*) FROM t");
+    int index = indexOf("t");
+    for (int round = 0; round < 2; round++) {
+      Client holder = loseTheSlot();
+      app.run("UPDATE t SET body = repeat(md5(body), 100)");
+      app.run("UPDATE t SET id = id # 1 WHERE id / 2 % 3 = 0");
+      AtomicBoolean isOver = new AtomicBoolean();
+      List<CompletableFuture<Void>> writers = new ArrayList<>();
+      for (int i = 0; i < 2; i++) {
+        Random random = new Random(2 * round + i);
+        Client client = connect("app");
+        writers.add(inBackground(() -> churn(client, random, isOver)));
+      }
+      holder.run("COMMIT");
+      home.awaitServed("SELECT count(*) FROM t");
+      assertEquals(List.of("public.t:0"), home.verify());
+      isOver.set(true);
+      writers.forEach(CompletableFuture::join);
+      assertStillMirrored(index, "SELECT id, n, left(body, 8) FROM t ORDER BY id");
+    }
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  private static boolean churn(Client client, Random random, AtomicBoolean isOver)
+      throws SQLException {
+    while (!isOver.get()) {
+      int id = 2 * random.nextInt(3_000);
+      String change = random.nextBoolean() ? "n = n + 1" : "id = id # 1";
+      try {
+        client.run("UPDATE t SET %s WHERE id IN (%d, %d)".formatted(change, id, id + 1));
+      } catch (SQLException e) {
+        assertEquals("40001", e.getSQLState(), "the other writer moved it to another partition");
+      }
+    }
+    return true;
+  }
+
+  private MirrorSettings settings(long heldBytes) {
+    return new MirrorSettings(
+        url(), TableFilter.ALL, new StreamLimits(LIMITS.tableRows(), heldBytes, Long.MAX_VALUE));
+  }
+
+  /** Gives an open transaction, for which the new slot waits. */
+  private Client loseTheSlot() throws SQLException {
+    Client holder = connect("app");
+    holder.run("BEGIN", "SELECT pg_current_xact_id()");
+    Wait.forValue(
+        "the slot to be dropped",
+        () ->
+            app.select(
+                """
+                SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)
+                FROM pg_replication_slots
+                """));
+    awaitTrouble("making the slot");
+    return holder;
+  }
+
+  /** Removes some rows, and brings those of an aborted insert to life, with nothing to decode. */
+  private void changeSilently(String table, String removed, String insert) throws SQLException {
+    Client superuser = connect("tidemark");
+    String places =
+        superuser.select("SELECT array_agg(ctid)::text FROM %s WHERE %s".formatted(table, removed));
+    superuser.run("CREATE EXTENSION IF NOT EXISTS pg_surgery", "BEGIN");
+    String place = superuser.select(insert + " RETURNING ctid::text");
+    superuser.run(
+        "ROLLBACK",
+        "SELECT heap_force_freeze('%s', ARRAY['%s'::tid])".formatted(table, place),
+        "SELECT heap_force_kill('%s', '%s')".formatted(table, places));
+  }
+}
