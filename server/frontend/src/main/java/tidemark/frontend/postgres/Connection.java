@@ -1,14 +1,14 @@
 package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
-import java.util.concurrent.Future;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,15 +17,11 @@ import tidemark.core.SqlState;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.session.Courtesy;
-import tidemark.frontend.session.Identity;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 
-/** Joins a logged-in client's {@link Conversation} to its socket, with back-pressure both ways. */
-final class Connection extends ByteToMessageDecoder implements Client {
+/** Joins a logged-in client's {@link Dialogue} to its socket, with back-pressure both ways. */
+final class Connection extends ByteToMessageDecoder implements Client, Dialogue.Waker {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /**
@@ -33,20 +29,19 @@ final class Connection extends ByteToMessageDecoder implements Client {
    */
   private static final int STEPS_PER_TURN = 1024;
 
+  /** How long what a client sent before it left may go on running. */
+  private static final long PARTING_SECONDS = 2;
+
   private final Channel channel;
   private final Clients.Account account;
-  private final MessageDecoder decoder = new MessageDecoder();
-  private final Shortcut shortcut;
-  private final Inbox inbox;
-  private final LongTexts longTexts;
-  private final Consumer<Message> onMessage = this::onMessage;
   private final Turn turn;
   private final Output out;
   private final DirectSender sender;
   private final @Nullable Socket plainSocket;
-  private final Session session;
-  private final Conversation conversation;
   private final Runnable wakeUp = this::wakeUp;
+
+  /** Null until the client has been greeted. */
+  private @Nullable Dialogue dialogue;
 
   private boolean running;
   private boolean wakeUpDue;
@@ -55,72 +50,42 @@ final class Connection extends ByteToMessageDecoder implements Client {
   private boolean flushIsDue;
   private boolean isEasingOff;
   private boolean hasEasedOff;
-  private @Nullable SqlException cancellation;
-  private long cancelledStatement;
-  private long timedStatement = -1;
-  private @Nullable Future<?> timeout;
 
-  Connection(SqlPort port, Channel channel, Clients.Account account, Identity identity) {
-
+  Connection(SqlPort port, Channel channel, Clients.Account account) {
     this.channel = channel;
     this.account = account;
-    shortcut = port.shortcut;
     out = port.output;
     sender = port.sender;
     plainSocket = DirectSender.plainSocketOf(channel);
-    session =
-        port.sessions.open(
-            identity, this::wake, new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop()));
-    inbox = new Inbox(session::nowNanos);
-    longTexts = new LongTexts(port.parsers, channel.eventLoop(), session, inbox, this::onParsed);
-    turn = new Turn(session::nowNanos);
-    conversation = new Conversation(session, inbox, out, port.rowFormats);
-  }
-
-  Parameters parameters() {
-    return session.parameters();
+    turn = new Turn(port.sessions::nowNanos);
   }
 
   /** Ends the start-up. */
-  void greet(int secretKey) {
-    Identity identity = parameters().identity();
+  void greet(Dialogue session, int processId, int secretKey) {
+    dialogue = session;
     out.begin('R').int32(0).end();
-    out.parameterStatus("session_authorization", identity.user());
-    out.begin('K').int32(identity.processId()).int32(secretKey).end();
-    conversation.readyForQuery();
-    flush();
+    session.greet(processId, secretKey);
+    flush(session);
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    if (!ended && decoder.isBetweenMessages() && conversation.isAtRest() && channel.isWritable()) {
-      takeShortcut(in);
+    Dialogue session = Objects.requireNonNull(dialogue);
+    if (!ended && session.isAtRest() && channel.isWritable()) {
+      takeShortcut(session, in);
     }
     if (ended) {
       in.skipBytes(in.readableBytes());
-    } else {
-      decoder.decode(in, onMessage);
+    } else if (in.isReadable()) {
+      session.take(in);
     }
   }
 
-  private void onMessage(Message message) {
-    inbox.add(message);
-    longTexts.onArrival(message);
-  }
-
-  private void onParsed(@Nullable Throwable bug) {
-    if (bug == null) {
-      run();
-    } else {
-      closeAfter(bug);
-    }
-  }
-
-  private void takeShortcut(ByteBuf in) {
+  private void takeShortcut(Dialogue session, ByteBuf in) {
     try {
-      shortcut.take(in, conversation, session.scope(), out, turn);
-      if (!in.isReadable() && conversation.isAtRest()) {
-        flush();
+      session.takeShortcut(in, turn);
+      if (!in.isReadable() && session.isAtRest()) {
+        flush(session);
       } else {
         write();
       }
@@ -139,7 +104,7 @@ final class Connection extends ByteToMessageDecoder implements Client {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable() && running) {
       // The turn's own flush made room, perhaps after it had stopped for want of that.
-      yieldTurn();
+      wakeAfter(0);
     } else if (channel.isWritable()) {
       wake();
     }
@@ -147,7 +112,14 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    end();
+    if (Objects.requireNonNull(dialogue).outlastsClient()) {
+      run();
+    } else {
+      end();
+    }
+    if (!ended) {
+      var _ = channel.eventLoop().schedule(this::end, PARTING_SECONDS, TimeUnit.SECONDS);
+    }
     super.channelInactive(context);
   }
 
@@ -157,18 +129,19 @@ final class Connection extends ByteToMessageDecoder implements Client {
     Sockets.close(channel);
   }
 
-  private void wake() {
+  @Override
+  public void wake() {
     if (!wakeUpDue) {
       wakeUpDue = true;
       channel.eventLoop().execute(wakeUp);
     }
   }
 
-  /** Unlike a plain task, a timer lets the loop poll its sockets first. */
-  private void yieldTurn() {
+  @Override
+  public void wakeAfter(long delayNanos) {
     if (!wakeUpDue) {
       wakeUpDue = true;
-      var _ = channel.eventLoop().schedule(wakeUp, 0, TimeUnit.NANOSECONDS);
+      var _ = channel.eventLoop().schedule(wakeUp, delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -178,26 +151,31 @@ final class Connection extends ByteToMessageDecoder implements Client {
   }
 
   private void run() {
-    if (ended || running || easesOff()) {
+    Dialogue session = dialogue;
+    if (session == null || ended || running || easesOff()) {
       return;
     }
     running = true;
     try {
-      converse();
-      if (conversation.canHoldOutput()) {
+      boolean isPutOff = !session.beginTurn();
+      if (!isPutOff) {
+        converse(session);
+        session.endTurn();
+      }
+      if (session.canHoldOutput()) {
         write();
       }
-      if (!conversation.canHoldOutput() || !channel.isWritable()) {
-        flush();
+      if (!session.canHoldOutput() || !channel.isWritable()) {
+        flush(session);
+      }
+      if (!ended) {
+        settle(session, isPutOff);
       }
     } catch (RuntimeException bug) {
       closeAfter(bug);
     } finally {
       running = false;
       turn.end();
-    }
-    if (!ended) {
-      settle();
     }
   }
 
@@ -219,33 +197,35 @@ final class Connection extends ByteToMessageDecoder implements Client {
     return isEasingOff;
   }
 
-  private void closeAfter(Throwable bug) {
+  @Override
+  public void closeAfter(Throwable bug) {
     LOG.error("Closing {} after an internal error", this, bug);
     out.clear();
     evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
   }
 
-  private void converse() {
-    cancelIfAsked();
+  private void converse(Dialogue session) {
     for (int steps = 1;
-        channel.isWritable() && longTexts.areBack() && conversation.step();
+        (channel.isWritable() || (!channel.isActive() && session.outlastsClient()))
+            && session.step();
         steps++) {
       if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
-        flush();
-        yieldTurn();
+        flush(session);
+        wakeAfter(0);
         return;
       }
     }
   }
 
   private void write() {
-    if (out.size() > 0) {
+    if (out.size() > 0 && channel.isActive()) {
       Sockets.queue(channel, out.drain(channel.alloc()));
       flushIsDue = true;
     }
+    out.clear();
   }
 
-  private void flush() {
+  private void flush(Dialogue session) {
     if (plainSocket != null && out.size() > 0) {
       sender.offer(out, plainSocket, channel);
     }
@@ -254,72 +234,23 @@ final class Connection extends ByteToMessageDecoder implements Client {
       flushIsDue = false;
       channel.flush();
     }
-    conversation.onFlushed();
+    session.onFlushed();
   }
 
   /** Decides what the connection waits for next. */
-  private void settle() {
-    if (conversation.lastWord() != null) {
-      leave(conversation.lastWord());
-    } else if (inbox.peek(0) instanceof Message.Last last && !conversation.isBusy()) {
-      leave(last.error);
-    } else if (account.isDraining() && conversation.isIdle() && longTexts.areBack()) {
-      leave(Clients.shuttingDown());
+  private void settle(Dialogue session, boolean isPutOff) {
+    if (session.isOver()) {
+      leave(session.lastWord());
+    } else if (!channel.isActive() && !session.isBusy() && !wakeUpDue) {
+      end();
+    } else if (account.isDraining() && session.isIdle() && !isPutOff) {
+      leave(SqlPort.fatal(Clients.shuttingDown()));
     } else {
-      if (reading != (channel.isWritable() && !inbox.isFull())) {
+      if (reading != session.wantsInput(channel.isWritable())) {
         reading = !reading;
         channel.config().setAutoRead(reading);
       }
-      watchTimeout();
-      account.hold(
-          inbox.heldBytes()
-              + actualReadableBytes()
-              + conversation.heldBytes()
-              + Clients.unsentBytes(channel));
-    }
-  }
-
-  private void watchTimeout() {
-    long limitMillis = parameters().settings().timeoutMillis();
-    long statement = limitMillis > 0 && conversation.isBusy() ? conversation.statementNumber() : -1;
-    if (statement == timedStatement) {
-      return;
-    }
-    stopTimeout();
-    timedStatement = statement;
-    if (statement >= 0) {
-      Runnable expire = () -> cancel("statement timeout");
-      timeout = channel.eventLoop().schedule(expire, limitMillis, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private void stopTimeout() {
-    if (timeout != null) {
-      timeout.cancel(false);
-      timeout = null;
-    }
-  }
-
-  /** Fails the statement in progress, or has home decide that if its commit has been sent. */
-  void cancel(String cause) {
-    if (conversation.isBusy()) {
-      cancellation = new SqlException("57014", "canceling statement due to " + cause);
-      cancelledStatement = conversation.statementNumber();
-      wake();
-    }
-  }
-
-  private void cancelIfAsked() {
-    SqlException error = cancellation;
-    cancellation = null;
-    if (error != null
-        && conversation.isBusy()
-        && conversation.statementNumber() == cancelledStatement) {
-      if (session.mayHaveCommitted()) {
-        session.cancelAtHome(error);
-      } else {
-        conversation.fail(error);
-      }
+      account.hold(session.heldBytes() + actualReadableBytes() + Clients.unsentBytes(channel));
     }
   }
 
@@ -330,25 +261,26 @@ final class Connection extends ByteToMessageDecoder implements Client {
 
   @Override
   public void evict(SqlException reason) {
-    if (!ended && channel.isWritable()) {
-      Sockets.send(channel, SqlPort.fatal(channel, session.abort(reason)));
+    SqlException told =
+        !ended && dialogue != null && channel.isWritable() ? dialogue.explain(reason) : null;
+    if (told != null) {
+      Sockets.send(channel, Unpooled.wrappedBuffer(SqlPort.fatal(told)));
     }
     end();
     Sockets.close(channel);
   }
 
-  private void leave(@Nullable SqlException reason) {
-    SqlException reported = reason == null ? null : session.abort(reason);
+  private void leave(byte @Nullable [] lastWord) {
     end();
     account.hold(Clients.unsentBytes(channel));
-    Sockets.closeAfter(channel, reported == null ? null : SqlPort.fatal(channel, reported));
+    Sockets.closeAfter(channel, lastWord == null ? null : Unpooled.wrappedBuffer(lastWord));
   }
 
   private void end() {
     ended = true;
-    longTexts.abandon();
-    session.close();
-    stopTimeout();
+    if (dialogue != null) {
+      dialogue.close();
+    }
   }
 
   @Override

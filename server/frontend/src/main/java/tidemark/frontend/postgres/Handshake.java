@@ -1,6 +1,7 @@
 package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -101,7 +102,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void refuse(SqlException refusal) {
     over = true;
     out.clear();
-    Sockets.closeAfter(channel, SqlPort.fatal(channel, refusal));
+    Sockets.closeAfter(channel, Unpooled.wrappedBuffer(SqlPort.fatal(refusal)));
   }
 
   /** Only the first message has no type byte. */
@@ -192,8 +193,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     StartupOptions options = Objects.requireNonNull(startup);
     requireNotDraining();
     awaitsHome = true;
-    RoutedConnection connection =
-        new RoutedConnection(port, channel, Objects.requireNonNull(account));
+    Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
     Objects.requireNonNull(port.routing)
         .open(
             options.user,
@@ -204,18 +204,22 @@ final class Handshake extends ByteToMessageDecoder implements Client {
             Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
   }
 
-  private void onAdmitted(RoutedConnection connection, Router session) {
+  private void onAdmitted(Connection connection, Router session) {
     if (!channel.isActive()) {
       session.close();
       return;
     }
+    handOver(
+        connection, new RoutedDialogue(port, connection, session), port.cancelKeys.newProcessId());
+    connection.wake();
+  }
+
+  private void handOver(Connection connection, Dialogue session, int processId) {
     deadline.cancel(false);
     Objects.requireNonNull(account).handOver(connection);
-    int processId = port.cancelKeys.newProcessId();
     connection.greet(
-        session, processId, port.cancelKeys.register(processId, channel, connection::cancel));
+        session, processId, port.cancelKeys.register(processId, channel, session::cancel));
     channel.pipeline().addLast(connection).remove(this);
-    connection.wake();
   }
 
   private void onNotAdmitted(SqlException refusal) {
@@ -276,17 +280,11 @@ final class Handshake extends ByteToMessageDecoder implements Client {
               .formatted(options.database, Identity.DATABASE));
     }
     requireNotDraining();
-    Clients.Account admitted = Objects.requireNonNull(account);
-
     Identity identity = new Identity(options.user, mayWrite, port.cancelKeys.newProcessId());
-    Connection connection = new Connection(port, channel, admitted, identity);
-    connection.parameters().startWith(options.settings);
-    deadline.cancel(false);
-    admitted.handOver(connection);
-    connection.greet(
-        port.cancelKeys.register(
-            identity.processId(), channel, () -> connection.cancel("user request")));
-    channel.pipeline().addLast(connection).remove(this);
+    Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
+    BuiltInDialogue session = new BuiltInDialogue(port, channel.eventLoop(), connection, identity);
+    session.parameters().startWith(options.settings);
+    handOver(connection, session, identity.processId());
   }
 
   private void requireNotDraining() {

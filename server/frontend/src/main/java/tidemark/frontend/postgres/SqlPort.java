@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +60,9 @@ public final class SqlPort extends ChannelInitializer<Channel> {
     channel.pipeline().addLast(new Handshake(this, channel));
   }
 
-  static ByteBuf fatal(Channel channel, SqlException reason) {
+  static byte[] fatal(SqlException reason) {
     Output out = new Output(256);
     out.fatal(reason);
-    return out.drain(channel.alloc());
+    return out.since(0);
   }
 }

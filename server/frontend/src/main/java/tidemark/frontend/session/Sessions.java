@@ -70,6 +70,10 @@ public final class Sessions {
     return new Session(this, identity, wake, courtesy);
   }
 
+  public long nowNanos() {
+    return nanoTime.getAsLong();
+  }
+
   /** As unlikely to repeat as a random id, and far cheaper to make. */
   UUID newTransactionId() {
     return new UUID(nodeId, nextTransaction++);
