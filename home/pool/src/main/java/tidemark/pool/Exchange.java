@@ -12,8 +12,11 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
 
 /**
  * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
@@ -80,8 +83,9 @@ final class Exchange implements ServerConnection.Listener {
   private long groups;
   private long closedTsAtStart;
   private boolean ran;
-  private boolean wrote;
-  private boolean usedSequences;
+
+  /** Null while nothing has been sent since the last transaction. */
+  private @Nullable Transcript transcript;
 
   Exchange(Pool pool, ServerConnection connection, SessionState state, String site, Owner owner) {
     this.pool = pool;
@@ -107,6 +111,7 @@ final class Exchange implements ServerConnection.Listener {
     }
     if (!message.isFirst()) {
       if (!dropsPieces) {
+        transcript().add(message);
         connection.send(message);
       }
       return true;
@@ -158,6 +163,7 @@ final class Exchange implements ServerConnection.Listener {
     if (!awaited.skips()) {
       connection.statements.remove("");
       noteRun();
+      transcript().add(message);
       endGroup(message);
     } else {
       dropsPieces = true;
@@ -176,15 +182,24 @@ final class Exchange implements ServerConnection.Listener {
     if (message.type() == 'C' && message.body().get() == 'S' && !awaited.skips()) {
       connection.statements.remove(nameIn(message, 1));
     }
+    transcript().add(message);
     send(message, Sent.CLIENTS);
-    if (message.type() == 'E') {
+    // Planning can call routines too.
+    if (message.type() == 'B' || message.type() == 'E') {
       noteRun();
-      if (nextCopies) {
-        nextCopies = false;
-        // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
-        drain();
-      }
     }
+    if (message.type() == 'E' && nextCopies) {
+      nextCopies = false;
+      // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
+      drain();
+    }
+  }
+
+  private Transcript transcript() {
+    if (transcript == null) {
+      transcript = new Transcript(pool, connection);
+    }
+    return transcript;
   }
 
   /** PostgreSQL tells names apart by their first 63 bytes. */
@@ -226,10 +241,7 @@ final class Exchange implements ServerConnection.Listener {
       case Note.Forget forget -> forget(forget.name());
       case Note.Foresee hint -> {
         nextCopies = hint.copies();
-        state.foresee(hint);
-        if (hint.readsSequences()) {
-          pool.noteThatSequencesAreRead(connection.login);
-        }
+        transcript().setsStaleness |= hint.setsStaleness();
       }
       case Note.Replay replay -> replay(replay);
       default -> throw ByteReader.malformed();
@@ -247,6 +259,7 @@ final class Exchange implements ServerConnection.Listener {
   private void prepare(Note.Prepare prepare) {
     FramedMessage parse = new FramedMessage('P', prepare.parse(), true, true);
     String name = nameIn(parse, 0);
+    transcript().add(parse);
     Runnable remember = () -> connection.statements.put(name, prepare.id());
     if (prepare.isAsked()) {
       state.noteUnparsed(prepare.id());
@@ -283,6 +296,7 @@ final class Exchange implements ServerConnection.Listener {
 
   private void replay(Note.Replay replay) {
     noteRun();
+    transcript().addQuery(replay.sql());
     errands++;
     connection.query(
         replay.sql(),
@@ -347,7 +361,7 @@ final class Exchange implements ServerConnection.Listener {
 
   private void pass(FramedMessage message, Sent sent) {
     if (message.type() == 'S') {
-      state.noteChange();
+      transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
       if (!held.isEmpty()) {
         held.add(message);
         return;
@@ -379,11 +393,6 @@ final class Exchange implements ServerConnection.Listener {
   }
 
   private void noteTag(String tag) {
-    wrote |= !tag.startsWith("SELECT") && !tag.equals("SHOW") && !tag.equals("SET");
-    usedSequences |= tag.startsWith("INSERT");
-    if (tag.equals("CREATE FUNCTION") || tag.equals("CREATE PROCEDURE")) {
-      pool.routines.onRedefined();
-    }
     if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
       connection.statements.clear();
     }
@@ -407,33 +416,34 @@ final class Exchange implements ServerConnection.Listener {
 
   private void settle() {
     if (!ran) {
-      onSettled(state.unchanged());
+      onSettled(state.settled(0, Doings.NOTHING, null), false);
       return;
     }
     errands++;
-    state.review(
-        connection,
-        position -> Math.max(pool.tokenOf(position), closedTsAtStart + 1),
+    Reply<Review.Finding> reply =
         Reply.of(
-            settled -> {
+            finding -> {
               errands--;
-              pool.hurry(site, wrote);
-              onSettled(settled);
+              pool.hurry(site, finding.note().doings().mayHaveWritten());
+              if (finding.reach().has(Effect.RECALLS_SEQUENCES)) {
+                pool.noteThatSequencesAreRead(connection.login);
+              }
+              onSettled(finding.note(), finding.reach().has(Effect.ADVANCES_SEQUENCES));
             },
             error -> {
               pool.complain("Cannot read a session's state: " + error.getMessage());
               owner.lose();
-            }));
+            });
+    new Review(pool, connection, state, transcript(), closedTsAtStart + 1, reply).start();
   }
 
-  private void onSettled(Note.Settled settled) {
+  private void onSettled(Note.Settled settled, boolean usedSequences) {
     owner.tell(settled.message());
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
-    boolean used = usedSequences;
     ran = false;
-    wrote = false;
-    usedSequences = false;
-    owner.onSettled(used);
+    transcript = null;
+    owner.onSettled(usedSequences);
+    owner.proceed();
   }
 
   private void finishGroup(FramedMessage ready) {

@@ -1,9 +1,9 @@
 package tidemark.pool;
 
 import java.nio.BufferUnderflowException;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
@@ -100,7 +100,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     switch (first) {
       case Note.Open opened -> {
         open = opened;
-        state = new SessionState(pool, opened.settings());
+        state = new SessionState(opened);
       }
       default -> {
         isOver = true;
@@ -112,6 +112,11 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   @Override
   public Note.Open opening() {
     return Objects.requireNonNull(open);
+  }
+
+  @Override
+  public SessionState state() {
+    return Objects.requireNonNull(state);
   }
 
   @Override
@@ -135,14 +140,18 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     connection = lent;
     lent.handOver(new Preparing());
     replies.comeFrom(lent);
-    Map<String, String> settings = Objects.requireNonNull(state).settings();
-    long session = opening().session();
-    String restore = SessionSql.restore(lent, session, settings);
-    if (!Objects.equals(lent.session, session)) {
+    if (lent.residue == null) {
+      pool.profiles.read(lent, Reply.of(_ -> restore(lent), this::refuseToRestore));
+    } else {
+      restore(lent);
+    }
+  }
+
+  private void restore(ServerConnection lent) {
+    if (!lent.isLastOf(opening().session())) {
       lent.statements.clear();
     }
-    lent.session = session;
-    lent.settings = settings;
+    String restore = lent.residue().passTo(opening().session(), state());
     boolean doubtsToken = need() != Note.Need.WRITE && pool.doubts(opening().token());
     if (restore.isEmpty() && !doubtsToken) {
       start(lent);
@@ -157,11 +166,10 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
       ServerConnection lent, ServerConnection.Outcome outcome, boolean doubtsToken) {
     SqlException error = outcome.error();
     if (error != null) {
-      refuse(
-          new SqlException(
-              error.state(), "cannot restore the session's settings: " + error.getMessage()));
+      refuseToRestore(error);
     } else if (doubtsToken
-        && opening().token() > pool.tokenOf(SessionState.position(outcome.rows().getLast()))) {
+        && opening().token()
+            > pool.tokenOf(SessionSql.position(outcome.rows().getLast().getFirst()))) {
       connection = null;
       pool.giveBack(lent, false);
       refuse(
@@ -173,8 +181,14 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     }
   }
 
+  private void refuseToRestore(SqlException error) {
+    refuse(
+        new SqlException(
+            error.state(), "cannot restore the session's settings: " + error.getMessage()));
+  }
+
   private void start(ServerConnection lent) {
-    exchange = new Exchange(pool, lent, Objects.requireNonNull(state), site, this);
+    exchange = new Exchange(pool, lent, state(), site, this);
     hasRun = true;
     proceed();
   }
@@ -182,7 +196,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   @Override
   public void onSettled(boolean usedSequences) {
     ServerConnection held = Objects.requireNonNull(connection);
-    boolean isPinned = Objects.requireNonNull(state).isPinned() || !pool.isMirrored(held.login);
+    boolean isPinned = state().isPinned() || !pool.isMirrored(held.login);
     if (isPinned) {
       pool.keep(held, true);
     } else {

@@ -138,22 +138,17 @@ final class LoginChecks {
             }
           });
       String server = String.valueOf(connection.channel.remoteAddress());
-      connection.query(
-          SessionSql.profile(login),
-          outcome -> {
-            connection.leave(() -> {});
-            if (outcome.error() != null) {
-              fail(outcome.error());
-              return;
-            }
-            Profile profile =
-                new Profile(
-                    pool.isMirrored(login),
-                    Map.copyOf(connection.reported),
-                    Map.copyOf(SessionSql.settingsIn(outcome.rows())),
-                    SessionSql.spreadingIn(outcome.rows()));
-            admit(new Passed(profile, server, startedNanos, neededPassword, mark, isWatched));
-          });
+      pool.profiles.read(
+          connection,
+          Reply.of(
+              profile -> {
+                connection.leave(() -> {});
+                admit(new Passed(profile, server, startedNanos, neededPassword, mark, isWatched));
+              },
+              error -> {
+                connection.leave(() -> {});
+                fail(error);
+              }));
     }
 
     private void admit(Passed now) {
@@ -162,7 +157,7 @@ final class LoginChecks {
           && !(before.profile.equals(now.profile) && before.server.equals(now.server))) {
         pool.retire(login);
       }
-      pool.learn(login, now.profile);
+      pool.learn(now.profile);
       finish(admitted(now));
     }
 

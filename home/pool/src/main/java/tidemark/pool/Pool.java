@@ -1,14 +1,15 @@
 package tidemark.pool;
 
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,8 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Statements;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /**
@@ -35,6 +38,10 @@ final class Pool {
   private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
   private static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
   private static final long MAX_IDLE_NANOS = 60 * Scheduler.SECONDS;
+
+  /** A private connection may have something that its session would lose with it. */
+  private static final long MAX_PRIVATE_IDLE_NANOS = 3_600 * Scheduler.SECONDS;
+
   private static final int MAX_WAITING = 50_000;
   private static final long MAX_WAITING_BYTES = 128 << 20;
   private static final int MAX_DIALLING = 8;
@@ -52,6 +59,8 @@ final class Pool {
   interface Borrower {
     Note.Open opening();
 
+    SessionState state();
+
     String site();
 
     Note.Need need();
@@ -66,7 +75,9 @@ final class Pool {
   final EventLoopScheduler scheduler;
   final Dialler dialler;
   final Timeline timeline;
-  final Routines routines;
+  final CatalogWatch watch;
+  final Profiles profiles = new Profiles(this);
+  final Statements statements = new Statements();
 
   private final String database;
   private final int fixedSize;
@@ -80,7 +91,6 @@ final class Pool {
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
 
   private final Map<Note.Need, Integer> taken = new EnumMap<>(Note.Need.class);
-  private final Map<String, String> initialRoles = new HashMap<>();
   private final Set<String> readersOfSequences = new HashSet<>();
   private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
@@ -106,6 +116,8 @@ final class Pool {
       EventLoopScheduler scheduler,
       Dialler dialler,
       Timeline timeline,
+      Lookout lookout,
+      Executor lookoutThread,
       String database,
       int fixedSize,
       Metrics metrics) {
@@ -114,7 +126,7 @@ final class Pool {
     this.timeline = timeline;
     this.database = database;
     this.fixedSize = fixedSize;
-    routines = new Routines(scheduler);
+    watch = new CatalogWatch(scheduler, lookoutThread, lookout, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     String name = "tidemark_pool_connections";
     metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
@@ -133,17 +145,12 @@ final class Pool {
     return login.database().equals(database);
   }
 
-  void learn(PostgresLogin login, Profile profile) {
+  void learn(Profile profile) {
     String limit = profile.settings().get("max_connections");
     if (fixedSize == 0 && limit != null) {
       size = Math.max(1, Integer.parseInt(limit) / 2);
       roomForPinned = Integer.parseInt(limit) * 3 / 10;
     }
-    initialRoles.put(login.user(), profile.settings().getOrDefault("role", "none"));
-  }
-
-  String initialRole(PostgresLogin login) {
-    return initialRoles.getOrDefault(login.user(), "none");
   }
 
   void noteThatSequencesAreRead(PostgresLogin login) {
@@ -241,16 +248,7 @@ final class Pool {
       connection.leave(this::onGone);
       return;
     }
-    // PostgreSQL does not look at its socket while it runs a statement or waits for a lock.
-    dialler.cancel(connection, () -> {});
-    scheduler.schedule(
-        RETURN_NANOS,
-        () -> {
-          // The first may have come just before the statement.
-          if (connection.channel.isActive()) {
-            dialler.cancel(connection, () -> {});
-          }
-        });
+    // It gets no cancel request, for the reason that Residue gives.
     connection.close(this::onGone);
   }
 
@@ -309,7 +307,7 @@ final class Pool {
 
   private void serve() {
     for (Borrower next; (next = queue.next(this::mayBeMet, overdueNanos())) != null; ) {
-      ServerConnection free = freeFor(next.opening());
+      ServerConnection free = freeFor(next);
       if (free != null) {
         idle.remove(free);
         queue.remove(next);
@@ -343,27 +341,33 @@ final class Pool {
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */
-  private @Nullable ServerConnection freeFor(Note.Open opening) {
-    ServerConnection oldest = null;
+  private @Nullable ServerConnection freeFor(Borrower borrower) {
+    Note.Open opening = borrower.opening();
+    ServerConnection best = null;
+    int bestFit = -1;
     for (ServerConnection each : idle) {
       if (each.login.equals(opening.login())) {
-        if (Objects.equals(each.session, opening.session())) {
+        if (each.isLastOf(opening.session())) {
           return each;
         }
-        if (oldest == null && each.reservedNanos <= scheduler.nowNanos()) {
-          oldest = each;
+        int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
+        if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
+          best = each;
+          bestFit = fit;
         }
       }
     }
-    return oldest;
+    return best;
   }
 
-  /** Closes a connection of another login, unless room is already on its way. */
+  /**
+   * Closes a connection that is of no use to the next in line, unless room is already on its way.
+   */
   private void makeRoom() {
     if (count == idle.size() + lent.size() && (!hasRoom() || !mayDial())) {
       idle.stream()
           .filter(each -> each.reservedNanos <= scheduler.nowNanos())
-          .findFirst()
+          .min(Comparator.comparing(ServerConnection::isPrivate))
           .ifPresent(this::closeIdle);
     }
   }
@@ -374,7 +378,7 @@ final class Pool {
     loans.increment();
     boolean mayBeMissed =
         connection.isWorthKeeping
-            && !Objects.equals(connection.session, borrower.opening().session())
+            && !connection.isLastOf(borrower.opening().session())
             && scheduler.nowNanos() - connection.releasedNanos < RETURN_NANOS;
     if (mayBeMissed && count == idle.size() + lent.size() && hasRoom() && mayDial()) {
       count++;
@@ -448,9 +452,14 @@ final class Pool {
       }
     }
     // The sites move on to a new leader, whose pool then needs the room.
-    long maxIdleNanos = timeline.leads() ? MAX_IDLE_NANOS : RETURN_NANOS;
-    while (!idle.isEmpty() && nowNanos - idle.getFirst().releasedNanos > maxIdleNanos) {
-      closeIdle(idle.getFirst());
+    for (ServerConnection each : List.copyOf(idle)) {
+      long maxIdleNanos =
+          !timeline.leads()
+              ? RETURN_NANOS
+              : each.isPrivate() ? MAX_PRIVATE_IDLE_NANOS : MAX_IDLE_NANOS;
+      if (nowNanos - each.releasedNanos > maxIdleNanos) {
+        closeIdle(each);
+      }
     }
     serve();
   }

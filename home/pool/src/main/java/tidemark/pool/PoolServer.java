@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import java.security.SecureRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
@@ -12,6 +13,7 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.pool.effects.Lookout;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -24,6 +26,7 @@ public final class PoolServer implements AutoCloseable {
   private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
 
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
+  private final Lookout lookout;
   private final Pool pool;
   private final RoleWatch roles;
   private final HomeEnd tunnel;
@@ -43,8 +46,14 @@ public final class PoolServer implements AutoCloseable {
       boolean requiresPassword,
       Metrics metrics) {
     Network handedOver = new HandedOverNetwork(node, network, own);
+    lookout = new Lookout(url);
+    Executor lookoutThread = own.newWorkers("pool-lookout", 1);
     Dialler dialler = new Dialler(own, url, requiresPassword);
-    pool = own.call(() -> new Pool(own, dialler, timeline, url.database(), size, metrics));
+    pool =
+        own.call(
+            () ->
+                new Pool(
+                    own, dialler, timeline, lookout, lookoutThread, url.database(), size, metrics));
     roles = own.call(() -> new RoleWatch(own, url));
     LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
     BiFunction<Peer, Stream, Stream.Listener> accept =
@@ -64,6 +73,7 @@ public final class PoolServer implements AutoCloseable {
     own.execute(pool::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
+    lookout.close();
     roles.close();
   }
 

@@ -12,12 +12,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ByteWriter;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
@@ -29,6 +31,7 @@ import tidemark.transport.loop.EventLoopScheduler;
 final class ServerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final int CANCEL_REQUEST = 80877102;
+  private static final int ATTEMPTS = 3;
   private static final int MAX_WHOLE_BYTES = 256 << 20;
 
   /** Whoever is using the connection. */
@@ -57,11 +60,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** The id of each of the session's prepared statements that is here, by name. */
   final Map<String, Long> statements = new HashMap<>();
 
-  /** Null until a session has used it. */
-  @Nullable Long session;
+  /** Null until {@link Profiles} has read how it started. */
+  @Nullable Residue residue;
 
-  Map<String, String> settings = Map.of();
-  boolean hasTemporarySchema;
   boolean isRetired;
   long releasedNanos;
 
@@ -92,11 +93,27 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(this);
   }
 
+  Residue residue() {
+    return Objects.requireNonNull(residue);
+  }
+
+  boolean isLastOf(long session) {
+    return residue != null && Objects.equals(residue.session, session);
+  }
+
+  boolean isPrivate() {
+    return residue != null && residue.isPrivate;
+  }
+
+  boolean isOpen() {
+    return !isClosed;
+  }
+
   void handOver(Listener next) {
     listener = next;
   }
 
-  /** Notes a ParameterStatus or the BackendKeyData of the start-up. */
+  /** Notes a ParameterStatus or the BackendKeyData. */
   void learn(FramedMessage message) {
     ByteBuffer body = message.body();
     if (message.type() == 'S') {
@@ -147,6 +164,29 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     statements.remove("");
     ownQuery = new OwnQuery(then);
     sendNow(FramedMessage.query(sql));
+  }
+
+  /**
+   * Gives the rows of a query that should not fail, or else fails the reply. It is tried again,
+   * since a late cancel or the session's own timeout can fail it.
+   */
+  void ask(String sql, Reply<?> reply, Consumer<List<List<@Nullable String>>> then) {
+    ask(sql, ATTEMPTS, reply, then);
+  }
+
+  private void ask(
+      String sql, int attempts, Reply<?> reply, Consumer<List<List<@Nullable String>>> then) {
+    query(
+        sql,
+        outcome -> {
+          if (outcome.error() == null) {
+            then.accept(outcome.rows());
+          } else if (attempts > 1 && outcome.status() == 'I') {
+            ask(sql, attempts - 1, reply, then);
+          } else {
+            reply.fail(outcome.error());
+          }
+        });
   }
 
   void pause() {
@@ -214,6 +254,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
     isDelivering = true;
     for (FramedMessage message; !isPaused && !isClosed && (message = next()) != null; ) {
+      if (message.type() == 'S') {
+        learn(message);
+      }
       if (ownQuery == null || message.type() == 'A') {
         listener.onMessage(message);
       } else {

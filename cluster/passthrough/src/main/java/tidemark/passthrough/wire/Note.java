@@ -1,7 +1,6 @@
 package tidemark.passthrough.wire;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -63,10 +62,16 @@ public sealed interface Note {
    * All that home needs to give a session any connection of its login.
    *
    * @param session lets it have the connection that it had last, as it left it
-   * @param settings what it has changed since it started
+   * @param defaults its {@link Profile#defaults}
+   * @param settings what it has changed since it started, or a login trigger has
    */
   record Open(
-      PostgresLogin login, long session, Map<String, String> settings, Need need, long token)
+      PostgresLogin login,
+      long session,
+      Map<String, String> defaults,
+      Map<String, String> settings,
+      Need need,
+      long token)
       implements Note {}
 
   /**
@@ -92,21 +97,12 @@ public sealed interface Note {
   }
 
   /**
-   * What the next Query or Execute may do.
+   * What home has to know of the next Query or Execute, and cannot tell from the site's own SQL.
    *
    * @param copies whether it is a {@code COPY}
-   * @param changesSession whether it may leave something in the session
-   * @param routines what it calls, any of which may do so too
-   * @param customSettings names that it may set, which PostgreSQL has no way to list
-   * @param readsSequences whether it asks what a sequence last gave the session
+   * @param setsStaleness whether it may set {@code tidemark.max_staleness}
    */
-  record Foresee(
-      boolean copies,
-      boolean changesSession,
-      List<String> routines,
-      List<String> customSettings,
-      boolean readsSequences)
-      implements Note {}
+  record Foresee(boolean copies, boolean setsStaleness) implements Note {}
 
   /**
    * Comes before each ReadyForQuery outside a transaction.
@@ -117,7 +113,11 @@ public sealed interface Note {
    * @param settings null if they are as they were
    */
   record Settled(
-      long token, boolean isPinned, boolean hasTemporaries, @Nullable Map<String, String> settings)
+      long token,
+      Doings doings,
+      boolean isPinned,
+      boolean hasTemporaries,
+      @Nullable Map<String, String> settings)
       implements Note {}
 
   /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
@@ -163,7 +163,8 @@ public sealed interface Note {
       case PasswordWanted _ -> out.int8('w');
       case Open open -> {
         open.login.writeTo(out.int8('o'));
-        writeMap(open.settings, out.int64(open.session));
+        writeMap(open.defaults, out.int64(open.session));
+        writeMap(open.settings, out);
         out.int8(open.need.ordinal()).varLong(open.token);
       }
       case Prepare prepare ->
@@ -174,15 +175,10 @@ public sealed interface Note {
               .int64(prepare.resultType);
       case Forget forget -> out.int8('f').string(forget.name);
       case Replay replay -> out.int8('r').string(replay.sql).int8(replay.status);
-      case Foresee foresee ->
-          out.int8('e')
-              .bool(foresee.copies)
-              .bool(foresee.changesSession)
-              .list(foresee.routines, (name, to) -> to.string(name))
-              .list(foresee.customSettings, (name, to) -> to.string(name))
-              .bool(foresee.readsSequences);
+      case Foresee foresee -> out.int8('e').bool(foresee.copies).bool(foresee.setsStaleness);
       case Settled settled -> {
-        out.int8('s').varLong(settled.token).bool(settled.isPinned).bool(settled.hasTemporaries);
+        settled.doings.writeTo(out.int8('s').varLong(settled.token));
+        out.bool(settled.isPinned).bool(settled.hasTemporaries);
         out.bool(settled.settings != null);
         if (settled.settings != null) {
           writeMap(settled.settings, out);
@@ -210,19 +206,20 @@ public sealed interface Note {
               PostgresLogin.readFrom(in),
               in.int64(),
               readMap(in),
+              readMap(in),
               in.oneOf(Need.values()),
               in.varLong());
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.bool(), in.int64());
       case 'f' -> new Forget(in.string());
       case 'r' -> new Replay(in.string(), (char) in.int8());
-      case 'e' ->
-          new Foresee(
+      case 'e' -> new Foresee(in.bool(), in.bool());
+      case 's' ->
+          new Settled(
+              in.varLong(),
+              Doings.readFrom(in),
               in.bool(),
               in.bool(),
-              in.list(ByteReader::string),
-              in.list(ByteReader::string),
-              in.bool());
-      case 's' -> new Settled(in.varLong(), in.bool(), in.bool(), in.bool() ? readMap(in) : null);
+              in.bool() ? readMap(in) : null);
       case 'v' -> new Covered(in.varLong());
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes());

@@ -1,43 +1,73 @@
 package tidemark.passthrough.wire;
 
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
 /**
- * How PostgreSQL starts the sessions of a login.
+ * How PostgreSQL starts the sessions of a login. Settings go by lower-case name, with the values
+ * that {@code SHOW} gives.
  *
  * @param isMirrored whether it is of the database that Tidemark follows
  * @param reported what its ParameterStatus messages say
- * @param settings by lower-case name, as {@code SHOW} gives them: the commonly read ones, and all
- *     that are not at their built-in defaults
- * @param spreading by {@link #bitOf}, the relations a write to which may change other tables
+ * @param settings what a reset returns to: the commonly read ones, and all that are not at their
+ *     built-in defaults
+ * @param defaults those of them that its role or its database gives it, and that a session keeps
+ * @param preset what login triggers set on top of those
  */
 public record Profile(
     boolean isMirrored,
     Map<String, String> reported,
     Map<String, String> settings,
-    BitSet spreading) {
+    Map<String, String> defaults,
+    Map<String, String> preset) {
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 
-  public static int bitOf(String relation) {
-    return relation.hashCode() & 4_095;
-  }
-
-  /** Whether a relation of this name may have triggers, rules, cascades or tables behind it. */
-  public boolean maySpread(String relation) {
-    return spreading.get(bitOf(relation));
+  /**
+   * What an open session has once new ones start otherwise. A reload of the server's files reaches
+   * it, and a role's new defaults do not.
+   *
+   * @param atLogin what it started with, whereas this is what it has had until now
+   */
+  public Profile following(Profile newer, Profile atLogin) {
+    if (newer.defaults.equals(atLogin.defaults) && newer.preset.equals(atLogin.preset)) {
+      return newer;
+    }
+    Set<String> fixed = new HashSet<>(atLogin.defaults.keySet());
+    fixed.addAll(newer.defaults.keySet());
+    Map<String, String> kept = new HashMap<>(settings);
+    kept.keySet().retainAll(fixed);
+    Map<String, String> merged = new HashMap<>(newer.settings);
+    merged.keySet().removeAll(fixed);
+    merged.putAll(kept);
+    Map<String, String> told = new HashMap<>(newer.reported);
+    reported.forEach(
+        (anyCase, value) -> {
+          String name = anyCase.toLowerCase(Locale.ROOT);
+          if (fixed.contains(name)
+              || newer.preset.containsKey(name)
+              || atLogin.preset.containsKey(name)) {
+            told.put(anyCase, value);
+          }
+        });
+    return new Profile(
+        isMirrored, Map.copyOf(told), Map.copyOf(merged), Map.copyOf(kept), atLogin.preset);
   }
 
   void writeTo(ByteWriter out) {
     Note.writeMap(reported, out.bool(isMirrored));
     Note.writeMap(settings, out);
-    out.bytes(spreading.toByteArray());
+    Note.writeMap(defaults, out);
+    Note.writeMap(preset, out);
   }
 
   static Profile readFrom(ByteReader in) {
-    return new Profile(in.bool(), Note.readMap(in), Note.readMap(in), BitSet.valueOf(in.bytes()));
+    return new Profile(
+        in.bool(), Note.readMap(in), Note.readMap(in), Note.readMap(in), Note.readMap(in));
   }
 }

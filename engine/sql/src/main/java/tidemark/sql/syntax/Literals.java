@@ -60,7 +60,7 @@ public final class Literals {
   }
 
   /** A name, folded to lower case unless it is quoted, and cut to PostgreSQL's length. */
-  static String name(String source) {
+  public static String name(String source) {
     if (source.charAt(0) != '"') {
       return Names.truncate(Comparisons.lower(source), Limits.NAME_BYTES);
     }

@@ -3,7 +3,6 @@ package tidemark.frontend.routing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ final class Audit implements Pipe.Listener {
   /** What the client asked, and in what form it was answered. */
   record Question(
       PostgresLogin login,
-      Map<String, String> settings,
+      PostgresSettings settings,
       List<FramedMessage> messages,
       Verdict verdict,
       byte[] arguments,
@@ -100,7 +99,13 @@ final class Audit implements Pipe.Listener {
     replies = new Splitter("D", MAX_BYTES);
     long session = routing.random.nextLong();
     Note open =
-        new Note.Open(question.login, session, question.settings, Note.Need.FALLBACK, token);
+        new Note.Open(
+            question.login,
+            session,
+            question.settings.profile.defaults(),
+            question.settings.changed,
+            Note.Need.FALLBACK,
+            token);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     question.messages.forEach(message -> out.raw(message.bytes()));
     pipe = routing.gateway.open(routing.loop, 0, this);

@@ -580,12 +580,7 @@ final class LocalRun {
     byte[] all = verdict.served.withSettings(arguments, state.settings::get);
     Audit.Question question =
         new Audit.Question(
-            admission.login(),
-            state.settings.changed,
-            messages,
-            verdict,
-            all,
-            format(planned, formats));
+            admission.login(), state.settings, messages, verdict, all, format(planned, formats));
     long label = state.snapshot;
     onCommit.add(() -> Audit.start(routing, question, rows, label));
   }

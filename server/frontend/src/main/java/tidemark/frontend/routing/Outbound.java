@@ -1,10 +1,8 @@
 package tidemark.frontend.routing;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +12,7 @@ import tidemark.frontend.queries.Kind;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.sql.catalog.Catalog;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
@@ -23,6 +22,7 @@ final class Outbound {
    * What is known of a message that awaits its answer.
    *
    * @param traits of what it runs, if it runs anything
+   * @param mayDoHarm whether that is not proved to leave the database as it is
    * @param described the statement that it describes, if that has to be remembered
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
@@ -31,6 +31,7 @@ final class Outbound {
    */
   record Sent(
       @Nullable Traits traits,
+      boolean mayDoHarm,
       @Nullable RoutedStatement described,
       boolean leavesOpen,
       List<RoutedNamespace.Change> changes,
@@ -94,13 +95,6 @@ final class Outbound {
       note(new Note.Replay(settings, Note.Replay.ANY));
     }
     if (!state.deferred.isEmpty()) {
-      State.Outcomes outcomes = state.outcomes;
-      if (outcomes != null && !outcomes.committed().equals(outcomes.rolledBack())) {
-        foreseeChange(
-            outcomes.committed().changed.keySet().stream()
-                .filter(name -> name.contains("."))
-                .toList());
-      }
       note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
@@ -116,16 +110,10 @@ final class Outbound {
   /** Gives a connection that the session has just taken the cursors that the site holds. */
   void handOver(Map<String, LocalCursor> cursors) {
     cursors.forEach(
-        (name, cursor) -> {
-          foreseeChange(List.of());
-          note(
-              new Note.Replay(
-                  FramedMessage.fromText(cursor.declaration(name, routing.formats)), 'I'));
-        });
-  }
-
-  private void foreseeChange(List<String> customSettings) {
-    note(new Note.Foresee(false, true, List.of(), customSettings, false));
+        (name, cursor) ->
+            note(
+                new Note.Replay(
+                    FramedMessage.fromText(cursor.declaration(name, routing.formats)), 'I')));
   }
 
   /** The text that a message parses or binds. */
@@ -170,17 +158,18 @@ final class Outbound {
       List<RoutedNamespace.Change> changes) {
     bytes.raw(request.message.bytes());
     awaited.add(
-        request.type, new Sent(traits, described, expectsTransaction, changes, null, false));
+        request.type,
+        new Sent(traits, traits != null, described, expectsTransaction, changes, null, false));
   }
 
   private void query(WaitingMessage request, Departure why, State state) {
     Text text = request.text();
     namespace.settle(namespace.propose("", null), true);
     List<RoutedNamespace.Change> changes = prepareFor(text);
-    foresee(text.traits(), text.traits().customSettings, text.traits().copies());
+    foresee(text.traits());
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
     bytes.raw((sql.equals(text.sql) ? request.message : FramedMessage.query(sql)).bytes());
-    awaited.add('Q', running(text, changes, why));
+    awaited.add('Q', running(text, changes, why, state));
   }
 
   private void parse(WaitingMessage request) {
@@ -197,7 +186,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
-    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
+    awaited.add('P', new Sent(null, false, null, expectsTransaction, changes, null, false));
   }
 
   private void bind(WaitingMessage request) {
@@ -208,13 +197,6 @@ final class Outbound {
     portals.remove(request.portal);
     if (statement != null) {
       portals.put(request.portal, statement);
-      Traits traits = statement.text.traits();
-      Set<String> names = traits.customSettings;
-      if (traits.callsSetConfig) {
-        names = new LinkedHashSet<>(names);
-        Traits.findDottedNames(StandardCharsets.ISO_8859_1.decode(request.message.body()), names);
-      }
-      foresee(traits, names, false);
     }
     pass(request, null, null, List.of());
   }
@@ -239,11 +221,9 @@ final class Outbound {
       runUnseen(update);
     }
     List<RoutedNamespace.Change> changes = prepareFor(statement.text);
-    if (traits.copies()) {
-      foresee(traits, Set.of(), true);
-    }
+    foresee(traits);
     bytes.raw(request.message.bytes());
-    awaited.add('E', running(statement.text, changes, why));
+    awaited.add('E', running(statement.text, changes, why, state));
   }
 
   /** It closes its statement first as well, since an error skips the closing afterwards. */
@@ -260,16 +240,19 @@ final class Outbound {
             FramedMessage.about('C', 'P', name),
             closeStatement)) {
       bytes.raw(message.bytes());
-      awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
+      awaited.add(
+          message.type(), new Sent(null, false, null, expectsTransaction, List.of(), null, true));
     }
   }
 
-  private Sent running(Text text, List<RoutedNamespace.Change> changes, Departure why) {
+  private Sent running(
+      Text text, List<RoutedNamespace.Change> changes, Departure why, State state) {
     // A token that is handed in beside a write reads nothing in PostgreSQL.
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
     return new Sent(
         text.traits(),
+        !isHarmless(text, state),
         null,
         expectsTransaction,
         changes,
@@ -348,15 +331,16 @@ final class Outbound {
     return taken != null;
   }
 
-  private void foresee(Traits traits, Set<String> customSettings, boolean copies) {
-    if (copies || traits.changesSession || !traits.routines.isEmpty()) {
-      note(
-          new Note.Foresee(
-              copies,
-              traits.changesSession,
-              List.copyOf(traits.routines),
-              List.copyOf(customSettings),
-              traits.readsSequences));
+  private boolean isHarmless(Text text, State state) {
+    Catalog catalog = routing.backend.catalogAt(0);
+    return catalog != null
+        && (text.isHarmlessIn(catalog)
+            || routing.footprints.on(text, state.settings, catalog).footprint() != null);
+  }
+
+  private void foresee(Traits traits) {
+    if (traits.copies() || traits.setsStaleness) {
+      note(new Note.Foresee(traits.copies(), traits.setsStaleness));
     }
   }
 }

@@ -13,6 +13,7 @@ import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
@@ -31,7 +32,6 @@ final class Passage implements Pipe.Listener {
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
-  private final WrittenTables written = new WrittenTables();
   final Descriptions descriptions;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
@@ -145,7 +145,6 @@ final class Passage implements Pipe.Listener {
     if (!isBusy() && !isInTransaction) {
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
-      written.clear();
     }
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
@@ -156,6 +155,7 @@ final class Passage implements Pipe.Listener {
           new Note.Open(
               router.admission.login(),
               session,
+              state.settings.profile.defaults(),
               state.settingsOutside().changed,
               need,
               state.token));
@@ -167,9 +167,7 @@ final class Passage implements Pipe.Listener {
         isInGroup = true;
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
-        Text text = outbound.textOf(request);
-        descriptions.onRun(text);
-        written.add(text, router.routing.backend.catalogAt(0), router.admission.profile());
+        descriptions.onRun(outbound.textOf(request));
       }
       recorder.send(request, () -> outbound.send(request, why, state));
       if (Awaited.endsGroup(request.type)) {
@@ -267,7 +265,7 @@ final class Passage implements Pipe.Listener {
       remember(sent.described(), reply);
     }
     if (sent != null && sent.traits() != null) {
-      label(sent.traits(), reply, out);
+      label(sent.traits(), sent.mayDoHarm(), reply, out);
     }
     if (request != null
         && request.remark().onAnswer() != null
@@ -312,19 +310,21 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     boolean isNotification = reply.type() == 'A';
     state.raiseToken(coveredToken);
-    if (isNotification) {
-      // Nothing says what the transaction that sent it wrote.
-      written.add(null, null, router.admission.profile());
-    } else if (hasChanged) {
+    if (!isNotification && hasChanged) {
       state.snapshot = coveredToken;
     }
-    if (state.sharesToken) {
-      written.share(coveredToken, router.admission);
-    }
+    // Nothing says yet what the transaction wrote.
+    share(coveredToken, Doings.ANYTHING);
     coveredToken = 0;
     // While it waits for a notification, JDBC fails on a ParameterStatus.
     if (!isNotification) {
       router.reporter.reportLabels(state, out);
+    }
+  }
+
+  private void share(long token, Doings doings) {
+    if (router.state.sharesToken) {
+      WrittenTables.share(token, doings, router.routing.backend.catalogAt(0), router.admission);
     }
   }
 
@@ -354,7 +354,7 @@ final class Passage implements Pipe.Listener {
   }
 
   /** A read's labels come before its first row. */
-  private void label(Traits traits, FramedMessage reply, Output out) {
+  private void label(Traits traits, boolean mayDoHarm, FramedMessage reply, Output out) {
     State state = router.state;
     String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
     if (traits.reads && !traits.writes && isOfRows(traits, reply, tag)) {
@@ -364,7 +364,7 @@ final class Passage implements Pipe.Listener {
     }
     // A write whose rows are fetched in parts has run before it has a tag.
     boolean hasRun = !tag.isEmpty() || reply.type() == 's';
-    hasWritten |= hasRun && !traits.isHarmless();
+    hasWritten |= hasRun && mayDoHarm;
     hasChanged |= hasRun && traits.writes;
     if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
       state.source = State.POSTGRES;
@@ -403,13 +403,11 @@ final class Passage implements Pipe.Listener {
     hasTemporaries = settled.hasTemporaries();
     state.raiseToken(settled.token());
     owesToken &= settled.token() == 0;
-    recorder.onSettled(settled.token());
+    recorder.onSettled(settled.token(), settled.doings().isRepeatable());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     hasChanged |= last != null && writes(last);
-    if (state.sharesToken) {
-      written.share(settled.token(), router.admission);
-    }
+    share(settled.token(), settled.doings());
     if (hasChanged && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();
     }
@@ -421,6 +419,8 @@ final class Passage implements Pipe.Listener {
 
   private void adopt(Map<String, String> found, State state) {
     Map<String, String> changed = new HashMap<>(router.initial.settings.changed);
+    // A reset undoes what a login trigger has set, but not the name that the client has given.
+    changed.keySet().retainAll(List.of("application_name"));
     changed.putAll(found);
     String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
     changed.keySet().removeIf(SessionStatements::isOwn);
@@ -476,7 +476,7 @@ final class Passage implements Pipe.Listener {
 
   /** Whether all that is under way only reads. */
   boolean isHarmless() {
-    return !hasWritten && !awaited.anyMatch(Passage::mayDoHarm);
+    return !hasWritten && !awaited.anyMatch(request -> request.remark().mayDoHarm());
   }
 
   private void onFailure(boolean wasOpen, Output out) {
@@ -514,11 +514,6 @@ final class Passage implements Pipe.Listener {
   private static boolean mayCommit(Awaited.Request<Outbound.Sent> request) {
     Traits traits = request.remark().traits();
     return !request.remark().leavesOpen() || (traits != null && traits.commits);
-  }
-
-  private static boolean mayDoHarm(Awaited.Request<Outbound.Sent> request) {
-    Traits traits = request.remark().traits();
-    return traits != null && !traits.isHarmless();
   }
 
   private static SqlException unknown(String cause) {

@@ -74,6 +74,24 @@ final class PostgresSettings {
     timeouts = IdleTimeouts.Limits.of(this);
   }
 
+  /** With what the client gave as it logged in, and what login triggers then set. */
+  static PostgresSettings atLogin(Profile profile, Map<String, String> given) {
+    Map<String, String> changed = new HashMap<>(given);
+    changed.putAll(profile.preset());
+    return new PostgresSettings(profile, Map.copyOf(changed));
+  }
+
+  /** After a {@code RESET ALL}, which leaves custom names known. */
+  PostgresSettings afterReset(PostgresSettings atLogin) {
+    Map<String, String> left = new HashMap<>(atLogin.changed);
+    for (String name : changed.keySet()) {
+      if (name.contains(".") && !profile.settings().containsKey(name)) {
+        left.put(name, "");
+      }
+    }
+    return new PostgresSettings(profile, Map.copyOf(left));
+  }
+
   /** Null if only PostgreSQL knows. */
   @Nullable String get(String name) {
     String value = changed.get(name);
@@ -142,7 +160,10 @@ final class PostgresSettings {
 
   /** Whether the site knows all that a reset of everything would tell the client. */
   boolean isEasilyReset() {
-    return !changed.containsKey("role") && !changed.containsKey("session_authorization");
+    return !changed.containsKey("role")
+        && !changed.containsKey("session_authorization")
+        && profile.preset().isEmpty()
+        && changed.keySet().stream().allMatch(name -> !name.contains(".") || isPlaceholder(name));
   }
 
   private @Nullable String accept(String name, String value) {

@@ -229,7 +229,11 @@ final class Recorder {
   }
 
   /** The pool gives a token just before it answers the end of a transaction. */
-  void onSettled(long newToken) {
+  void onSettled(long newToken, boolean isRepeatable) {
+    if (!isRepeatable) {
+      drop();
+      return;
+    }
     token = newToken;
   }
 

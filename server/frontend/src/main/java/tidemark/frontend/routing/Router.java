@@ -48,6 +48,7 @@ public final class Router {
   long triedNanos;
 
   private final RoutedInbox inbox;
+  private Profile followedProfile;
   private List<Step> steps = List.of();
   private int nextStep;
 
@@ -74,6 +75,7 @@ public final class Router {
     this.initial = initial;
     this.wake = wake;
     state = initial.copy();
+    followedProfile = initial.settings.profile;
     inbox = new RoutedInbox(routing);
     passage = new Passage(this);
   }
@@ -330,11 +332,12 @@ public final class Router {
     }
   }
 
-  /** The pool's connections take on a role's new defaults, so its sessions have to as well. */
   @SuppressWarnings("ReferenceEquality") // It is replaced only when it differs.
   private void followProfile() {
-    Profile profile = admission.profile();
-    if (profile != state.settings.profile && !passage.isOpen() && state.status == 'I') {
+    Profile newest = admission.profile();
+    if (newest != followedProfile && state.status == 'I') {
+      followedProfile = newest;
+      Profile profile = state.settings.profile.following(newest, initial.settings.profile);
       state.settings = new PostgresSettings(profile, state.settings.changed);
     }
   }

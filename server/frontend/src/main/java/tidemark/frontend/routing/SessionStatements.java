@@ -73,7 +73,7 @@ final class SessionStatements implements SessionFunctions {
                 name.substring(0, Math.min(name.length(), 63)).replaceAll("[^ -~]", "?"));
     State state =
         new State(
-            new PostgresSettings(admission.profile(), changed),
+            PostgresSettings.atLogin(admission.profile(), changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness));
     state.token = token == null ? 0 : routing.parseToken(token);
     state.sharesToken = token == null;
@@ -211,7 +211,7 @@ final class SessionStatements implements SessionFunctions {
     if (!state.settings.isEasilyReset()) {
       throw LocalRun.because("the session has changed its role");
     }
-    state.settings = new PostgresSettings(state.settings.profile, initial.settings.changed);
+    state.settings = state.settings.afterReset(initial.settings);
     state.token = 0;
     state.sharesToken = initial.sharesToken;
     state.setStaleness(initial.staleness, false);

@@ -13,6 +13,7 @@ import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
 import tidemark.sql.syntax.Lexer;
@@ -32,6 +33,8 @@ final class Text {
   boolean wasPassedThrough;
 
   private @Nullable Traits traits;
+  private long judgedVersion = Verdict.NO_CATALOG;
+  private boolean isHarmless;
   private @Nullable String shown;
   private @Nullable Boolean mayHaveTimes;
   private @Nullable List<Parsed> statements;
@@ -48,6 +51,14 @@ final class Text {
       traits = Traits.of(sql);
     }
     return traits;
+  }
+
+  boolean isHarmlessIn(Catalog catalog) {
+    if (judgedVersion != catalog.version()) {
+      judgedVersion = catalog.version();
+      isHarmless = Harm.isRuledOut(this, catalog.origin());
+    }
+    return isHarmless;
   }
 
   Kind kind() {

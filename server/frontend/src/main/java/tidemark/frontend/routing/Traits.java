@@ -3,9 +3,7 @@ package tidemark.frontend.routing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -44,8 +42,7 @@ public final class Traits {
 
   private static final Pattern SESSION_FUNCTIONS =
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
-  private static final Pattern DOTTED_NAME =
-      Pattern.compile("(?<!\\w)\\w{1,63}+(?:\\.\\w{1,63}+){1,3}");
+  private static final Pattern STALENESS = Pattern.compile("(?i)max_staleness");
   private static final int MAX_NAMES = 64;
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
@@ -73,8 +70,10 @@ public final class Traits {
   boolean rollsBack;
 
   boolean changesSession;
-  boolean readsSequences;
   boolean callsSetConfig;
+
+  /** Whether it may set {@code tidemark.max_staleness}. */
+  boolean setsStaleness;
 
   /** Whether it has no operator, and no word but those of a plain call of {@code set_config}. */
   boolean isPlainSetConfig = true;
@@ -107,7 +106,6 @@ public final class Traits {
   final List<String> executed = new ArrayList<>(0);
 
   final Set<String> routines = new LinkedHashSet<>(0);
-  final Set<String> customSettings = new LinkedHashSet<>(0);
 
   /** Where each {@code tidemark.use_token} starts. */
   final List<Integer> tokenCalls = new ArrayList<>(0);
@@ -146,19 +144,12 @@ public final class Traits {
     return opensTransaction == null ? isOpen : opensTransaction;
   }
 
-  /** Whether running it twice, or not at all, would leave the database the same. */
-  boolean isHarmless() {
+  /** Whether it changes nothing, if its names mean what they seem to. {@link Harm} checks that. */
+  boolean looksHarmless() {
     return onlyBeginsAndReads
         && routines.stream()
             .allMatch(
                 name -> SteadyFunctions.NAMES.contains(name) || name.equals("current_setting"));
-  }
-
-  static void findDottedNames(CharSequence text, Set<String> names) {
-    Matcher name = DOTTED_NAME.matcher(text);
-    while (names.size() < MAX_NAMES && name.find()) {
-      names.add(name.group().toLowerCase(Locale.ROOT));
-    }
   }
 
   private static Set<String> words(String list) {
@@ -308,7 +299,6 @@ public final class Traits {
         traits.changesSession = true;
         setsConfig |= last.equals("set_config");
       } else {
-        traits.readsSequences |= last.equals("lastval") || last.equals("currval");
         traits.routines.add(FramedMessage.toText(last));
       }
     }
@@ -329,8 +319,7 @@ public final class Traits {
         traits.reads |= QUERIES.contains(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
         traits.statementEnds.add(end);
         if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
-          findDottedNames(
-              sql.substring(statementStart, end).replace("\"", ""), traits.customSettings);
+          traits.setsStaleness |= STALENESS.matcher(sql).region(statementStart, end).find();
         }
       }
       traits.callsSetConfig |= setsConfig;

@@ -48,6 +48,6 @@ class TraitsTest {
     "SELECT 1; COMMIT, false"
   })
   void onlyWhatCannotWriteIsHarmless(String sql, boolean isHarmless) {
-    assertEquals(isHarmless, Traits.of(sql).isHarmless());
+    assertEquals(isHarmless, Traits.of(sql).looksHarmless());
   }
 }

@@ -59,7 +59,7 @@ class ArchitectureTest {
     "origin, core sql log results",
     "net, core",
     "passthrough, core net",
-    "pool, core net transport passthrough postgres",
+    "pool, core sql net transport passthrough postgres",
     "protocol, core sql log results origin net",
     "transport, core net",
     "feed, core sql log origin net protocol",

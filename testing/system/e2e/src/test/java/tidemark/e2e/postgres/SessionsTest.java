@@ -56,6 +56,7 @@ class SessionsTest {
             CREATE TABLE item (id int PRIMARY KEY, name text);
             INSERT INTO item VALUES (1, 'one'), (2, 'two');
             CREATE TABLE event (id serial PRIMARY KEY, what text);
+            CREATE TABLE stall (id int PRIMARY KEY);
             CREATE TABLE parent (id int PRIMARY KEY);
             CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
             CREATE FUNCTION adopt(int) RETURNS int LANGUAGE sql
@@ -346,7 +347,7 @@ class SessionsTest {
   @Test
   void aSessionThatLostItsConnectionReadsFromPostgresUntilItHasAToken() throws Exception {
     String slow = "SELECT md5(name), current_setting($$work_mem$$) FROM item, stall WHERE id = 1";
-    fronted.direct("CREATE TABLE stall (id int); GRANT ALL ON stall TO app");
+    fronted.awaitLocal("SELECT count(*) FROM stall");
     try (Session session = fronted.far();
         Session locker = fronted.admin()) {
       locker.jdbc().createStatement().execute("BEGIN; LOCK stall");
@@ -354,7 +355,7 @@ class SessionsTest {
       awaitRunning(slow);
       fronted.cluster().fault("cut", "eu");
       assertFails("72000", reading::get);
-      locker.jdbc().createStatement().execute("DROP TABLE stall; COMMIT");
+      locker.jdbc().createStatement().execute("COMMIT");
       awaitHealth();
       session.read(NAME);
       assertEquals("postgres", session.source());

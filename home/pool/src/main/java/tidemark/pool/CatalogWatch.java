@@ -1,0 +1,126 @@
+package tidemark.pool;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Lookout.Look;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Gives each transaction that has ended a {@link Look} which began after it: a position of the WAL
+ * that covers it, and the catalog by which to judge it. All that end during one look share the
+ * next.
+ */
+final class CatalogWatch {
+  /** After this a transaction does without, which costs its session a closer inspection. */
+  private static final long PATIENCE_NANOS = Scheduler.SECONDS;
+
+  /** A site's catalog may be this much behind. */
+  private static final long NEWS_NANOS = 3 * Scheduler.SECONDS;
+
+  private static final long IDLE_NANOS = 60 * Scheduler.SECONDS;
+
+  private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
+
+  private final Scheduler scheduler;
+  private final Executor thread;
+  private final Lookout lookout;
+  private final Consumer<String> complain;
+  private List<Waiter> next = new ArrayList<>();
+
+  /** Those whom the look that is under way will serve. Null while there is none. */
+  private @Nullable List<Waiter> served;
+
+  private CatalogGraph graph = new CatalogGraph();
+  private long changedNanos;
+  private long lookedNanos;
+  private long nextRedialNanos;
+
+  /**
+   * @param thread runs one task at a time, and may block
+   */
+  CatalogWatch(Scheduler scheduler, Executor thread, Lookout lookout, Consumer<String> complain) {
+    this.scheduler = scheduler;
+    this.thread = thread;
+    this.lookout = lookout;
+    this.complain = complain;
+    scheduler.repeat(PATIENCE_NANOS / 4, this::tick);
+  }
+
+  /** As of the last look. */
+  CatalogGraph graph() {
+    return graph;
+  }
+
+  boolean hasChangedLately() {
+    return scheduler.nowNanos() - changedNanos < NEWS_NANOS;
+  }
+
+  /** Gives null if no look could be had in time. */
+  void look(Consumer<@Nullable Look> then) {
+    next.add(new Waiter(scheduler.nowNanos(), then));
+    if (served == null && next.size() == 1) {
+      // Others that have ended in this turn of the loop come along.
+      scheduler.execute(this::maybeStart);
+    }
+  }
+
+  /** The pool's connections go to another server than the looks do, as after a failover. */
+  void redial() {
+    if (scheduler.nowNanos() >= nextRedialNanos) {
+      nextRedialNanos = scheduler.nowNanos() + PATIENCE_NANOS;
+      thread.execute(lookout::close);
+    }
+  }
+
+  private void maybeStart() {
+    if (served == null && !next.isEmpty()) {
+      served = next;
+      next = new ArrayList<>();
+      thread.execute(this::lookOnThread);
+    }
+  }
+
+  private void lookOnThread() {
+    Look look = null;
+    try {
+      look = lookout.look();
+    } catch (SQLException e) {
+      scheduler.execute(() -> complain.accept("Cannot read the catalog: " + Link.describe(e)));
+    } finally {
+      Look seen = look;
+      scheduler.execute(() -> finish(seen));
+    }
+  }
+
+  private void finish(@Nullable Look look) {
+    List<Waiter> waiters = served == null ? List.of() : served;
+    served = null;
+    lookedNanos = scheduler.nowNanos();
+    if (look != null && !look.graph().equals(graph)) {
+      graph = look.graph();
+      changedNanos = lookedNanos;
+    }
+    maybeStart();
+    waiters.forEach(waiter -> waiter.then.accept(look));
+  }
+
+  private void tick() {
+    long nowNanos = scheduler.nowNanos();
+    if (served == null && lookedNanos != 0 && nowNanos - lookedNanos > IDLE_NANOS) {
+      lookedNanos = 0;
+      redial();
+    }
+    for (List<Waiter> waiters : served == null ? List.of(next) : List.of(served, next)) {
+      while (!waiters.isEmpty() && nowNanos - waiters.getFirst().sinceNanos > PATIENCE_NANOS) {
+        waiters.removeFirst().then.accept(null);
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package tidemark.pool;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Lookout;
+
+/** Asks a new connection how PostgreSQL has started it. */
+final class Profiles {
+  /** The settings that sites need, or that drivers ask for as they connect. */
+  private static final String COMMON_SETTINGS =
+      """
+      array_nulls backslash_quote bytea_output client_encoding client_min_messages datestyle
+      default_transaction_deferrable default_transaction_isolation default_transaction_read_only
+      extra_float_digits idle_in_transaction_session_timeout idle_session_timeout integer_datetimes
+      intervalstyle lock_timeout max_connections max_identifier_length max_index_keys row_security
+      search_path server_encoding server_version server_version_num standard_conforming_strings
+      timezone timezone_abbreviations transform_null_equals application_name\
+      """;
+
+  private static final String SERVER = "tidemark.server";
+  private static final String CAN_CHECK_CLIENT = "tidemark.can_check_client";
+
+  /**
+   * Rows of a name, a value, where that comes from, and the built-in value. The session's own
+   * timeout must not fail the query, so it is read first. PostgreSQL does not list custom settings,
+   * so any that a new session may have are asked for.
+   */
+  private static final String QUERY =
+      """
+      SELECT %1$s, %2$s, NULL, '30'; SET LOCAL statement_timeout = 0;
+      WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
+        FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
+        WHERE setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = SESSION_USER))
+          AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database
+            WHERE datname = pg_catalog.current_database())))
+      SELECT %3$s, %4$s, origin, %5$s FROM (
+        SELECT name, pg_catalog.current_setting(name), CASE
+            WHEN context = 'user' AND source IN ('global', 'database', 'user', 'database user')
+            THEN 'login' WHEN source NOT IN ('client', 'session') THEN 'server' END, boot_val
+          FROM pg_catalog.pg_settings WHERE name <> 'statement_timeout' AND %6$s
+            AND (source NOT IN ('default', 'override') OR pg_catalog.lower(name) IN ('%7$s'))
+        UNION ALL SELECT name, NULL, 'login', NULL FROM given WHERE name = 'statement_timeout'
+        UNION ALL SELECT name, pg_catalog.current_setting(name, true),
+            CASE WHEN name IN (TABLE given) THEN 'login' END, ''
+          FROM (SELECT pg_catalog.unnest(%%s) UNION TABLE given) AS names (name)
+          WHERE pg_catalog.strpos(name, '.') > 0 AND name !~* '^tidemark[.]' AND %8$s
+        UNION ALL SELECT 'role', pg_catalog.current_setting('role'),
+          CASE WHEN pg_catalog.current_setting('role') <> 'none' THEN 'login' END, 'none'
+        UNION ALL SELECT 'session_authorization', SESSION_USER::pg_catalog.text, NULL, NULL
+        UNION ALL SELECT '%9$s', pg_catalog.string_agg(prefix, ' ' ORDER BY prefix), NULL, NULL FROM (
+          SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension
+          UNION SELECT pg_catalog.split_part(name, '.', 1) FROM pg_catalog.pg_settings
+          WHERE pg_catalog.strpos(name, '.') > 0 UNION SELECT 'tidemark') AS taken (prefix)
+        UNION ALL SELECT '%10$s', %11$s, NULL, NULL
+        UNION ALL SELECT '%12$s', 'yes', NULL, NULL
+          WHERE pg_catalog.version() !~* 'windows|visual c|msvc|mingw'
+      ) AS settings (name, value, origin, built_in)
+      """
+          .formatted(
+              SessionSql.hex("'statement_timeout'"),
+              SessionSql.hex("pg_catalog.current_setting('statement_timeout')"),
+              SessionSql.hex("name"),
+              SessionSql.hex("value"),
+              SessionSql.hex("built_in"),
+              SessionSql.NOT_OF_TRANSACTION,
+              String.join("', '", COMMON_SETTINGS.split("\\s+")),
+              SessionSql.IS_UNLISTED,
+              Profile.TAKEN_PREFIXES,
+              SERVER,
+              Lookout.SERVER,
+              CAN_CHECK_CLIENT);
+
+  private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
+
+  private final Pool pool;
+
+  /** The last value seen of each setting where no role or database had a say in it. */
+  private final Map<String, String> serverValues = new HashMap<>();
+
+  Profiles(Pool pool) {
+    this.pool = pool;
+  }
+
+  /** Also gives the connection its {@link Residue}. If that ends first, there is no reply. */
+  void read(ServerConnection connection, Reply<Profile> reply) {
+    Map<String, String> reported = Map.copyOf(connection.reported);
+    pool.watch.look(
+        look -> {
+          if (!connection.isOpen()) {
+            return;
+          }
+          CatalogGraph graph = pool.watch.graph();
+          String query = QUERY.formatted(SessionSql.array(customNames(connection.login, graph)));
+          Consumer<List<List<@Nullable String>>> conclude =
+              rows -> {
+                if (look != null && !graph.hasLoginTriggers()) {
+                  reply.succeed(profileOf(connection, reported, rows, rows));
+                  return;
+                }
+                // What a login trigger has set is the session's own, since a reset undoes it.
+                connection.ask(
+                    "BEGIN;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
+                    reply,
+                    reset -> reply.succeed(profileOf(connection, reported, rows, reset)));
+              };
+          connection.ask(query, reply, conclude);
+        });
+  }
+
+  private static Set<String> customNames(PostgresLogin login, CatalogGraph graph) {
+    Set<String> names = new HashSet<>(graph.customSettings());
+    CUSTOM_NAME
+        .matcher(login.parameters().keySet() + " " + login.parameters().get("options"))
+        .results()
+        .map(MatchResult::group)
+        .forEach(names::add);
+    return names;
+  }
+
+  private Profile profileOf(
+      ServerConnection connection,
+      Map<String, String> reported,
+      List<List<@Nullable String>> asStarted,
+      List<List<@Nullable String>> afterReset) {
+    Map<String, String> settings = SessionSql.settingsIn(afterReset);
+    Map<String, String> preset = SessionSql.settingsIn(asStarted);
+    preset.entrySet().removeAll(settings.entrySet());
+    String server = Objects.requireNonNull(settings.remove(SERVER));
+    boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
+    Map<String, String> defaults = new HashMap<>();
+    Map<String, String> builtIn = SessionSql.settingsIn(afterReset, 3);
+    for (List<@Nullable String> row : afterReset) {
+      String name = SessionSql.nameIn(row);
+      String value = settings.get(name);
+      if (value != null && "login".equals(row.get(2))) {
+        defaults.put(name, value);
+      } else if (value != null && "server".equals(row.get(2))) {
+        serverValues.put(name, value);
+      }
+    }
+    Map<String, String> beneath = new HashMap<>();
+    for (String name : defaults.keySet()) {
+      beneath.put(name, serverValues.getOrDefault(name, builtIn.getOrDefault(name, "")));
+    }
+    Profile profile =
+        new Profile(
+            pool.isMirrored(connection.login),
+            reported,
+            Map.copyOf(settings),
+            Map.copyOf(defaults),
+            Map.copyOf(preset));
+    connection.residue = new Residue(server, profile, beneath, canCheckClient);
+    return profile;
+  }
+}

@@ -1,0 +1,152 @@
+package tidemark.pool;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Profile;
+import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Reach;
+
+/** What sessions have left on a connection, and what it takes for the next one not to notice. */
+final class Residue {
+  /**
+   * Has PostgreSQL end the statement of a session that has gone. A cancel request would do so too,
+   * but it also makes a commit visible that is still waiting for a synchronous standby.
+   */
+  private static final Map<String, String> CLIENT_CHECK =
+      Map.of("client_connection_check_interval", "1s");
+
+  final String server;
+  final Profile profile;
+
+  /** What each of the profile's defaults would be without its role's or its database's say. */
+  private final Map<String, String> beneathDefaults;
+
+  private final boolean canCheckClient;
+
+  /** Null until a session has used it. */
+  @Nullable Long session;
+
+  /** Whether it may have something that nothing undoes, so that no other session may have it. */
+  boolean isPrivate;
+
+  /** All that a reset would undo. */
+  private Map<String, String> settings = Map.of();
+
+  /** Those of them that a new session would not know of. PostgreSQL never forgets one. */
+  private int customNames;
+
+  private boolean hasSequences;
+  private boolean hasPlans;
+
+  /** Whether a routine's plan may give what a new plan would not. */
+  private boolean hasOwnPlans;
+
+  Residue(
+      String server, Profile profile, Map<String, String> beneathDefaults, boolean canCheckClient) {
+    this.server = server;
+    this.profile = profile;
+    this.beneathDefaults = beneathDefaults;
+    this.canCheckClient = canCheckClient;
+    setSettings(profile.preset());
+  }
+
+  Map<String, String> settings() {
+    return settings;
+  }
+
+  void setSettings(Map<String, String> found) {
+    settings = Map.copyOf(found);
+    customNames = (int) found.keySet().stream().filter(this::isAddedName).count();
+  }
+
+  private boolean isAddedName(String name) {
+    return name.contains(".") && !profile.settings().containsKey(name);
+  }
+
+  boolean hasOwnPlans() {
+    return hasOwnPlans;
+  }
+
+  /** The higher, the fewer other sessions could use it instead. Negative if this one cannot. */
+  int fitFor(SessionState state) {
+    boolean showsOthersNames =
+        customNames > 0
+            && settings.keySet().stream()
+                .anyMatch(
+                    name ->
+                        isAddedName(name)
+                            && !state.settings.containsKey(name)
+                            && !state.defaults.containsKey(name));
+    return isPrivate || showsOthersNames ? -1 : customNames;
+  }
+
+  void note(Reach reach) {
+    isPrivate |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
+    hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
+    hasPlans |= reach.has(Effect.RUNS_ROUTINES);
+    hasOwnPlans |=
+        reach.has(Effect.FOLDS_STATE) || (hasPlans && reach.has(Effect.CHANGES_MEANINGS));
+  }
+
+  /**
+   * What has to be set here though a session has not set it. A session keeps the defaults that its
+   * role had when it logged in, and this connection may have logged in under others.
+   */
+  Map<String, String> overridesFor(Map<String, String> defaults) {
+    boolean checksClient =
+        canCheckClient && !profile.settings().keySet().containsAll(CLIENT_CHECK.keySet());
+    Map<String, String> ours = checksClient ? CLIENT_CHECK : Map.of();
+    if (defaults.equals(profile.defaults())) {
+      return ours;
+    }
+    Map<String, String> overrides = new HashMap<>(ours);
+    overrides.putAll(beneathDefaults);
+    overrides.putAll(defaults);
+    overrides.entrySet().removeAll(profile.settings().entrySet());
+    return overrides;
+  }
+
+  /** Gives the SQL that makes it a session's, which is empty if there is nothing to do. */
+  String passTo(long next, SessionState state) {
+    boolean isAnothers = session != null && session != next;
+    session = next;
+    String sql = changeTo(state);
+    if (isAnothers) {
+      sql += "DEALLOCATE ALL;";
+      sql += hasSequences ? "DISCARD SEQUENCES;" : "";
+      sql += hasOwnPlans ? "DISCARD PLANS;" : "";
+      hasSequences = false;
+      hasPlans &= !hasOwnPlans;
+      hasOwnPlans = false;
+    }
+    return sql;
+  }
+
+  /** Gives the SQL that brings about a session's settings. */
+  String changeTo(SessionState state) {
+    Map<String, String> wanted = new HashMap<>(overridesFor(state.defaults));
+    wanted.putAll(state.settings);
+    if (wanted.equals(settings)) {
+      return "";
+    }
+    hasOwnPlans |= hasPlans && !meaningsIn(wanted).equals(meaningsIn(settings));
+    String sql = SessionSql.change(settings, wanted);
+    setSettings(wanted);
+    return sql;
+  }
+
+  private static Map<String, String> meaningsIn(Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .filter(setting -> Code.bearsOnMeanings(setting.getKey()))
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Whether a setting of which PostgreSQL gives no source has the value that a reset gives. */
+  boolean isAsReset(String name, String value) {
+    return Objects.equals(profile.settings().get(name), value);
+  }
+}

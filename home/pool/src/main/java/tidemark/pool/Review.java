@@ -1,0 +1,205 @@
+package tidemark.pool;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.Note;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Reach;
+
+/**
+ * Finds out what a transaction has done, once it has ended. The catalog proves what it cannot have
+ * done, and the rest is read back from its connection. For most, that leaves nothing to read.
+ */
+final class Review {
+  private static final String STALENESS = "tidemark.max_staleness";
+
+  /**
+   * @param reach all that it may have done
+   */
+  record Finding(Note.Settled note, Reach reach) {}
+
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final Residue residue;
+  private final SessionState state;
+  private final Transcript transcript;
+  private final long leastToken;
+  private final Reply<Finding> reply;
+  private final Reach reach = new Reach();
+  private Doings doings = Doings.ANYTHING;
+  private long token;
+
+  /** If the connection ends first, there is no reply. */
+  Review(
+      Pool pool,
+      ServerConnection connection,
+      SessionState state,
+      Transcript transcript,
+      long leastToken,
+      Reply<Finding> reply) {
+    this.pool = pool;
+    this.connection = connection;
+    this.state = state;
+    this.transcript = transcript;
+    this.leastToken = leastToken;
+    this.reply = reply;
+    residue = connection.residue();
+  }
+
+  void start() {
+    if (pool.isMirrored(connection.login)) {
+      pool.watch.look(this::onLook);
+    } else {
+      // The session keeps its connection, and its site answers nothing for it.
+      reach.add(new CatalogGraph().reachOf(transcript.code));
+      askForPosition();
+    }
+  }
+
+  private void onLook(Lookout.@Nullable Look look) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    if (look != null && look.server().equals(residue.server)) {
+      judge();
+      onPosition(look.position());
+      return;
+    }
+    if (look != null) {
+      pool.watch.redial();
+    }
+    transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+    judge();
+    askForPosition();
+  }
+
+  private void judge() {
+    Code code = transcript.code;
+    if (state.hasTemporaries || code.has(Effect.RUNS_PREPARED)) {
+      code.add(state.retained);
+    }
+    CatalogGraph graph = pool.watch.graph();
+    reach.add(graph.reachOf(code));
+    boolean isProved = graph.equals(transcript.graphBefore) && !reach.has(Effect.RUNS_UNREAD_CODE);
+    if (!graph.equals(transcript.graphBefore)) {
+      // It may have run under either, or under one between them.
+      reach.add(transcript.graphBefore.reachOf(code));
+      reach.widen(graph, code);
+    }
+    boolean hadOwnPlans = residue.hasOwnPlans() || reach.has(Effect.CHANGES_MEANINGS);
+    residue.note(reach);
+    state.hidesState |= reach.has(Effect.HIDES_STATE);
+    doings =
+        new Doings(
+            reach.written(),
+            isProved && !reach.has(Effect.WRITES_INDIRECTLY) && !pool.watch.hasChangedLately(),
+            isProved && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
+  }
+
+  private void askForPosition() {
+    connection.ask(SessionSql.POSITION, reply, rows -> onPosition(rows.getFirst().getFirst()));
+  }
+
+  private void onPosition(@Nullable String position) {
+    token = Math.max(pool.tokenOf(SessionSql.position(position)), leastToken);
+    if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
+      connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(rows.getFirst()));
+    } else {
+      readSettings(reach.has(Effect.CHANGES_SETTINGS));
+    }
+  }
+
+  private void onHoldings(List<@Nullable String> row) {
+    // Once it has had temporary tables, PostgreSQL refuses a connection another temp_buffers.
+    residue.isPrivate |= "t".equals(row.get(0));
+    state.hasTemporaries = "t".equals(row.get(1));
+    state.hasPrepared = "t".equals(row.get(2));
+    state.holdsMore = "t".equals(row.get(3));
+    if (state.hasTemporaries || state.hasPrepared) {
+      state.retained.add(transcript.code);
+    } else {
+      state.retained = new Code();
+    }
+    readSettings(reach.has(Effect.CHANGES_SETTINGS));
+  }
+
+  private void readSettings(boolean readsAll) {
+    Set<String> names = new HashSet<>(reach.settings());
+    for (String name : reach.localSettings()) {
+      if (!residue.settings().containsKey(name) && !residue.profile.settings().containsKey(name)) {
+        names.add(name);
+      }
+    }
+    if (transcript.setsStaleness) {
+      names.add(STALENESS);
+    }
+    if (readsAll) {
+      names.addAll(SessionSql.ROLES);
+      residue.settings().keySet().stream().filter(name -> name.contains(".")).forEach(names::add);
+    }
+    if (names.isEmpty()) {
+      conclude(null);
+      return;
+    }
+    connection.ask(
+        (readsAll ? SessionSql.listedSettings(connection.login.user()) : "")
+            + SessionSql.namedSettings(names),
+        reply,
+        rows -> {
+          if (!readsAll && rows.stream().anyMatch(row -> row.get(1) == null)) {
+            readSettings(true);
+          } else {
+            onSettings(rows, readsAll);
+          }
+        });
+  }
+
+  private void onSettings(List<List<@Nullable String>> rows, boolean areAll) {
+    Map<String, String> found = new HashMap<>(areAll ? Map.of() : residue.settings());
+    found.putAll(SessionSql.settingsIn(rows));
+    state.hasPrivilegedSetting &= !areAll;
+    for (List<@Nullable String> row : rows) {
+      String name = SessionSql.nameIn(row);
+      String value = found.get(name);
+      if (value != null
+          && row.get(1) != null
+          && row.get(2) == null
+          && residue.isAsReset(name, value)) {
+        found.remove(name);
+      }
+      state.hasPrivilegedSetting |=
+          "t".equals(row.get(2))
+              && value != null
+              && !value.equals(residue.profile.preset().get(name));
+    }
+    String staleness = found.get(STALENESS);
+    // The site keeps these itself.
+    found.keySet().removeIf(name -> name.startsWith("tidemark."));
+    residue.setSettings(found);
+    state.adopt(residue);
+    Map<String, String> told = new HashMap<>(state.settings);
+    if (staleness != null && (transcript.setsStaleness || reach.settings().contains(STALENESS))) {
+      told.put(STALENESS, staleness);
+    }
+    // A reset has also undone what the pool had set.
+    String again = residue.changeTo(state);
+    if (again.isEmpty()) {
+      conclude(told);
+    } else {
+      connection.ask(again, reply, _ -> conclude(told));
+    }
+  }
+
+  private void conclude(@Nullable Map<String, String> newSettings) {
+    reply.succeed(new Finding(state.settled(token, doings, newSettings), reach));
+  }
+}

@@ -1,0 +1,115 @@
+package tidemark.pool;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Statement;
+import tidemark.pool.effects.Statements;
+
+/** All that a connection has been given to run since it was last outside a transaction. */
+final class Transcript {
+  final Code code = new Code();
+
+  /** The catalog as it was last seen before any of it ran. */
+  final CatalogGraph graphBefore;
+
+  /** Whether the client has set the one setting of Tidemark's own that it may. */
+  boolean setsStaleness;
+
+  private final Statements statements;
+  private final ServerConnection connection;
+  private final Map<String, Statement> prepared = new HashMap<>(2);
+
+  /** A Query that comes in pieces. */
+  private @Nullable StringBuilder longQuery;
+
+  Transcript(Pool pool, ServerConnection connection) {
+    this.connection = connection;
+    statements = pool.statements;
+    graphBefore = pool.watch.graph();
+  }
+
+  /** Takes each piece of each message that the client sends. */
+  void add(FramedMessage message) {
+    if (message.type() == 'Q') {
+      addQueryPiece(message);
+    } else if (message.type() == 'P') {
+      define(message);
+    } else if (message.isFirst() && message.type() == 'B') {
+      addBind(message);
+    } else if (message.isFirst() && message.type() == 'F') {
+      code.add(Code.calling(Integer.toUnsignedLong(message.body().getInt())));
+    }
+  }
+
+  private void addQueryPiece(FramedMessage piece) {
+    int start = piece.isFirst() ? FramedMessage.HEADER_BYTES : 0;
+    int end = piece.bytes().length - (piece.isLast() ? 1 : 0);
+    String text =
+        new String(piece.bytes(), start, Math.max(0, end - start), StandardCharsets.ISO_8859_1);
+    if (piece.isFirst()) {
+      longQuery = piece.isLast() ? null : new StringBuilder();
+    }
+    if (longQuery == null) {
+      addQuery(text);
+      return;
+    }
+    if (longQuery.length() <= Statement.MAX_CHARS) {
+      longQuery.append(text);
+    }
+    if (piece.isLast()) {
+      addQuery(longQuery.toString());
+      longQuery = null;
+    }
+  }
+
+  void addQuery(String sql) {
+    Statement statement = read(sql);
+    addRun(statement);
+    if (statement.needsValues()) {
+      code.add(statement.unbound());
+    }
+  }
+
+  private void addBind(FramedMessage bind) {
+    ByteBuffer body = bind.body();
+    FramedMessage.string(body);
+    Statement statement = prepared.get(FramedMessage.string(body));
+    if (statement != null) {
+      addRun(statement);
+      if (statement.needsValues()) {
+        code.add(statement.boundTo(bind));
+      }
+    }
+  }
+
+  private void addRun(Statement statement) {
+    code.add(statement.code());
+    if (statement.code().has(Effect.RUNS_PREPARED)) {
+      for (Statement named : prepared.values()) {
+        code.add(named.code());
+        code.add(named.unbound());
+      }
+    }
+  }
+
+  /** The site says what a name stands for in each group that uses it. */
+  private void define(FramedMessage parse) {
+    ByteBuffer body = parse.body();
+    String name = FramedMessage.string(body);
+    prepared.put(name, read(FramedMessage.string(body)));
+  }
+
+  private Statement read(String sql) {
+    return statements.read(
+        sql,
+        "UTF8".equals(connection.reported.get("client_encoding")),
+        "on".equals(connection.reported.get("standard_conforming_strings")));
+  }
+}

@@ -1,0 +1,163 @@
+package tidemark.pool.effects;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import tidemark.pool.effects.Code.Name;
+import tidemark.pool.effects.Code.Use;
+
+/**
+ * The code that each use of a name sets off, by one state of PostgreSQL's catalog: views, policies,
+ * triggers, rules, defaults, checks, cascades and routines. One thread builds it, and then one uses
+ * it.
+ */
+public final class CatalogGraph {
+  // No routine can have these names, as none has a zero in it.
+  static final String ON_DEFINITION = "\0definition";
+  static final String ON_LOGIN = "\0login";
+
+  /** Operators, casts and domains can run their routines in any statement. */
+  static final String ANYWHERE = "\0anywhere";
+
+  static final int MAX_SETTINGS = 2_000;
+
+  final Map<Long, String> routineNames = new HashMap<>();
+
+  /** The user's routines that are marked immutable, and have a source. */
+  final Set<String> immutables = new HashSet<>();
+
+  final Set<String> relations = new HashSet<>();
+
+  /** The relations that are no partition or view, which is what a site can have. */
+  final Set<String> tables = new HashSet<>();
+
+  private final Map<Name, Code> nodes = new HashMap<>();
+  private final Map<Name, Reach> reaches = new HashMap<>();
+  private Reach anywhere = new Reach();
+  private final Set<String> customSettings = new LinkedHashSet<>();
+
+  /** What is run by one use of a name. */
+  Code node(Use use, String name) {
+    return nodes.computeIfAbsent(new Name(use, name), _ -> new Code());
+  }
+
+  /** Call it once all nodes are there. */
+  void finish() {
+    for (String name : immutables) {
+      if (walk(List.of(new Name(Use.CALL, name))).has(Effect.READS_STATE)) {
+        node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
+      }
+    }
+    anywhere = walk(List.of(new Name(Use.CALL, ANYWHERE)));
+    if (!anywhere.has(Effect.FOLDS_STATE)) {
+      anywhere.effects.remove(Effect.RUNS_ROUTINES);
+    }
+    nodes.values().forEach(code -> code.settings.forEach(this::noteSetting));
+    nodes.values().forEach(code -> code.localSettings.forEach(this::noteSetting));
+    nodes.values().forEach(code -> code.possibleSettings.forEach(this::noteSetting));
+  }
+
+  private void noteSetting(String name) {
+    if (customSettings.size() < MAX_SETTINGS && !name.startsWith("tidemark.")) {
+      customSettings.add(name);
+    }
+  }
+
+  /** Whatever in the catalog's code looks like the name of a custom setting. */
+  public Set<String> customSettings() {
+    return Collections.unmodifiableSet(customSettings);
+  }
+
+  public boolean hasLoginTriggers() {
+    return nodes.containsKey(new Name(Use.CALL, ON_LOGIN));
+  }
+
+  public Reach reachOf(Code code) {
+    Reach reach = new Reach();
+    reach.addOwn(code);
+    forEachName(code, name -> addReach(name, reach));
+    reach.add(anywhere);
+    if (reach.has(Effect.NAMES_ANY_RELATION)) {
+      reach.add(reaches.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));
+    }
+    if (reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE)) {
+      reach.effects.add(Effect.CHANGES_MEANINGS);
+      reach.widen(this, code);
+    }
+    return reach;
+  }
+
+  private Reach ofAllRelations() {
+    Reach reach = walk(nodes.keySet().stream().filter(name -> name.use() != Use.CALL).toList());
+    reach.written.clear();
+    reach.effects.add(Effect.WRITES_ANYTHING);
+    return reach;
+  }
+
+  private void forEachName(Code code, Consumer<Name> action) {
+    code.names.forEach(action);
+    for (long id : code.calledIds) {
+      action.accept(new Name(Use.CALL, routineNames.getOrDefault(id, "")));
+    }
+  }
+
+  private void addReach(Name name, Reach reach) {
+    if (nodes.containsKey(name)) {
+      reach.add(reaches.computeIfAbsent(name, _ -> walk(List.of(name))));
+    } else {
+      addLeaf(name, reach);
+    }
+  }
+
+  private Reach walk(List<Name> starts) {
+    Reach reach = new Reach();
+    Set<Name> seen = new HashSet<>(starts);
+    ArrayDeque<Name> rest = new ArrayDeque<>(starts);
+    while (!rest.isEmpty()) {
+      Name name = rest.remove();
+      addLeaf(name, reach);
+      Code code = nodes.get(name);
+      if (code != null) {
+        reach.addOwn(code);
+        forEachName(
+            code,
+            next -> {
+              if (seen.add(next)) {
+                rest.add(next);
+              }
+            });
+      }
+    }
+    return reach;
+  }
+
+  private void addLeaf(Name name, Reach reach) {
+    boolean isKnown = relations.contains(name.name());
+    switch (name.use()) {
+      case READ -> {
+        if (isKnown) {
+          reach.effects.add(Effect.READS_STATE);
+        }
+      }
+      case WRITE -> {
+        if (tables.contains(name.name())) {
+          reach.written.add(name.name());
+        }
+      }
+      case INSERT, CHANGE -> {
+        // It is temporary, or one of PostgreSQL's own such as pg_settings.
+        if (!isKnown) {
+          reach.effects.addAll(
+              Set.of(Effect.WRITES_ANYTHING, Effect.CHANGES_SETTINGS, Effect.ADVANCES_SEQUENCES));
+        }
+      }
+      case CALL -> {}
+    }
+  }
+}

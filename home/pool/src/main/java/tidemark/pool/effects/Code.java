@@ -1,0 +1,137 @@
+package tidemark.pool.effects;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * What some SQL does by itself, and the names through which it may do more. Names have no schema,
+ * so each stands for every object that has it.
+ */
+public final class Code {
+  /** Stands for a name that is computed. */
+  static final String ANY_NAME = "?";
+
+  private static final int MAX_NAMES = 20_000;
+  private static final Pattern NO_MEANING =
+      Pattern.compile("application_name|client_connection_check_interval|role|.*_timeout|.*\\..*");
+
+  /** How a name is used. */
+  enum Use {
+    READ,
+    INSERT,
+    /** An update, a delete or a truncation. */
+    CHANGE,
+    /** What inserts and changes have in common. */
+    WRITE,
+    CALL
+  }
+
+  record Name(Use use, String name) {}
+
+  /** A call of {@code set_config} that is given its setting's name as a parameter. */
+  record NameParameter(int number, boolean isLocal) {}
+
+  final Set<Effect> effects = EnumSet.noneOf(Effect.class);
+  final Set<Name> names = new HashSet<>();
+  final Set<Long> calledIds = new HashSet<>();
+
+  /** The custom settings that it sets beyond its transaction. */
+  final Set<String> settings = new HashSet<>();
+
+  /** Those that it sets for a while, which still makes them known to the connection for good. */
+  final Set<String> localSettings = new HashSet<>();
+
+  /** Whatever else in it looks like a custom setting's name. */
+  final Set<String> possibleSettings = new HashSet<>();
+
+  final Set<NameParameter> nameParameters = new HashSet<>();
+
+  /** Whether it has a string that PostgreSQL may turn into the time as it parses. */
+  boolean mayFixTime;
+
+  public static Code of(Effect effect) {
+    Code code = new Code();
+    code.effects.add(effect);
+    return code;
+  }
+
+  /** A call by the protocol's FunctionCall. */
+  public static Code calling(long routineId) {
+    Code code = new Code();
+    code.calledIds.add(routineId);
+    return code;
+  }
+
+  /** Folds a name as PostgreSQL does, for which only ASCII has case. */
+  public static String fold(String name) {
+    char[] letters = name.toCharArray();
+    for (int i = 0; i < letters.length; i++) {
+      letters[i] = letters[i] < 128 ? Character.toLowerCase(letters[i]) : letters[i];
+    }
+    return new String(letters);
+  }
+
+  /** Whether what PostgreSQL makes of a statement, as it parses it, can depend on a setting. */
+  public static boolean bearsOnMeanings(String setting) {
+    return !NO_MEANING.matcher(setting).matches();
+  }
+
+  public boolean has(Effect effect) {
+    return effects.contains(effect);
+  }
+
+  public void add(Code other) {
+    effects.addAll(other.effects);
+    if (size() > MAX_NAMES) {
+      effects.add(Effect.RUNS_UNREAD_CODE);
+      return;
+    }
+    names.addAll(other.names);
+    calledIds.addAll(other.calledIds);
+    settings.addAll(other.settings);
+    localSettings.addAll(other.localSettings);
+    possibleSettings.addAll(other.possibleSettings);
+  }
+
+  private int size() {
+    return names.size()
+        + calledIds.size()
+        + settings.size()
+        + localSettings.size()
+        + possibleSettings.size();
+  }
+
+  void use(Use use, String name) {
+    if (name.equals(ANY_NAME)) {
+      effects.add(use == Use.CALL ? Effect.RUNS_UNREAD_CODE : Effect.NAMES_ANY_RELATION);
+    } else {
+      names.add(new Name(use, name));
+    }
+  }
+
+  /** Notes that it sets a setting, whose name is in lower case. */
+  void set(String name, boolean isLocal) {
+    if (name.contains(ANY_NAME)) {
+      effects.add(isLocal ? Effect.RUNS_UNREAD_CODE : Effect.HIDES_STATE);
+    } else if (name.equals("seed")) {
+      effects.add(Effect.HIDES_STATE);
+    } else if (name.contains(".")) {
+      (isLocal ? localSettings : settings).add(name);
+    } else {
+      if (!isLocal) {
+        effects.add(Effect.CHANGES_SETTINGS);
+      }
+      if (bearsOnMeanings(name)) {
+        effects.add(Effect.CHANGES_MEANINGS);
+      }
+    }
+  }
+
+  /** Takes the names that it is given as parameters for computed ones. */
+  void forgoParameters() {
+    nameParameters.forEach(parameter -> set(ANY_NAME, parameter.isLocal));
+    nameParameters.clear();
+  }
+}

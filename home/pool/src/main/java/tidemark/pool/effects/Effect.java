@@ -1,0 +1,47 @@
+package tidemark.pool.effects;
+
+/** Something that SQL may do, besides reading tables and writing to those that it names. */
+public enum Effect {
+  WRITES_ANYTHING,
+
+  /** A trigger, rule, cascade or routine has a say in which rows change, or how. */
+  WRITES_INDIRECTLY,
+
+  /** It changes one of PostgreSQL's own settings beyond its transaction. */
+  CHANGES_SETTINGS,
+
+  /** For a while at least, it changes a setting on which the meaning of a statement can depend. */
+  CHANGES_MEANINGS,
+
+  /** It leaves a lock, a cursor, a temporary object, a prepared statement or a listener. */
+  HOLDS,
+
+  /** It gives up one of those. */
+  RELEASES,
+
+  /** It leaves something that PostgreSQL has no way to show, such as a seed for random numbers. */
+  HIDES_STATE,
+
+  /** It runs code that cannot be read: another language's, or SQL that it computes. */
+  RUNS_UNREAD_CODE,
+
+  /** It computes the name of a relation. */
+  NAMES_ANY_RELATION,
+
+  /** It has SQL's {@code EXECUTE}, and so does whatever the session has prepared. */
+  RUNS_PREPARED,
+
+  /** It calls a routine of the user's, whose plans stay on the connection. */
+  RUNS_ROUTINES,
+
+  /** Its value depends on a table, a setting, the role or the clock. */
+  READS_STATE,
+
+  /** It calls a routine that does so but is marked immutable, so that plans keep its value. */
+  FOLDS_STATE,
+
+  ADVANCES_SEQUENCES,
+
+  /** It asks what a sequence last gave the session. */
+  RECALLS_SEQUENCES
+}

@@ -1,0 +1,244 @@
+package tidemark.pool.effects;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tidemark.pool.effects.Code.Use;
+import tidemark.postgres.connect.Link;
+
+/** Reads a {@link CatalogGraph}. It takes no lock on any of the user's objects. */
+final class GraphReader {
+  private static final String RELATIONS =
+      """
+      WITH relations AS MATERIALIZED (SELECT oid, xmin, relname, relkind, relispartition FROM pg_class
+        WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'v', 'm', 'f'))
+      """;
+
+  private static final String OURS = " IN (SELECT oid FROM relations)";
+
+  /** Changes with any row that the graph is read from. */
+  static final String HASH =
+      RELATIONS
+          + Stream.of(
+                  "relations",
+                  "pg_rewrite WHERE ev_class" + OURS,
+                  "pg_trigger WHERE tgrelid" + OURS,
+                  "pg_policy WHERE polrelid" + OURS,
+                  "pg_attrdef WHERE adrelid" + OURS,
+                  "pg_index WHERE indrelid" + OURS,
+                  "pg_inherits WHERE inhrelid" + OURS,
+                  "pg_constraint WHERE conrelid = 0 OR conrelid" + OURS,
+                  "pg_class WHERE relkind = 'S' AND relpersistence <> 't'",
+                  "pg_type WHERE typtype = 'd'",
+                  "pg_proc WHERE oid >= 16384",
+                  "pg_operator WHERE oid >= 16384",
+                  "pg_cast WHERE oid >= 16384",
+                  "pg_event_trigger")
+              .map(rows -> "hash_array_extended(ARRAY(SELECT xmin FROM " + rows + "), 0)")
+              .collect(Collectors.joining(", ", "SELECT concat_ws(' ', ", ")"));
+
+  private static final String ROUTINES =
+      """
+      SELECT p.oid, proname, provolatile, CASE WHEN p.oid < 16384 THEN '' ELSE lanname END, prosrc,
+        concat(prosqlbody, proargdefaults), coalesce(proconfig, '{}'),
+        coalesce((SELECT min(extname::text) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+          WHERE p.oid >= 16384 AND classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '')
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND prokind <> 'a' OR p.oid < 16384 AND provolatile <> 'i'
+      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '' FROM pg_proc
+      WHERE oid >= 16384 AND prokind = 'a'
+      """;
+
+  /** A relation, what of it has a tree, and the tree. A trigger's routine is given as a call. */
+  private static final String TREES =
+      """
+      SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END, concat(ev_action, ev_qual)
+        FROM pg_rewrite WHERE ev_class >= 16384
+      UNION ALL SELECT polrelid, 'read', concat(polqual, polwithcheck) FROM pg_policy
+      UNION ALL SELECT tgrelid, 'rule', concat(':funcid ', tgfoid, ' ', tgqual) FROM pg_trigger
+        WHERE NOT tgisinternal OR tgfoid >= 16384
+      UNION ALL SELECT adrelid, CASE attgenerated WHEN '' THEN 'default' ELSE 'check' END, adbin::text
+        FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+      UNION ALL SELECT refobjid, 'default', ':funcid ' || 'nextval'::regproc::oid
+        FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+        WHERE classid = 'pg_class'::regclass AND deptype = 'i'
+      UNION ALL SELECT conrelid, 'check', conbin::text FROM pg_constraint WHERE conbin IS NOT NULL
+      UNION ALL SELECT indrelid, 'check', concat(indexprs, indpred) FROM pg_index
+        WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+      UNION ALL SELECT partrelid, 'check', concat(partexprs) FROM pg_partitioned_table
+      """;
+
+  /** A write to the first relation may be one to the second, and whether by a cascade. */
+  private static final String SPREADS =
+      """
+      SELECT inhparent, inhrelid, false FROM pg_inherits
+      UNION ALL SELECT inhrelid, inhparent, false FROM pg_inherits
+      UNION ALL SELECT confrelid, conrelid, true FROM pg_constraint
+        WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
+      """;
+
+  /** Trees by the routine that they count for. Compiled code that only a type calls is left out. */
+  private static final String UNNAMED =
+      """
+      SELECT name, ':funcid ' || p.oid FROM (
+        SELECT 'anywhere', oprcode::oid FROM pg_operator WHERE oid >= 16384
+        UNION SELECT 'anywhere', castfunc FROM pg_cast WHERE oid >= 16384
+        UNION SELECT 'anywhere', amproc FROM pg_amproc WHERE oid >= 16384
+        UNION SELECT aggfnoid::oid::text, unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn,
+          aggmtransfn, aggminvtransfn, aggmfinalfn]) FROM pg_aggregate WHERE aggfnoid::oid >= 16384
+      ) AS used (name, routine) JOIN pg_proc p ON p.oid = routine JOIN pg_language l ON l.oid = prolang
+      WHERE lanname NOT IN ('c', 'internal')
+      UNION ALL SELECT 'anywhere', conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
+      UNION ALL SELECT 'anywhere', typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
+      UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
+      """;
+
+  private interface RowAction {
+    void take(ResultSet row) throws SQLException;
+  }
+
+  private final Link link;
+  private final CatalogGraph graph = new CatalogGraph();
+  private final Map<Long, String> relations = new HashMap<>();
+
+  private GraphReader(Link link) {
+    this.link = link;
+  }
+
+  /** Call it in a transaction that has one snapshot. */
+  static CatalogGraph read(Link link) throws SQLException {
+    GraphReader reader = new GraphReader(link);
+    reader.each(
+        RELATIONS + "SELECT oid, relname, relkind, relispartition FROM relations",
+        reader::addRelation);
+    reader.each(ROUTINES, reader::addRoutine);
+    reader.each(TREES, reader::addTree);
+    reader.each(SPREADS, reader::addSpread);
+    reader.each(UNNAMED, reader::addUnnamed);
+    reader.graph.finish();
+    return reader.graph;
+  }
+
+  private void each(String sql, RowAction action) throws SQLException {
+    link.list(
+        sql,
+        row -> {
+          action.take(row);
+          return true;
+        });
+  }
+
+  private void addRelation(ResultSet row) throws SQLException {
+    String name = row.getString(2);
+    String kind = row.getString(3);
+    relations.put(row.getLong(1), name);
+    graph.relations.add(name);
+    if ("rp".contains(kind) && !row.getBoolean(4)) {
+      graph.tables.add(name);
+    }
+    graph.node(Use.INSERT, name).use(Use.WRITE, name);
+    graph.node(Use.CHANGE, name).use(Use.WRITE, name);
+    graph.node(Use.WRITE, name).use(Use.READ, name);
+    if (kind.equals("f")) {
+      // Its server may be this one.
+      graph.node(Use.WRITE, name).effects.add(Effect.WRITES_ANYTHING);
+    }
+  }
+
+  private void addRoutine(ResultSet row) throws SQLException {
+    String name = row.getString(2);
+    String volatility = row.getString(3);
+    boolean isVolatile = volatility.equals("v");
+    String language = row.getString(4);
+    graph.routineNames.put(row.getLong(1), name);
+    Code code =
+        switch (language) {
+          case "" -> CompiledRoutines.ofBuiltIn(name, isVolatile);
+          case "c", "internal" -> CompiledRoutines.ofExtension(name, row.getString(8), isVolatile);
+          case "sql", "plpgsql" -> TextScan.ofSource(row.getString(5), language.equals("plpgsql"));
+          case "aggregate" -> new Code();
+          default -> Code.of(Effect.RUNS_UNREAD_CODE);
+        };
+    if (!language.isEmpty()) {
+      code.add(TreeScan.of(row.getString(6), relations));
+    }
+    if (language.endsWith("sql")) {
+      code.effects.add(Effect.RUNS_ROUTINES);
+      if (volatility.equals("i")) {
+        graph.immutables.add(name);
+      }
+    }
+    for (String setting : (String[]) row.getArray(7).getArray()) {
+      // PostgreSQL undoes these as the routine returns, but a custom one stays known.
+      String set = Code.fold(setting.substring(0, setting.indexOf('=')));
+      if (set.contains(".")) {
+        code.set(set, true);
+      }
+    }
+    if (code.names.stream().anyMatch(it -> it.use() == Use.INSERT || it.use() == Use.CHANGE)) {
+      code.effects.add(Effect.WRITES_INDIRECTLY);
+    }
+    if (!language.isEmpty() || !code.effects.isEmpty()) {
+      graph.node(Use.CALL, name).add(code);
+    }
+  }
+
+  private void addTree(ResultSet row) throws SQLException {
+    String name = relations.get(row.getLong(1));
+    if (name == null) {
+      return;
+    }
+    Code code = TreeScan.of(row.getString(3), relations);
+    switch (row.getString(2)) {
+      case "view" -> {
+        graph.node(Use.READ, name).add(code);
+        graph.node(Use.WRITE, name).effects.add(Effect.WRITES_INDIRECTLY);
+        code.names.forEach(behind -> spread(name, behind.name()));
+      }
+      case "read" -> graph.node(Use.READ, name).add(code);
+      case "default" -> graph.node(Use.INSERT, name).add(code);
+      case "check" -> graph.node(Use.WRITE, name).add(code);
+      default -> {
+        code.effects.add(Effect.WRITES_INDIRECTLY);
+        graph.node(Use.WRITE, name).add(code);
+      }
+    }
+  }
+
+  private void addSpread(ResultSet row) throws SQLException {
+    String from = relations.get(row.getLong(1));
+    String to = relations.get(row.getLong(2));
+    if (from != null && to != null && row.getBoolean(3)) {
+      Code change = graph.node(Use.CHANGE, from);
+      change.effects.add(Effect.WRITES_INDIRECTLY);
+      change.use(Use.CHANGE, to);
+    } else if (from != null && to != null) {
+      spread(from, to);
+    }
+  }
+
+  private void spread(String from, String to) {
+    for (Use use : List.of(Use.INSERT, Use.CHANGE)) {
+      graph.node(use, from).use(use, to);
+    }
+  }
+
+  private void addUnnamed(ResultSet row) throws SQLException {
+    String owner = row.getString(1);
+    String name =
+        switch (owner) {
+          case "anywhere" -> CatalogGraph.ANYWHERE;
+          case "login" -> CatalogGraph.ON_LOGIN;
+          default ->
+              owner.matches("\\d+")
+                  ? Objects.requireNonNull(graph.routineNames.get(Long.parseLong(owner)))
+                  : CatalogGraph.ON_DEFINITION;
+        };
+    graph.node(Use.CALL, name).add(TreeScan.of(row.getString(2), relations));
+  }
+}

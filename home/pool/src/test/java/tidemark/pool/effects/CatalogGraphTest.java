@@ -1,0 +1,187 @@
+package tidemark.pool.effects;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.Postgres;
+
+/** What the catalog of each version of PostgreSQL shows a statement to do. */
+@ParameterizedClass
+@MethodSource("tidemark.testkit.Postgres#versions")
+record CatalogGraphTest(Path programs) {
+  private static final String SCHEMA =
+      """
+      SET search_path = public;
+      CREATE TABLE plain (id serial PRIMARY KEY, n int CHECK (n > 0), at timestamptz DEFAULT now());
+      CREATE TABLE counted (id int GENERATED ALWAYS AS IDENTITY);
+      CREATE TABLE log (what text);
+      CREATE TABLE parent (id int PRIMARY KEY);
+      CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+      CREATE TABLE split (id int) PARTITION BY HASH (id);
+      CREATE TABLE split_0 PARTITION OF split FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+      CREATE TABLE stamped (at timestamptz);
+      CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE comment text; BEGIN comment := 'x'; NEW.at := now();
+        SELECT what INTO comment FROM log FOR UPDATE; RETURN NEW; END $$;
+      CREATE TRIGGER stamp BEFORE UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
+      CREATE TABLE visit (tenant text);
+      CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN IF true THEN SET app.région = 'x'; END IF; INSERT INTO log VALUES ('in'); RETURN NEW; END $$;
+      CREATE TRIGGER enter AFTER INSERT ON visit FOR EACH ROW EXECUTE FUNCTION enter();
+      CREATE VIEW moving AS SELECT set_config('App.View', 'a', false);
+      CREATE VIEW leader AS SELECT pg_try_advisory_lock(1);
+      CREATE VIEW simple AS SELECT * FROM plain;
+      CREATE TABLE defaulted (t text DEFAULT set_config('app.default', 'a', false));
+      CREATE TABLE guarded (t text);
+      CREATE POLICY guard ON guarded USING (set_config('app.policy', t, false) = '');
+      CREATE TABLE ruled (t text);
+      CREATE RULE also AS ON INSERT TO ruled DO ALSO DELETE FROM log;
+      CREATE SCHEMA billing;
+      CREATE FUNCTION billing.reverse(int) RETURNS int LANGUAGE sql
+        BEGIN ATOMIC DELETE FROM public.log; SELECT 1; END;
+      CREATE FUNCTION put(text) RETURNS text STABLE LANGUAGE sql AS $$SELECT set_config($1, '', false)$$;
+      CREATE FUNCTION tenant() RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT current_setting('a.b')$$;
+      CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1';
+      CREATE FUNCTION run(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE $1; END$$;
+      CREATE FUNCTION note(text) RETURNS void LANGUAGE plpgsql
+        AS $$BEGIN EXECUTE format('INSERT INTO log VALUES (%L)', $1) || ' RETURNING 1'; END$$;
+      CREATE FUNCTION step(text, int) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.sum', $1, false)$$;
+      CREATE AGGREGATE total(int) (SFUNC = step, STYPE = text);
+      """;
+
+  /** These bear only on what may be reused. */
+  private static final Set<Effect> UNSHOWN =
+      Set.of(Effect.READS_STATE, Effect.RUNS_ROUTINES, Effect.CHANGES_MEANINGS);
+
+  private static Postgres server;
+  private static Link admin;
+  private static Lookout lookout;
+
+  @BeforeParameterizedClassInvocation
+  static void start(Path programs) throws IOException, SQLException {
+    server = Postgres.start(programs);
+    PostgresUrl url =
+        PostgresUrl.parse(
+            "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres", _ -> null);
+    admin = Link.open(url);
+    for (String sql : SCHEMA.split("(?<=;)\n(?=CREATE)", -1)) {
+      admin.execute(sql);
+    }
+    lookout = new Lookout(url);
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stop() throws IOException {
+    lookout.close();
+    admin.close();
+    server.close();
+  }
+
+  private static String reachOf(String sql) throws SQLException {
+    Code code = Statement.of(FramedMessage.fromText(sql), true, true).code();
+    Reach reach = lookout.look().graph().reachOf(code);
+    if (reach.has(Effect.HIDES_STATE) || reach.has(Effect.RUNS_UNREAD_CODE)) {
+      return reach.has(Effect.HIDES_STATE) ? "pins" : "unread";
+    }
+    Set<String> all = new TreeSet<>(reach.written);
+    all.addAll(reach.settings());
+    reach.localSettings().forEach(name -> all.add("local:" + name));
+    reach.effects.stream()
+        .filter(effect -> !UNSHOWN.contains(effect))
+        .forEach(effect -> all.add(effect.name().toLowerCase(Locale.ROOT)));
+    return String.join(" ", all);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT twice(n), random(), now() FROM simple FOR UPDATE | ``
+          BEGIN; UPDATE ONLY public."plain" SET n = 1_0; COMMIT | plain
+          UPDATE plain SET id = DEFAULT | advances_sequences plain
+          INSERT INTO counted DEFAULT VALUES | advances_sequences counted
+          INSERT INTO parent VALUES (1) | parent
+          INSERT INTO parent VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2 | child parent writes_indirectly
+          WITH d AS (DELETE FROM parent) SELECT 1 | child parent writes_indirectly
+          COPY split_0 FROM STDIN | split
+          COPY split TO STDOUT | ``
+          UPDATE stamped SET at = NULL | stamped writes_indirectly
+          SELECT * FROM visit | ``
+          INSERT INTO visit VALUES ('a') | app.région log visit writes_indirectly
+          UPDATE simple SET n = 1 | plain writes_indirectly
+          TABLE moving | app.view
+          SELECT 1 FROM log, leader | holds
+          INSERT INTO defaulted DEFAULT VALUES | app.default defaulted
+          SELECT * FROM guarded | app.policy
+          INSERT INTO ruled VALUES ('') | log ruled writes_indirectly
+          SELECT billing.reverse(2) | log writes_indirectly
+          SELECT total(1) | app.sum
+          SELECT tenant() | folds_state
+          SELECT note('x') | log writes_indirectly
+          SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id
+          SELECT set_config('timezone', 'UTC', false) | changes_settings
+          UPDATE pg_settings SET setting = '1' | advances_sequences changes_settings writes_anything
+          DO $$ BEGIN RESET app.x; END $$ | app.x changes_settings holds writes_anything
+          SELECT lastval() | recalls_sequences
+          SELECT put('a.b') | pins
+          SELECT setseed(0.5) | pins
+          SET seed = 0.5 | pins
+          SELECT run('SELECT 1') | unread
+          SELECT query_to_xml('SELECT 1', true, true, '') | unread
+          SELECT U&"p\\0075t"('a.b') | unread
+          """)
+  void aStatementReachesWhatTheCatalogHasItRun(String sql, String reach) throws SQLException {
+    assertEquals(reach, reachOf(sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CREATE TRIGGER added AFTER DELETE ON stamped EXECUTE FUNCTION enter() | DELETE FROM stamped | DROP TRIGGER added ON stamped
+          CREATE VIEW fresh AS SELECT set_config('app.région', '', false) | TABLE fresh | DROP VIEW fresh
+          ALTER TABLE counted ADD CHECK (set_config('app.région', '', false) = '') | DELETE FROM counted | ALTER TABLE counted DROP CONSTRAINT counted_check
+          CREATE FUNCTION lower(int) RETURNS text RETURN set_config('app.région', '', false) | SELECT lower(1) | DROP FUNCTION lower(int)
+          CREATE DOMAIN odd AS text CHECK (set_config('app.région', '', false) = '') | SELECT 1 | DROP DOMAIN odd
+          """)
+  void theVeryNextLookShowsAChange(String change, String sql, String undo) throws SQLException {
+    assertFalse(reachOf(sql).contains("app.région"));
+    admin.execute(change);
+    assertTrue(reachOf(sql).contains("app.région"));
+    admin.execute(undo);
+  }
+
+  @Test
+  void aLookWaitsForNoLockAndReadsTheGraphOnlyWhenItHasChanged() throws SQLException {
+    CatalogGraph graph = lookout.look().graph();
+    admin.execute("ANALYZE plain; CREATE TEMP TABLE scratch (id serial PRIMARY KEY)");
+    assertSame(graph, lookout.look().graph());
+    admin.execute("CREATE TABLE more (id int)");
+    admin.execute("BEGIN; LOCK plain, moving, guarded, defaulted");
+    assertNotSame(graph, lookout.look().graph());
+    admin.execute("COMMIT");
+  }
+}

@@ -1,0 +1,206 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+
+/** Sessions share one connection to PostgreSQL, and none can tell. */
+class SessionStateTest {
+  /** Is passed through, and so has the one connection go to another session. */
+  private static final String ELSEWHERE = " FROM pg_sleep(0)";
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            4,
+            1,
+            """
+            CREATE TABLE note (id int PRIMARY KEY, tenant text);
+            INSERT INTO note VALUES (1, 'a'), (2, 'b');
+            CREATE VIEW mine AS SELECT id FROM note WHERE tenant = current_setting('app.tenant');
+            CREATE TABLE visit (id serial PRIMARY KEY, tenant text);
+            CREATE TABLE counter (id int PRIMARY KEY, n int);
+            INSERT INTO counter VALUES (1, 0);
+            CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql
+              AS $$BEGIN PERFORM set_config('app.tenant', NEW.tenant, false); RETURN NEW; END$$;
+            CREATE FUNCTION tenant() RETURNS text IMMUTABLE LANGUAGE sql
+              AS $$SELECT current_setting('app.tenant')$$;
+            CREATE FUNCTION planned() RETURNS int LANGUAGE plpgsql
+              AS 'BEGIN RETURN (SELECT id FROM note WHERE tenant = tenant()); END';
+            CREATE SCHEMA billing;
+            CREATE FUNCTION billing.reverse(int) RETURNS int LANGUAGE sql
+              AS 'UPDATE counter SET n = n + 1 RETURNING length(pg_sleep($1)::text)';
+            """);
+    fronted.trustEveryone();
+    fronted.awaitLocal("SELECT n FROM counter");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static RawClient connect(String user, String... options) throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), user, options);
+  }
+
+  /** The first value of each row, or the code of an error. */
+  private static String ask(RawClient client, String sql) throws IOException {
+    return valuesIn(client.run(sql));
+  }
+
+  private static String valuesIn(List<String> replies) {
+    return replies.stream()
+        .filter(line -> line.startsWith("D ") || line.startsWith("E "))
+        .map(
+            line ->
+                line.startsWith("D ")
+                    ? line.substring(8)
+                    : line.replaceAll("(?s).*?\\|C(\\w{5}).*", "$1"))
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String askOnce(String user, String sql) throws IOException {
+    try (RawClient client = connect(user)) {
+      return ask(client, sql);
+    }
+  }
+
+  @Test
+  void aTriggerThatWasMadeAMomentAgoMovesOnlyItsOwnSession() throws Exception {
+    String kept = "SELECT mode() WITHIN GROUP (ORDER BY id) FROM mine";
+    try (RawClient moved = connect("app");
+        RawClient stayed = connect("app")) {
+      moved.run("SET app.tenant = 'a'; INSERT INTO visit (tenant) VALUES ('b')");
+      stayed.run("SET app.tenant = 'a'");
+      fronted.direct(
+          "CREATE TRIGGER enter AFTER INSERT ON visit FOR EACH ROW EXECUTE FUNCTION enter()");
+      moved.run("INSERT INTO visit (tenant) VALUES ('b')");
+      fronted.direct("DROP TRIGGER enter ON visit");
+      for (int i = 0; i < 5; i++) {
+        assertEquals("2 2", ask(moved, kept) + " " + ask(moved, "TABLE mine"));
+        assertEquals("1 1", ask(stayed, kept) + " " + ask(stayed, "TABLE mine"));
+      }
+    }
+  }
+
+  @Test
+  void nothingOfOneSessionIsLeftForTheNext() throws Exception {
+    assertEquals("1", askOnce("app", "SET app.tenant = 'a'; SELECT planned()"));
+    try (RawClient next = connect("app")) {
+      next.run("SET app.tenant = 'b'");
+      assertEquals("2", ask(next, "SELECT planned()"));
+    }
+    assertEquals(
+        "t", askOnce("app", "SELECT current_setting('app.tenant', true) IS NULL" + ELSEWHERE));
+    askOnce("app", "INSERT INTO visit DEFAULT VALUES");
+    assertEquals("55000", askOnce("app", "SELECT lastval()"));
+    askOnce("app", "CREATE TEMP TABLE t AS SELECT 1; DROP TABLE t");
+    assertEquals("64MB", askOnce("app", "SET temp_buffers = '64MB'; SHOW temp_buffers"));
+  }
+
+  @Test
+  void aRoleHoldsThoughAnotherLoginStartsInIt() throws Exception {
+    fronted.direct("CREATE ROLE guest; GRANT guest TO app");
+    try (RawClient client = connect("app")) {
+      connect("app", "options", "-c role=guest").close();
+      client.run("SET ROLE guest");
+      assertEquals("app", askOnce("app", "SELECT current_user" + ELSEWHERE));
+      assertEquals("42501", ask(client, "SELECT n FROM counter"));
+      assertEquals("42501", ask(client, "UPDATE counter SET n = 0"));
+    }
+  }
+
+  @Test
+  void aRolesNewDefaultsReachOnlyNewSessions() throws Exception {
+    String all = "SELECT current_setting('timezone') || current_setting('work_mem')" + ELSEWHERE;
+    fronted.direct("CREATE ROLE clock LOGIN; ALTER ROLE clock SET timezone = 'Asia/Tokyo'");
+    try (RawClient old = connect("clock")) {
+      String before = ask(old, all);
+      fronted.direct(
+          "ALTER ROLE clock SET timezone = 'Asia/Dubai'; ALTER ROLE clock SET work_mem = '9MB'");
+      Eventually.expect("the new defaults", () -> askOnce("clock", all).equals("Asia/Dubai9MB"));
+      assertEquals(before, ask(old, all));
+      assertEquals("Asia/Tokyo", ask(old, "SHOW timezone"));
+      old.run("RESET timezone");
+      assertEquals(before, ask(old, all));
+    }
+  }
+
+  @Test
+  void whatALoginTriggerSetsHoldsUntilTheSessionResetsIt() throws Exception {
+    assumeTrue(
+        Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+            >= 170_000);
+    fronted.direct(
+        """
+        CREATE ROLE masked; CREATE ROLE analyst LOGIN IN ROLE masked; GRANT ALL ON counter TO analyst;
+        CREATE FUNCTION confine() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF session_user = 'analyst' THEN SET app.region = 'eu'; SET ROLE masked; END IF; END $$;
+        CREATE EVENT TRIGGER confine ON login EXECUTE FUNCTION confine()
+        """);
+    String who = "SELECT current_user || current_setting('app.region')" + ELSEWHERE;
+    try (RawClient confined = connect("analyst");
+        RawClient freed = connect("analyst")) {
+      freed.run("RESET ROLE; RESET ALL");
+      assertEquals("maskedeu", ask(confined, who));
+      assertEquals("analyst", ask(freed, who));
+      assertEquals("42501", ask(confined, "SELECT n FROM counter"));
+      assertEquals("42501", ask(confined, "UPDATE counter SET n = 0"));
+    } finally {
+      fronted.direct("DROP EVENT TRIGGER confine");
+    }
+  }
+
+  @Test
+  void aQueryThatWritesIsInDoubtIfItsConnectionIsLost() throws Exception {
+    try (RawClient client = connect("app")) {
+      client.send(RawClient.query("SELECT billing.reverse(30)"));
+      awaitWaiting("PgSleep");
+      fronted.cluster().fault("kill", "db-1");
+      fronted.cluster().fault("start", "db-1");
+      assertEquals("08007", valuesIn(client.until("Z")));
+    }
+    Eventually.expect("home to be back", () -> askOnce("app", "SELECT 1" + ELSEWHERE).equals("1"));
+  }
+
+  @Test
+  void aClientThatHangsUpLeavesAnUnreplicatedCommitInvisible() throws Exception {
+    String count = "SELECT count(*) FROM visit WHERE tenant = 'unreplicated'";
+    try (RawClient client = connect("app")) {
+      client.run("SELECT 1" + ELSEWHERE);
+      fronted.direct("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+      fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.3)");
+      client.send(RawClient.query("INSERT INTO visit (tenant) VALUES ('unreplicated')"));
+      awaitWaiting("SyncRep");
+    }
+    try {
+      Thread.sleep(2_500);
+      assertEquals("0", fronted.direct(count));
+    } finally {
+      fronted.direct("ALTER SYSTEM RESET synchronous_standby_names");
+      fronted.direct("SELECT pg_reload_conf()");
+    }
+    Eventually.expect("the commit", () -> fronted.direct(count).equals("1"));
+  }
+
+  private static void awaitWaiting(String event) throws Exception {
+    String waiting =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = '%s' AND application_name = ''"
+            .formatted(event);
+    Eventually.expect(event, () -> !fronted.direct(waiting).equals("0"));
+  }
+}
