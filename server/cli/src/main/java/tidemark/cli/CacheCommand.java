@@ -83,6 +83,16 @@ final class CacheCommand extends NodeCommand {
       description = "Tables whose rows are never held.")
   private Set<String> excluded = Set.of();
 
+  CacheCommand() {
+    ContainerLimit.bytes().ifPresent(limit -> memoryBytes = JvmOptions.cacheMemoryWithin(limit));
+  }
+
+  /** No two nodes of a site have one address. */
+  @Override
+  String ownName(String host, int nodePort) {
+    return NodeNames.ofAddress(site(), host, nodePort);
+  }
+
   @Override
   List<String> jvmOptions() {
     return JvmOptions.forCache(memoryBytes, 1, threads);

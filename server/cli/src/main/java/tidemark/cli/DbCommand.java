@@ -74,6 +74,10 @@ final class DbCommand extends NodeCommand {
 
   @Mixin private TableOptions tables = new TableOptions();
 
+  DbCommand() {
+    ContainerLimit.bytes().ifPresent(limit -> memoryBytes = JvmOptions.databaseMemoryWithin(limit));
+  }
+
   @Override
   List<String> jvmOptions() {
     return JvmOptions.forDatabase(memoryBytes);

@@ -50,6 +50,14 @@ final class InitCommand implements Callable<Integer> {
   private @Nullable List<String> replicas;
 
   @Option(
+      names = "--sites",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "The names that stand for a site. All of its caches can then share that folder, and name themselves.")
+  private List<String> sites = List.of();
+
+  @Option(
       names = "--renew",
       description =
           "Replace the certificates of nodes that have some, and extend DIR/ca.crt. Running nodes notice the new files.")
@@ -113,18 +121,29 @@ final class InitCommand implements Callable<Integer> {
     if (replicas != null && !hostsByNode.keySet().containsAll(replicas)) {
       throw new UserError("--replicas names a node that is not given as NAME=HOST");
     }
+    if (!hostsByNode.keySet().containsAll(sites)) {
+      throw new UserError("--sites names a site that is not given as NAME=HOST");
+    }
+    if (replicas != null && sites.stream().anyMatch(replicas::contains)) {
+      throw new UserError("a name cannot be in both --sites and --replicas");
+    }
     return hostsByNode;
   }
 
   private NodeRole roleOf(String name, Secrets secrets) throws IOException {
+    if (sites.contains(name) || has(NodeRole.SITE, secrets)) {
+      return NodeRole.SITE;
+    }
     boolean isReplica =
         replicas != null
             ? replicas.contains(name)
-            : USUAL_REPLICA.matcher(name).matches()
-                || (Files.exists(secrets.nodeCertificate())
-                    && CertificateAuthority.isForReplica(
-                        Files.readString(secrets.nodeCertificate())));
+            : USUAL_REPLICA.matcher(name).matches() || has(NodeRole.REPLICA, secrets);
     return isReplica ? NodeRole.REPLICA : NodeRole.CACHE;
+  }
+
+  private static boolean has(NodeRole role, Secrets secrets) throws IOException {
+    return Files.exists(secrets.nodeCertificate())
+        && CertificateAuthority.isFor(role, Files.readString(secrets.nodeCertificate()));
   }
 
   private void found(Secrets cluster, Path authorityKey) throws IOException {

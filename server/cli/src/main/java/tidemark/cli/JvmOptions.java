@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** How a node's JVM is set up. */
@@ -13,6 +14,9 @@ public final class JvmOptions {
 
   private static final long GIB = 1024 * ByteSize.MIB;
 
+  private static final long LEAST_MEMORY_BYTES = 64 * ByteSize.MIB;
+  private static final Pattern SIZES_HEAP =
+      Pattern.compile("-Xm[sxn].*|-XX:(Max|Min|Initial|SoftMax)HeapSize=.*|-XX:\\w+RAM\\w*=.*");
   private static final int LEAST_HELPERS = 2;
   private static final int MOST_COMPILERS = 4;
 
@@ -40,6 +44,16 @@ public final class JvmOptions {
         Math.max(LEAST_HELPERS, threads / 2));
   }
 
+  /** The budget of a cache whose largest heap, disk's buffers and JVM all fit in a limit. */
+  static long cacheMemoryWithin(long limitBytes) {
+    return Math.max(LEAST_MEMORY_BYTES, (limitBytes - 900 * ByteSize.MIB) * 5 / 9);
+  }
+
+  /** Likewise for a replica. */
+  static long databaseMemoryWithin(long limitBytes) {
+    return Math.max(LEAST_MEMORY_BYTES, (limitBytes - 3 * GIB) / 2);
+  }
+
   /**
    * A replica is resident in twice its budget and 3 GB: the budget once as RocksDB's cache, once
    * more with 2 GB as the heap, and the rest for RocksDB's and Raft's buffers and the JVM itself.
@@ -59,7 +73,7 @@ public final class JvmOptions {
     return options;
   }
 
-  private static long machineBytes() {
+  static long machineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
@@ -72,7 +86,10 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>();
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
-    options.add("-Xmx" + size(heap.largestBytes));
+    // -Xmx would win over a share of the memory, even from an earlier place.
+    if (overrides.stream().noneMatch(option -> option.startsWith("-XX:MaxRAM"))) {
+      options.add("-Xmx" + size(heap.largestBytes));
+    }
     options.add("-XX:+ExitOnOutOfMemoryError");
     // Writing the counters' file can stall a pause for as long as the disk is busy.
     options.add("-XX:+PerfDisableSharedMem");
@@ -86,7 +103,7 @@ public final class JvmOptions {
       options.addAll(
           List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + helpers, "-XX:ParallelGCThreads=2"));
     }
-    if (overrides.stream().noneMatch(option -> option.startsWith("-Xm"))) {
+    if (overrides.stream().noneMatch(SIZES_HEAP.asMatchPredicate())) {
       options.add("-XX:SoftMaxHeapSize=" + size(heap.collectedBytes));
       options.add("-XX:InitialHeapSize=64m");
       if (usesZgc && heap.isClaimed) {

@@ -43,7 +43,8 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "This node's name, unique in the cluster. Required.")
+      description =
+          "This node's name, unique in the cluster. A cache without one is SITE.HOST-PORT, and leaves the cluster for good when it is stopped.")
   private @Nullable String name;
 
   @Option(
@@ -113,7 +114,8 @@ abstract class NodeCommand implements Callable<Integer> {
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSize.class,
-      description = "The budget for cached data, from which the heap follows. Default: 1g.")
+      description =
+          "The budget for cached data, from which the heap follows. Default: what fits the container's limit, or else 1g.")
   long memoryBytes = 1024 * ByteSize.MIB;
 
   @Option(
@@ -139,6 +141,11 @@ abstract class NodeCommand implements Callable<Integer> {
   /** Makes the node, which does not listen yet. */
   abstract Node assemble(NodeSettings settings) throws IOException;
 
+  /** Its name when {@code --name} gives none. */
+  String ownName(String host, int nodePort) {
+    throw new UserError("--name is required");
+  }
+
   /** The replicas when {@code --db} names none. */
   List<Peer> defaultReplicas(Peer self) {
     throw new UserError(
@@ -153,20 +160,22 @@ abstract class NodeCommand implements Callable<Integer> {
       Supervision.begin(node);
     }
     node.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "drain"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(name == null ? node::leave : node::stop, "drain"));
     Thread.currentThread().join();
     return 0;
   }
 
   final NodeSettings settings() {
-    if (name == null) {
-      throw new UserError("--name is required");
-    }
     for (int port : List.of(nodePort, sqlPort, httpPort)) {
       checkPort(port);
     }
     String address = (host.contains(":") ? "[" + host + "]" : host) + ":" + nodePort;
-    Peer self = new Peer(NodeNames.check(name), NodeNames.check(site()), address);
+    Peer self =
+        new Peer(
+            NodeNames.check(name == null ? ownName(host, nodePort) : name),
+            NodeNames.check(site()),
+            address);
     if (resolve(host).isAnyLocalAddress()) {
       throw new UserError("other nodes cannot reach --host %s: give that to --bind instead", host);
     }

@@ -5,11 +5,23 @@ import picocli.CommandLine.ITypeConverter;
 
 /** The names of nodes and sites, which also serve as file names and in certificates. */
 public final class NodeNames implements ITypeConverter<String> {
+  private static final int MAX_LENGTH = 63;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
   @Override
   public String convert(String text) {
     return check(text);
+  }
+
+  /** A name for a cache that the certificate of its site covers. */
+  static String ofAddress(String site, String host, int port) {
+    String address = host.replaceAll("[^A-Za-z0-9]", "-") + "-" + port;
+    String name = site + "." + address;
+    // A scheduler's host names are long, and differ at their start.
+    return name.length() <= MAX_LENGTH
+        ? name
+        : name.substring(0, Math.max(site.length() + 1, MAX_LENGTH - 9))
+            + "-%08x".formatted(address.hashCode());
   }
 
   public static String check(String name) {

@@ -1,6 +1,7 @@
 package tidemark.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -58,6 +59,25 @@ class NodeSettingsTest {
   }
 
   @Test
+  void aCacheNamesItselfAfterItsSiteAndAddress() {
+    assertEquals(
+        "eu.127-0-0-1-7400", parse("--site=eu --db=a=h:1", Map.of()).settings().self().name());
+    String host = ".caches.tidemark.svc.cluster.local".repeat(3);
+    String name = NodeNames.ofAddress("eu", "cache-0" + host, 7400);
+    assertEquals(name, NodeNames.check(name));
+    assertNotEquals(name, NodeNames.ofAddress("eu", "cache-0" + host, 7402));
+  }
+
+  @Test
+  void aCachesHeapFitsItsContainer() {
+    String machine = "MemTotal:       67108864 kB";
+    assertTrue(ContainerLimit.of(64L << 30, machine).isEmpty());
+    long limit = ContainerLimit.of(8L << 30, machine).orElseThrow();
+    assertTrue(
+        JvmOptions.forCache(JvmOptions.cacheMemoryWithin(limit), 1, 1).contains("-Xmx6588m"));
+  }
+
+  @Test
   void aMisspeltSettingIsAnError() throws IOException {
     Path file = Files.writeString(dir.resolve("node.conf"), "memroy = 2g");
     Exception error =
@@ -88,7 +108,6 @@ class NodeSettingsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "--site=eu --db=a=h:1 | --name is required",
         "--name=x --db=a=h:1 | --site is required",
         "--name=x --site=eu | --db is required",
         "--name=../x --site=eu --db=a=h:1 | is not a name",

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.frontend.security.UsersFile;
 import tidemark.transport.tls.CertificateAuthority;
+import tidemark.transport.tls.NodeRole;
 
 class SecretsCommandsTest {
   @TempDir private Path dir;
@@ -76,8 +77,8 @@ class SecretsCommandsTest {
   }
 
   private boolean isReplica(String node) throws IOException {
-    return CertificateAuthority.isForReplica(
-        Files.readString(dir.resolve("nodes/" + node + "/node.crt")));
+    return CertificateAuthority.isFor(
+        NodeRole.REPLICA, Files.readString(dir.resolve("nodes/" + node + "/node.crt")));
   }
 
   private void changeEverything() {

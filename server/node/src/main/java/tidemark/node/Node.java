@@ -27,6 +27,7 @@ import tidemark.frontend.routing.Audits;
 import tidemark.frontend.routing.KeptAnswers;
 import tidemark.frontend.security.Security;
 import tidemark.net.Peer;
+import tidemark.node.status.Forgetting;
 import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
 import tidemark.origin.HandedOverBackend;
@@ -195,6 +196,14 @@ public final class Node {
             },
             wiring.scheduler())
         .join();
+  }
+
+  /** Stops for good, so that nobody misses this cache. */
+  public void leave() {
+    CompletableFuture<Forgetting> outcome = new CompletableFuture<>();
+    wiring.scheduler().execute(() -> status.leave(outcome::complete));
+    stop();
+    LOG.info("Left the cluster: {}", outcome.join().about(settings.self().name()));
   }
 
   /** Lets clients finish what they are doing, and then closes the node's files. */

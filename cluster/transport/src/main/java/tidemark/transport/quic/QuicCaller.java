@@ -34,7 +34,7 @@ final class QuicCaller implements QuicSession.Owner {
       connection.receive(envelope);
     } else if (envelope.tag() == Envelope.HELLO) {
       Peer peer = Hello.read(envelope, node.self());
-      session.requirePeer(peer.name());
+      session.requirePeer(peer);
       QuicSender sender = session.startSending(endpoint.pathTo(peer.site()));
       FarConnection accepted = new FarConnection(node, peer, session.thread(), sender::send);
       connection = accepted;

@@ -158,7 +158,7 @@ final class QuicDialler implements QuicSession.Owner {
 
   @Override
   public void onEstablished(QuicSession established) {
-    established.requirePeer(replica.name());
+    established.requirePeer(replica);
     QuicSession old = session;
     QuicConnectionPathStats stats = old == null ? null : old.stats();
     if (stats != null && !silence.isSuspect(stats.recv())) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Network;
+import tidemark.net.Peer;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.FrameReader;
 import tidemark.transport.wire.NodeContext;
@@ -64,8 +65,8 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   }
 
   /** Throws {@code SqlException} unless the other end's certificate is that node's. */
-  void requirePeer(String name) {
-    node.credentials().requirePeer(channel.sslEngine(), name);
+  void requirePeer(Peer peer) {
+    node.credentials().requirePeer(channel.sslEngine(), peer);
     proven = true;
   }
 

@@ -189,7 +189,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void prove(Peer claimed) {
-    node.credentials().requirePeer(tlsEngine, claimed.name());
+    node.credentials().requirePeer(tlsEngine, claimed);
     proven = true;
     flush();
   }

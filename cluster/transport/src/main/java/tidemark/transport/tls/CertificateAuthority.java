@@ -101,10 +101,9 @@ public final class CertificateAuthority {
     return issue(subject, List.of(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
   }
 
-  /** Whether a node's certificate says that it is a replica's. */
-  public static boolean isForReplica(String certificate) throws IOException {
-    return NodeRole.REPLICA
-        .toString()
+  /** Whether a node's certificate states this role. */
+  public static boolean isFor(NodeRole role, String certificate) throws IOException {
+    return role.toString()
         .equals(CertificateRoles.field(Pem.parseCertificates(certificate)[0], BCStyle.OU));
   }
 

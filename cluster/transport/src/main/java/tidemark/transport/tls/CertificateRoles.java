@@ -8,16 +8,32 @@ import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.jspecify.annotations.Nullable;
+import tidemark.net.Peer;
 
 /**
- * Decides whom a member's certificate may speak for. Its common name is the node's name, and its
- * organizational unit is the node's role. One that states no role has the role that the list of
- * replicas gives to its name.
+ * Decides whom a member's certificate may speak for. Its common name is the name of the node or of
+ * the site, and its organizational unit is the role. One that states no role has the role that the
+ * list of replicas gives to its name.
  */
 record CertificateRoles(Set<String> replicas) {
+  void requirePeer(X509Certificate certificate, Peer peer) throws CertificateException {
+    requireNode(certificate, peer.name());
+    if (isOfSite(certificate) && !holder(certificate).equals(peer.site())) {
+      throw new CertificateException(
+          "the certificate is for site %s, not %s".formatted(holder(certificate), peer.site()));
+    }
+  }
+
   void requireNode(X509Certificate certificate, String name) throws CertificateException {
     String holder = holder(certificate);
-    if (!holder.equals(name)) {
+    // Nodes are told apart by name alone, so each site has names that no other can take.
+    if (isOfSite(certificate)
+        && !name.substring(0, name.lastIndexOf('.') + 1).equals(holder + ".")) {
+      throw new CertificateException(
+          "the certificate is for the caches of site %1$s, named %1$s.LABEL, not for %2$s"
+              .formatted(holder, name));
+    }
+    if (!isOfSite(certificate) && !holder.equals(name)) {
       throw new CertificateException("the certificate is for %s, not %s".formatted(holder, name));
     }
     String role = field(certificate, BCStyle.OU);
@@ -36,6 +52,10 @@ record CertificateRoles(Set<String> replicas) {
     }
     requireNode(certificate, holder);
     return holder;
+  }
+
+  private static boolean isOfSite(X509Certificate certificate) {
+    return NodeRole.SITE.toString().equals(field(certificate, BCStyle.OU));
   }
 
   private static String holder(X509Certificate certificate) throws CertificateException {

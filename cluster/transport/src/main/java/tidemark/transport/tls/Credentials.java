@@ -20,6 +20,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.net.Peer;
 
 /** How a node proves who it is, and checks who its peers are. Safe for any thread. */
 public final class Credentials {
@@ -116,15 +117,15 @@ public final class Credentials {
     return roster.requireReplica(chain[0]);
   }
 
-  /** Throws 28000 unless the other end of a finished handshake is the node of this name. */
-  public void requirePeer(@Nullable SSLEngine tls, String name) {
+  /** Throws 28000 unless the other end of a finished handshake is this node. */
+  public void requirePeer(@Nullable SSLEngine tls, Peer peer) {
     if (!isSecure()) {
       return;
     }
     try {
-      roster.requireNode(
+      roster.requirePeer(
           (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0],
-          name);
+          peer);
     } catch (CertificateException | SSLPeerUnverifiedException e) {
       throw new SqlException("28000", String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?"));
     }

@@ -93,6 +93,20 @@ class CredentialsTest {
     assertTalk(cache, db);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"home", "far"})
+  void aSitesCertificateServesItsCachesAndNoOtherNode(String site) throws Exception {
+    Pem shared = OURS.issueNode(site, NodeRole.SITE);
+    TestNode db = cluster.start("db-1", "home", member("db-1"));
+    Credentials pretender = Credentials.unchecked(shared, new MemberTrust(OURS.own().chain()));
+    for (String name : List.of(site, site + "-1", site + ".west.a", "other.a")) {
+      assertRefused(cluster.start(name, site, pretender), db);
+    }
+    assertRefused(cluster.start(site + ".b", "other", pretender), db);
+    assertThrows(IOException.class, () -> load("db-1", OURS.issueNode("db-1", NodeRole.SITE)));
+    assertTalk(cluster.start(site + ".a", site, load(site + ".a", shared)), db);
+  }
+
   @Test
   void onlyAListedReplicaPassesAsOne() throws Exception {
     Credentials db = member("db-1");

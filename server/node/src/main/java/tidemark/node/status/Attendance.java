@@ -33,6 +33,10 @@ final class Attendance {
   private final BiConsumer<Peer, List<Roster.Entry>> sendRoster;
   private final Roster roster = new Roster();
   private final Map<String, Received> received = new HashMap<>();
+
+  /** When each cache left whose last reports may still be on their way. */
+  private final Map<String, Long> leftNanos = new HashMap<>();
+
   private final Set<String> meteredSites = new HashSet<>();
   private Map<String, Long> missingBySite = Map.of();
   private boolean hasChanged;
@@ -60,10 +64,22 @@ final class Attendance {
   }
 
   void onReport(Peer from, byte[] report) {
+    if (leftNanos.containsKey(from.name())) {
+      return;
+    }
     if (received.size() < Roster.MAX_NODES || received.containsKey(from.name())) {
       received.put(from.name(), new Received(report, scheduler.nowNanos()));
       hasChanged |= roster.onReport(from.name(), from.site(), isReplica(from.name()), nowMillis());
     }
+  }
+
+  /** Forgets a cache at its own word. */
+  Forgetting onLeaving(String name) {
+    if (self.hasDuty() && !isReplica(name) && roster.find(name) != null) {
+      received.remove(name);
+      leftNanos.put(name, scheduler.nowNanos());
+    }
+    return forget(name);
   }
 
   void onRoster(Peer from, List<Roster.Entry> entries) {
@@ -75,6 +91,7 @@ final class Attendance {
   /** Called once a second. */
   void tick() {
     long nowNanos = scheduler.nowNanos();
+    leftNanos.values().removeIf(atNanos -> nowNanos - atNanos >= SILENT_NANOS);
     // Saving when a node falls silent keeps the time at which it did.
     hasChanged |= received.values().removeIf(last -> nowNanos - last.atNanos >= SILENT_NANOS);
     maybePassOn();
@@ -92,7 +109,7 @@ final class Attendance {
       return Forgetting.STILL_REPORTS;
     }
     if (roster.forget(node, nowMillis())) {
-      LOG.info("Forgetting {} of site {}, as an operator has asked", name, node.site());
+      LOG.info("Forgetting {} of site {}, which is gone for good", name, node.site());
       hasChanged = true;
       maybePassOn();
     }

@@ -52,6 +52,7 @@ public final class StatusExchange {
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
   private byte[] ownReport;
   private long lastForgetId;
+  private boolean hasLeft;
 
   public StatusExchange(
       Scheduler scheduler, Network network, Observed node, Meters meters, QueryStatistics queries) {
@@ -96,9 +97,15 @@ public final class StatusExchange {
     } else {
       long id = ++lastForgetId;
       forgetters.put(id, then);
-      send(node.leader(), new ByteWriter().int8(FORGET).int64(id).string(name));
+      send(node.leader(), new ByteWriter().int8(FORGET).int64(id).string(name).bool(hasLeft));
       scheduler.schedule(FORGET_TIMEOUT_NANOS, () -> onForgotten(id, Forgetting.NO_LEADER));
     }
+  }
+
+  /** Stops this cache's reports, and has it taken off the roster. */
+  public void leave(Consumer<Forgetting> then) {
+    hasLeft = true;
+    forget(network.self().name(), then);
   }
 
   private void onForgotten(long id, Forgetting outcome) {
@@ -147,7 +154,7 @@ public final class StatusExchange {
       roll.onReport(network.self(), ownReport);
       roll.tick();
     }
-    if (!isGatherer()) {
+    if (!isGatherer() && !hasLeft) {
       // Nobody waits for a report, so it takes the lane that sends no spare copies.
       byte[] message = new ByteWriter().int8(REPORT).bytes(ownReport).toBytes();
       network.send(node.leader(), Service.STATUS, Lane.BULK, message);
@@ -170,7 +177,13 @@ public final class StatusExchange {
       }
       case FORGET -> {
         ByteWriter answer = new ByteWriter().int8(FORGOTTEN).int64(in.int64());
-        send(from, writeOutcome(answer, requireRoll().forget(in.string())));
+        String name = in.string();
+        Attendance all = requireRoll();
+        send(
+            from,
+            writeOutcome(
+                answer,
+                name.equals(from.name()) && in.bool() ? all.onLeaving(name) : all.forget(name)));
       }
       case FORGOTTEN -> onForgotten(in.int64(), in.oneOf(Forgetting.values()));
       default -> throw ByteReader.malformed();

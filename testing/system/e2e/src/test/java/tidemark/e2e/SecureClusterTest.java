@@ -59,10 +59,15 @@ class SecureClusterTest {
             "db-3=localhost",
             "eu-1=127.0.0.1");
     readerPassword = password("user", "add", "reports", "--read-only", "--dir=" + secrets);
-    start("db", "db-1", 0, secrets, "data-dir = " + dir.resolve("db-1"));
-    start("db", "db-2", 30, secrets, "data-dir = " + dir.resolve("db-2"));
-    start("db", "db-3", 40, secrets, "data-dir = " + dir.resolve("db-3") + "\nhost = localhost");
-    start("cache", "eu-1", 10, secrets, "site = eu");
+    start("db", "db-1", 0, secrets.resolve("nodes/db-1"), "data-dir = " + dir.resolve("db-1"));
+    start("db", "db-2", 30, secrets.resolve("nodes/db-2"), "data-dir = " + dir.resolve("db-2"));
+    start(
+        "db",
+        "db-3",
+        40,
+        secrets.resolve("nodes/db-3"),
+        "data-dir = " + dir.resolve("db-3") + "\nhost = localhost");
+    start("cache", "eu-1", 10, secrets.resolve("nodes/eu-1"), "site = eu");
     Eventually.expect(
         "the cache to reach the database",
         () ->
@@ -126,7 +131,7 @@ class SecureClusterTest {
   void aNodeWithAnotherClustersSecretsIsToldNothing() throws Exception {
     Path other = dir.resolve("other");
     String otherPassword = password("init", "--dir=" + other, "eu-2=127.0.0.1");
-    start("cache", "eu-2", 20, other, "site = eu");
+    start("cache", "eu-2", 20, other.resolve("nodes/eu-2"), "site = eu");
     Eventually.expect(
         "the node to listen",
         () -> {
@@ -140,6 +145,28 @@ class SecureClusterTest {
               .getSQLState());
     }
     assertFalse(status(password).output().contains("eu-2"));
+  }
+
+  @Test
+  void cachesShareTheirSitesSecretsAndOnlyOneThatDiesIsMissed() throws Exception {
+    Programs.run(Programs.tidemark("init", "--dir=" + secrets, "--sites=ap", "ap=127.0.0.1"))
+        .requireSuccess();
+    Process leaving = start("cache", "", 50, secrets.resolve("nodes/ap"), "site = ap");
+    Process dying = start("cache", "", 60, secrets.resolve("nodes/ap"), "site = ap");
+    Eventually.expect(
+        "both caches to be ready",
+        () -> status(password).output().matches("(?s).*(ap\\.127\\S+ +ap +\\w+ +ready.*){2}"));
+    try (Session ap = connect(50, secrets, "tidemark", password)) {
+      assertEquals("1", ap.read("SELECT id FROM note"));
+    }
+    leaving.destroy();
+    leaving.waitFor();
+    Programs.kill(dying);
+    String dead = "ap.127-0-0-1-" + (basePort + 62);
+    Eventually.expect(
+        "the dead cache to be missed",
+        () -> status(password).output().matches("(?s).*" + dead + " +ap .*missing.*"));
+    assertFalse(status(password).output().contains("ap.127-0-0-1-" + (basePort + 52)));
   }
 
   @Test
@@ -245,24 +272,26 @@ class SecureClusterTest {
     return password.group(1);
   }
 
-  private static void start(String role, String name, int offset, Path secretsDir, String setting)
-      throws IOException {
+  /** A cache that is given no name finds one. */
+  private static Process start(
+      String role, String name, int offset, Path secretsDir, String setting) throws IOException {
     int port = basePort + offset;
     List<String> lines =
         List.of(
-            "name = " + name,
+            name.isEmpty() ? "" : "name = " + name,
             "sql-port = " + port,
             "http-port = " + (port + 1),
             "node-port = " + (port + 2),
             "db = db-1=127.0.0.1:%d, db-2=127.0.0.1:%d, db-3=localhost:%d"
                 .formatted(basePort + 2, basePort + 32, basePort + 42),
             "memory = 64m",
-            "secrets = " + secretsDir.resolve("nodes").resolve(name),
+            "secrets = " + secretsDir,
             setting);
-    Path config = Files.write(dir.resolve(name + ".conf"), lines);
+    Path config = Files.write(dir.resolve(port + ".conf"), lines);
     NODES.add(
         Programs.start(
-            Programs.tidemark(role, "--config", config.toString()), dir.resolve(name + ".log")));
+            Programs.tidemark(role, "--config", config.toString()), dir.resolve(port + ".log")));
+    return NODES.getLast();
   }
 
   private static Session connect(int offset, Path secretsDir, String user, String secret)
