@@ -55,6 +55,7 @@ CREATE TABLE plans (id int PRIMARY KEY, said text, at timestamptz, opens time, t
 INSERT INTO plans VALUES (1, 'now', '2020-01-01+00', '13:00', '13:00+00');
 
 CREATE TABLE unchecked (a int UNIQUE, b int);
+ALTER TABLE unchecked REPLICA IDENTITY FULL;
 INSERT INTO unchecked VALUES (NULL, 1), (NULL, 2), (3, 3);
 DO $$BEGIN IF current_setting('server_version_num')::int >= 180000 THEN
   EXECUTE 'ALTER TABLE unchecked ADD CONSTRAINT later NOT NULL a NOT VALID';
@@ -63,6 +64,7 @@ END IF; END$$;
 CREATE TABLE keyed (c char(3), m mood, b bytea, v int, PRIMARY KEY (c, m, b));
 INSERT INTO keyed VALUES ('a', 'ok', '\x01', 1), ('a', 'sad', '\x02', 2), ('abc', 'happy', '', 3);
 CREATE TABLE unique_only (a int NOT NULL UNIQUE, b int);
+ALTER TABLE unique_only REPLICA IDENTITY FULL;
 INSERT INTO unique_only VALUES (1, 2);
 
 CREATE TABLE words (
@@ -115,5 +117,6 @@ CREATE INDEX ON large (lower(w));
 ANALYZE large;
 
 CREATE TABLE twins (a int, b text);
+ALTER TABLE twins REPLICA IDENTITY FULL;
 CREATE INDEX ON twins (a);
 INSERT INTO twins VALUES (1, 'x'), (1, 'x'), (2, NULL), (NULL, NULL);

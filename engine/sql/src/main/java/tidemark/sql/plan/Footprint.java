@@ -34,6 +34,9 @@ import tidemark.sql.syntax.Mentions.Name;
  * @param settings those that it reads by name
  */
 public record Footprint(String query, long token, List<Integer> tables, List<String> settings) {
+  /** Among the tables if one that is made in another schema could hide one of the query's. */
+  public static final int NEW_RELATIONS = Integer.MAX_VALUE;
+
   /** Bounds the work on one query. */
   private static final int MAX_CHARS = 1 << 20;
 
@@ -132,9 +135,21 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         if (entry != null && seenRelations.add(new Name(schemaName, name.name()))) {
           read(name.name(), entry);
         }
+        if (entry != null && name.qualifier().isEmpty() && canBeHidden(schemaName, path)) {
+          tables.add(NEW_RELATIONS);
+        }
         isFound |= entry != null;
       }
       return isFound;
+    }
+
+    /** Within a function, the order of the schemas is not known. */
+    private boolean canBeHidden(String schema, Collection<String> path) {
+      return path.stream()
+          .filter(each -> !each.equals("pg_catalog") && !each.equals("information_schema"))
+          .filter(definitions.schemas()::containsKey)
+          .limit(depth == 1 ? 1 : 2)
+          .anyMatch(each -> !each.equals(schema));
     }
 
     private void read(String name, Entry entry) {

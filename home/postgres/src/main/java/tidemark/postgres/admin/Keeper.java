@@ -16,6 +16,7 @@ import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -82,6 +83,7 @@ public final class Keeper implements AutoCloseable {
 
   private void keep(Link link) throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
+    Tripwires tripwires = new Tripwires(link, () -> {});
     while (true) {
       usage = slot.usage();
       nudges.drainPermits();
@@ -95,7 +97,7 @@ public final class Keeper implements AutoCloseable {
       while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
           && steps.isEmpty()
           && server.publication() != null
-          && known.look(link).hash().equals(known.hash())) {
+          && tripwires.look(known).hash().equals(known.hash())) {
         usage = slot.usage();
       }
     }

@@ -77,6 +77,7 @@ public final class CatalogReader {
             row -> name(row, 1)),
         CollationReader.read(link, tableIds),
         roles(),
+        labelled(),
         routines(),
         hasUserCasts(),
         RoutineReader.read(link),
@@ -298,7 +299,11 @@ public final class CatalogReader {
         """
         SELECT oid, rolname, rolsuper, rolcanlogin, rolbypassrls, ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
-            AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit) ORDER BY 1), ARRAY(
+            AND coalesce((to_jsonb(m) -> 'inherit_option')::bool, rolinherit)
+          UNION SELECT 'pg_database_owner'::regrole::int8 FROM pg_database
+            WHERE datname = current_database() AND datdba = r.oid
+              AND (rolinherit OR current_setting('server_version_num')::int >= 160000)
+          ORDER BY 1), ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
             AND coalesce((to_jsonb(m) -> 'set_option')::bool, true) ORDER BY 1)
         FROM pg_roles r
@@ -327,17 +332,40 @@ public final class CatalogReader {
         row -> row.getBoolean(1));
   }
 
-  /** Extensions have many of the built-in names, for types of their own. Those do not count. */
+  /** A provider of labels, such as an extension that masks columns, may change any answer. */
+  private Set<Long> labelled() throws SQLException {
+    return Set.copyOf(
+        link.list(
+            """
+            SELECT objoid FROM pg_seclabel WHERE classoid = 'pg_class'::regclass
+            UNION SELECT objoid FROM pg_shseclabel WHERE classoid = 'pg_authid'::regclass
+            """,
+            row -> row.getLong(1)));
+  }
+
+  /**
+   * Extensions have many of the built-in names, for types of their own. Those do not count. A
+   * built-in function that not everyone may call does. If it can be called without being named,
+   * {@code =} stands in for it, which every statement is taken to use.
+   */
   private List<Name> routines() throws SQLException {
     return link.list(
         """
         WITH foreign_type AS (
-          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e'))
+          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e')),
+        restricted AS (
+          SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+            AND NOT EXISTS (SELECT FROM aclexplode(nullif(proacl, '{}')) WHERE grantee = 0))
         SELECT nspname, name FROM pg_namespace n JOIN (
           SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
             AND coalesce(proargtypes[0], 0) NOT IN (TABLE foreign_type)
           UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
             AND oprleft NOT IN (TABLE foreign_type) AND oprright NOT IN (TABLE foreign_type)
+          UNION SELECT pronamespace, proname FROM restricted
+          UNION SELECT pronamespace, '=' FROM restricted
+            WHERE oid IN (SELECT oprcode::oid FROM pg_operator UNION ALL SELECT castfunc FROM pg_cast)
+              OR proname IN ('btrim', 'ltrim', 'rtrim', 'timezone', 'like_escape', 'overlaps',
+                'similar_to_escape', 'is_normalized', 'current_schema')
         ) routine (schema, name) ON n.oid = schema
         WHERE nspname NOT LIKE 'pg\\_t%' ORDER BY 1, 2
         """,

@@ -32,6 +32,7 @@ final class DefinitionsBuilder {
     return new Definitions(
         server.database().serverVersion(),
         server.roles().values().stream()
+            .filter(role -> !server.labelled().contains(role.oid()))
             .collect(
                 Collectors.toMap(
                     ServerCatalog.Role::name, role -> server.rights(role.oid()).forSites())),
@@ -96,6 +97,9 @@ final class DefinitionsBuilder {
   }
 
   private Entry view(ServerCatalog.View view) {
+    if (server.labelled().contains(view.oid())) {
+      return new PassedThrough("it has a security label");
+    }
     String sql = server.storedQueries().views().get(view.oid());
     ServerCatalog.Role owner = server.roles().get(view.owner());
     if (sql == null || owner == null) {

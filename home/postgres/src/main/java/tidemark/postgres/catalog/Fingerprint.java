@@ -17,41 +17,54 @@ import tidemark.postgres.connect.Link;
  * @param relations the ids of those whose columns and indexes count, as an array's text
  */
 public record Fingerprint(String relations, String hash) {
-  private static final String HASH =
-      Stream.of(
-              // ANALYZE changes a row in place.
-              "ARRAY[xmin, CASE WHEN reltuples >= %d THEN xmin END]"
-                      .formatted(ServerCatalog.LARGE_ROWS)
-                  + " FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
-              "xmin FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0",
-              "xmin FROM pg_index WHERE indrelid = ANY (?::text::oid[])",
-              "xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0",
-              "xmin FROM pg_rewrite WHERE oid >= 16384",
-              "xmin FROM pg_policy",
-              "xmin FROM pg_inherits",
-              "xmin FROM pg_enum",
-              "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",
-              "xmin FROM pg_proc WHERE oid >= 16384",
-              "xmin FROM pg_operator WHERE oid >= 16384",
-              "xmin FROM pg_cast WHERE oid >= 16384",
-              // These bear only on answers that sites keep from PostgreSQL.
-              "xmin FROM pg_collation WHERE oid >= 16384",
-              "xmin FROM pg_constraint WHERE conrelid = 0",
-              "xmin FROM pg_ts_config",
-              "xmin FROM pg_ts_config_map",
-              "xmin FROM pg_ts_dict",
-              "xmin FROM pg_db_role_setting",
-              "pg_conf_load_time()",
-              "xmin FROM pg_database WHERE datname = current_database()",
-              "xmin FROM pg_auth_members",
-              "ARRAY[xmin, xmax] FROM pg_publication",
-              "ARRAY[xmin, xmax] FROM pg_publication_rel",
-              "xmin FROM pg_publication_namespace",
-              "(oid, rolname, rolsuper, rolinherit, rolcanlogin, rolbypassrls)::text FROM pg_roles")
-          .map(rows -> "hash_array_extended(ARRAY(SELECT " + rows + "), 0)")
-          .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
+  /** Those that {@link Tripwires} cannot watch. */
+  static final String SMALL_CATALOGS =
+      hashOf(
+          "xmin FROM pg_type WHERE typrelid = 0 AND typelem = 0 AND oid >= 16384",
+          "xmin FROM pg_enum",
+          "xmin FROM pg_cast WHERE oid >= 16384",
+          "xmin FROM pg_seclabel",
+          "xmin FROM pg_shseclabel",
+          // These bear only on answers that sites keep from PostgreSQL.
+          "xmin FROM pg_collation WHERE oid >= 16384",
+          "xmin FROM pg_constraint WHERE conrelid = 0",
+          "xmin FROM pg_ts_config",
+          "xmin FROM pg_ts_config_map",
+          "xmin FROM pg_ts_dict",
+          "xmin FROM pg_db_role_setting",
+          "pg_conf_load_time()",
+          "xmin FROM pg_database WHERE datname = current_database()",
+          "xmin FROM pg_auth_members",
+          "ARRAY[xmin, xmax] FROM pg_publication",
+          "xmin FROM pg_publication_namespace",
+          """
+          hashnameextended(rolname, oid::int8 * 16 + rolsuper::int * 8 + rolinherit::int * 4
+            + rolcanlogin::int * 2 + rolbypassrls::int) FROM pg_roles
+          """);
 
-  private static final String QUERY = "SELECT pg_current_snapshot()::text, " + HASH;
+  private static final String LARGE_CATALOGS =
+      hashOf(
+          // ANALYZE changes a row in place.
+          "ARRAY[xmin, CASE WHEN reltuples >= %d THEN xmin END]".formatted(ServerCatalog.LARGE_ROWS)
+              + " FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
+          "xmin FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0",
+          "xmin FROM pg_index WHERE indrelid = ANY (?::text::oid[])",
+          "xmin FROM pg_rewrite WHERE oid >= 16384",
+          "xmin FROM pg_policy",
+          "xmin FROM pg_inherits",
+          "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",
+          "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
+          "xmin FROM pg_operator WHERE oid >= 16384",
+          "ARRAY[xmin, xmax] FROM pg_publication_rel");
+
+  private static final String QUERY =
+      "SELECT pg_current_snapshot()::text, %s || %s".formatted(SMALL_CATALOGS, LARGE_CATALOGS);
+
+  private static String hashOf(String... selections) {
+    return Stream.of(selections)
+        .map(rows -> "hash_array_extended(ARRAY(SELECT " + rows + "), 0)")
+        .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
+  }
 
   /** What one statement saw. */
   public record Sighting(Snapshot snapshot, String hash) {}

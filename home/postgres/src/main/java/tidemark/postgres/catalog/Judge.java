@@ -57,6 +57,7 @@ final class Judge {
     try {
       require(table.isIncluded(), "it is excluded");
       require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
+      require(!server.labelled().contains(table.oid()), "it has a security label");
       require(!table.inherits(), "it has a parent or a child by inheritance");
 
       List<Carried> columns = columns(table);
@@ -168,6 +169,7 @@ final class Judge {
 
   private Leaf leaf(Relation root, Relation table, IndexKey key) throws Objection {
     String it = table.parent() == 0 ? "it" : "its partition " + table.name();
+    require(!server.labelled().contains(table.oid()), it + " has a security label");
     require(table.isLogged(), it + " is unlogged");
     require(
         own.seesAllRows(table),

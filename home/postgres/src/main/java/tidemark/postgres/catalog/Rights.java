@@ -13,7 +13,6 @@ import tidemark.sql.catalog.Definitions;
  * has_table_privilege} answer from a cache that can trail the snapshot.
  */
 public final class Rights {
-  private static final long DATABASE_OWNER = 6171;
   private static final long READ_ALL_DATA = 6181;
 
   private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
@@ -40,9 +39,6 @@ public final class Rights {
     Role role = server.roles().get(oid);
     if (role != null && held.add(oid)) {
       role.inherits().forEach(inherited -> hold(server, inherited));
-      if (oid == server.database().owner()) {
-        hold(server, DATABASE_OWNER);
-      }
     }
   }
 

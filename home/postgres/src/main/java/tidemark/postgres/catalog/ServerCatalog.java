@@ -18,6 +18,7 @@ import tidemark.sql.catalog.Definitions.Routine;
  * @param types those of the views' and included tables' columns, and those that they are made of
  * @param typeNames of every type but arrays and the rows of relations
  * @param collations the deterministic ones in use, and the default, whose id is 100
+ * @param labelled the relations and roles that have a security label, or a column with one
  * @param routines the functions and operators that users have made, and that could be chosen for
  *     values of the types on which sites compute
  * @param hasUserCasts between such types
@@ -35,6 +36,7 @@ public record ServerCatalog(
     List<Name> typeNames,
     Map<Long, Collation> collations,
     Map<Long, Role> roles,
+    Set<Long> labelled,
     List<Name> routines,
     boolean hasUserCasts,
     Map<String, Routine> sources,
@@ -208,6 +210,7 @@ public record ServerCatalog(
         typeNames,
         collations,
         roles,
+        labelled,
         routines,
         hasUserCasts,
         sources,

@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -279,7 +280,10 @@ final class Following implements Upstream.Follower {
   /** The rows stay, but no name leads to them. */
   private void vouchForNothing() throws InterruptedException {
     tables = null;
-    long walOffset = ResumePoint.decode(intake.position()).walOffset();
+    long walOffset =
+        intake.position().length == 0
+            ? ResumePoint.firstOffset(Instant.now())
+            : ResumePoint.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog old = intake.catalog();
     byte[] sources = old.tables().isEmpty() ? Kept.encode(List.of()) : intake.sources();

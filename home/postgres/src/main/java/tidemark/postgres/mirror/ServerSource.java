@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -15,6 +16,7 @@ import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Anchor;
@@ -30,10 +32,14 @@ final class ServerSource implements SealSource {
   /** One that waited for a dead standby for ever would keep its server process, too. */
   private static final int HEARTBEAT_SECONDS = 2;
 
+  /** PostgreSQL counts from the year 2000. */
+  private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
+
   private static final String HEARTBEAT =
       """
       SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
-        pg_current_xact_id()::text::int8, pg_current_snapshot()::text
+        pg_current_xact_id()::text::int8, pg_current_snapshot()::text,
+        (extract(epoch FROM clock_timestamp()) * 1e6)::int8
       WHERE NOT %s
       """
           .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
@@ -43,10 +49,12 @@ final class ServerSource implements SealSource {
   private final ChangeStream stream;
   private final TableFilter filter;
   private final Keeper keeper;
-  private final LongAdder looks;
+  private final Tripwires tripwires;
   private final PreparedStatement heartbeat;
   private long mark = new SecureRandom().nextLong();
   private long watchedNanos;
+  private long beatMicros;
+  private long latestCommitMicros;
 
   ServerSource(
       Link link, Slot slot, ChangeStream stream, TableFilter filter, Keeper keeper, LongAdder looks)
@@ -56,7 +64,7 @@ final class ServerSource implements SealSource {
     this.stream = stream;
     this.filter = filter;
     this.keeper = keeper;
-    this.looks = looks;
+    tripwires = new Tripwires(link, looks::increment);
     heartbeat = link.jdbc().prepareStatement(HEARTBEAT);
     heartbeat.setQueryTimeout(HEARTBEAT_SECONDS);
     watchedNanos = System.nanoTime();
@@ -70,6 +78,7 @@ final class ServerSource implements SealSource {
       if (!row.next()) {
         throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
       }
+      beatMicros = row.getLong(4);
       stream.onServer(row.getLong(1), Snapshot.parse(row.getString(3)));
       return heartbeat.getWarnings() == null ? new Heartbeat((int) row.getLong(2), mark) : null;
     }
@@ -79,7 +88,11 @@ final class ServerSource implements SealSource {
   public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
     StreamedCommit commit = stream.poll(POLL_NANOS);
     watch();
-    return commit == null ? null : Rollbacks.without(link, commit);
+    if (commit == null) {
+      return null;
+    }
+    latestCommitMicros = Math.max(latestCommitMicros, commit.anchor().micros());
+    return Rollbacks.without(link, commit);
   }
 
   @Override
@@ -115,8 +128,21 @@ final class ServerSource implements SealSource {
 
   @Override
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
-    looks.increment();
-    return known.look(link);
+    return tripwires.look(known);
+  }
+
+  /**
+   * The time of a seal, since 1970. A commit before its heartbeat may have read the clock later.
+   * One that a subscription made bears another server's time, so none counts beyond our last look.
+   */
+  long takeMicros() {
+    long micros = latestCommitMicros + POSTGRES_EPOCH_MICROS;
+    latestCommitMicros = 0;
+    return Math.min(micros, Math.max(beatMicros, tripwires.micros()));
+  }
+
+  Set<Tripwires.Stir> takeStirs() {
+    return tripwires.takeStirs();
   }
 
   ServerCatalog readChangedCatalog() throws SQLException {

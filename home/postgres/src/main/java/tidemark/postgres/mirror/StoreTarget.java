@@ -1,10 +1,11 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
-import java.util.Objects;
 import java.util.function.LongConsumer;
+import tidemark.log.Touch;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Target;
 import tidemark.postgres.stream.StreamedCommit;
@@ -51,13 +52,21 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
         new Seal(
             ts,
             commits,
-            tables.takeTime(Objects.requireNonNull(place.anchor())),
+            source.takeMicros(),
             batch.deltas(),
             batch.schema(),
             batch.keptIndexes(),
+            source.takeStirs().stream().map(StoreTarget::touchOf).toList(),
             place.encode()),
         onDurable);
     tables.onSealed();
     counters.seals().increment();
+  }
+
+  private static int touchOf(Tripwires.Stir stir) {
+    return switch (stir) {
+      case RELATIONS -> Touch.RELATIONS;
+      case ROUTINES -> Touch.CATALOG;
+    };
   }
 }

@@ -25,7 +25,6 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
-import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Catalog;
@@ -49,9 +48,6 @@ final class Tables {
 
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
   private static final long LAST_RETRY_NANOS = 600 * Scheduler.SECONDS;
-
-  /** PostgreSQL counts from the year 2000. */
-  private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
 
   /** As in a {@link Seal}. */
   record Batch(
@@ -77,7 +73,6 @@ final class Tables {
   private boolean isRearranged = true;
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long bytes;
-  private long latestMicros;
 
   Tables(
       Intake intake, Copier copier, ServerCatalog server, long maxBytes, Mirror.Counters counters) {
@@ -153,17 +148,7 @@ final class Tables {
     }
   }
 
-  /**
-   * The time of a seal, since 1970. A commit before its heartbeat may have read the clock later.
-   */
-  long takeTime(Anchor heartbeat) {
-    long micros = Math.max(latestMicros, heartbeat.micros()) + POSTGRES_EPOCH_MICROS;
-    latestMicros = 0;
-    return micros;
-  }
-
   void apply(StreamedCommit commit) {
-    latestMicros = Math.max(latestMicros, commit.anchor().micros());
     for (long leaf : commit.spoiled()) {
       for (MirroredTable table : holdersOf(leaf)) {
         doubt(table, Doubt.lostTrack("one transaction has changed too much of it"));

@@ -35,8 +35,10 @@ public final class Sealer {
 
   private static final int MAX_HEARTBEATS = 20;
 
-  /** After this many the catalog is taken to be changing steadily, and those tables are let go. */
+  /** After so many and so long the catalog is changing steadily, and those tables are let go. */
   private static final int MAX_ATTEMPTS = 3;
+
+  private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
 
   /** When the server has gone back in time, timestamps also pass tokens that no seal covered. */
   private static final long LEAP = 1L << 32;
@@ -101,6 +103,7 @@ public final class Sealer {
   }
 
   public void sealOnce() throws SQLException, InterruptedException {
+    long firstNanos = source.nanos();
     for (int attempt = 1; ; attempt++) {
       while (sent.isEmpty()) {
         beat();
@@ -117,9 +120,10 @@ public final class Sealer {
         checked = null;
         sent.clear();
         long startNanos = source.nanos();
-        target.readCatalog(attempt == MAX_ATTEMPTS);
+        boolean isLast = attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS;
+        target.readCatalog(isLast);
         readNanos += source.nanos() - startNanos;
-        if (attempt < MAX_ATTEMPTS) {
+        if (!isLast) {
           continue;
         }
       }

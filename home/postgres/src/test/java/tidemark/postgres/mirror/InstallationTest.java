@@ -189,6 +189,12 @@ class InstallationTest extends MirrorTest {
         "CREATE TABLE open (id int); GRANT SELECT ON open TO PUBLIC",
         "CREATE TABLE closed (id int); REVOKE ALL ON closed FROM app",
         "CREATE TABLE owners (id int); GRANT SELECT ON owners TO pg_database_owner; REVOKE ALL ON owners FROM app");
+    assertRightsArePostgres();
+    administer("ALTER ROLE app NOINHERIT");
+    assertRightsArePostgres();
+  }
+
+  private void assertRightsArePostgres() throws SQLException {
     ServerCatalog catalog = CatalogReader.read(closing(Link.open(url())), TableFilter.ALL);
     for (ServerCatalog.Role role : catalog.roles().values()) {
       for (ServerCatalog.Relation table : catalog.tables().values()) {

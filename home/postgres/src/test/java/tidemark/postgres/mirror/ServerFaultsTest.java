@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,7 @@ class ServerFaultsTest extends MirrorTest {
   }
 
   @Test
-  void aRestoredDiskIsCaughtAndTimestampsStillRise() throws Exception {
+  void aRestoredDiskIsCaughtAndTimestampsStillRise(@TempDir Path empty) throws Exception {
     discardServerAfterwards();
     serveSmallTable();
     server.stop();
@@ -69,6 +70,14 @@ class ServerFaultsTest extends MirrorTest {
     long token = home.catalog().origin().token(app.position());
     assertTrue(token > lostTs && home.prove() >= token);
     assertEquals(app.select(ALL), home.selectAt(token, ALL));
+
+    long lastTs = home.prove();
+    home.close();
+    // What the restore has added to the timestamps is worth this long by the clock.
+    Thread.sleep(Duration.ofSeconds(4));
+    home = closing(new Home(empty, 1, new MirrorSettings(url(), TableFilter.ALL, LIMITS)));
+    assertMirrored(ALL);
+    assertTrue(home.prove() > lastTs);
   }
 
   @Test

@@ -211,7 +211,10 @@ public final class Intake {
         .catalog()
         .tables()
         .forEach(table -> table.indexes().forEach(index -> kept.add(index.id())));
-    seal(new Seal(closedTs() + 1, 0, 0, List.of(), schema, kept, newPosition), history, _ -> {});
+    seal(
+        new Seal(closedTs() + 1, 0, 0, List.of(), schema, kept, List.of(), newPosition),
+        history,
+        _ -> {});
   }
 
   private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied)
@@ -237,6 +240,7 @@ public final class Intake {
     byte[] inline = runIds.isEmpty() ? writes.inline() : NONE;
     byte[] encodedCatalog = schema == null ? NONE : after.encode();
     List<LogRecord> records = writes.records();
+    seal.touched().forEach(id -> records.add(new Touch(commitTs, id)));
     if (seal.mayRedefine()) {
       records.add(new Touch(commitTs, Touch.CATALOG));
     }

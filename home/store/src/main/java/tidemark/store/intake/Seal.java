@@ -18,6 +18,7 @@ import tidemark.sql.catalog.Catalog;
  * @param schema null if it is as it was
  * @param keptIndexes every index that is still wanted, in the catalog or not; null if that is as it
  *     was. The rows of all others are deleted.
+ * @param touched the ids for a {@code Touch} of whatever in the catalog may have come and gone
  * @param position where the follower would resume, in its own form
  */
 public record Seal(
@@ -27,6 +28,7 @@ public record Seal(
     List<Delta> deltas,
     @Nullable Schema schema,
     @Nullable Set<Integer> keptIndexes,
+    List<Integer> touched,
     byte[] position) {
   /** A catalog, and what the follower wants to remember of its tables. */
   public record Schema(Catalog catalog, byte[] sources) {}

@@ -48,7 +48,9 @@ final class RaftConfiguration {
       Rpc.setFirstElectionTimeoutMin(properties, millis(1));
       Rpc.setFirstElectionTimeoutMax(properties, millis(2));
     }
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
+    // A leader steps down after a pause this long. One that is alone cannot have been replaced.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, millis(settings.members().size() == 1 ? Integer.MAX_VALUE : 1_000));
     Log.Appender.setRetryPolicy(properties, "10ms,10, 200ms," + Integer.MAX_VALUE / 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
 

@@ -43,6 +43,17 @@ class ClockTest {
         last = far.source().equals("postgres") ? last : sites;
       }
       fronted.awaitLocal(NOW);
+
+      // A subscription's commits bear the time of the server that they came from.
+      admin.read(
+          "SELECT pg_replication_origin_create('up'), pg_replication_origin_session_setup('up')");
+      for (int i = 0; i < 5; i++) {
+        admin.read(
+            "UPDATE pass SET id = 1 RETURNING pg_replication_origin_xact_setup('0/1', now() + '1 hour')");
+        String token = admin.read("SELECT pg_current_wal_insert_lsn()");
+        BigDecimal sites = new BigDecimal(far.read("/* tidemark.token=" + token + " */ " + NOW));
+        assertTrue(sites.compareTo(new BigDecimal(admin.read(NOW))) <= 0);
+      }
     }
   }
 }

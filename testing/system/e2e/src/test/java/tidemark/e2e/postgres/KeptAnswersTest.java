@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
@@ -91,6 +93,41 @@ class KeptAnswersTest {
         far.until("Z");
         catchUp(far);
         assertEquals(empty, far.run(sql));
+      }
+    }
+  }
+
+  /** What is made and dropped within one seal is in no snapshot of the catalog. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          same(7) | CREATE FUNCTION same(int) RETURNS int RETURN 0 | DROP FUNCTION same(int)
+          same(count(*)) FROM item | CREATE VIEW front.item AS SELECT | DROP VIEW front.item
+          same(count(*)) FROM other | CREATE SCHEMA app CREATE TABLE other () | DROP SCHEMA app CASCADE
+          """)
+  void aNameThatIsHiddenForAMomentIsNotKept(String query, String hide, String uncover)
+      throws Exception {
+    String path =
+        "SET search_path = %s, public".formatted(hide.contains("front") ? "front" : "app");
+    try (RawClient far = far();
+        RawClient direct = direct()) {
+      direct.run("CREATE SCHEMA IF NOT EXISTS front");
+      far.run(path);
+      for (int round = 0; round < 10; round++) {
+        // The query is slow, since its end would bring about a seal.
+        String sql =
+            "SELECT (SELECT count(*) FROM generate_series(%d, 200000)), %s".formatted(round, query);
+        List<String> lasting = direct.run(sql);
+        catchUp(far);
+        direct.run(hide);
+        far.send(RawClient.query(sql));
+        Thread.sleep(3 + round);
+        direct.run(uncover);
+        far.until("Z");
+        catchUp(far);
+        assertEquals(lasting, far.run(sql));
       }
     }
   }

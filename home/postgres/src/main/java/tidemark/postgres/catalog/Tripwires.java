@@ -1,0 +1,134 @@
+package tidemark.postgres.catalog;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Spares most looks at the {@link Fingerprint}, whose cost grows with the catalog. It also notices
+ * what no snapshot can show: something that was made and dropped between two looks.
+ *
+ * <p>PostgreSQL tells all of its processes of each change to the catalog, so that they discard what
+ * they have cached. Three of those caches are emptied by any change of their kind, and a statement
+ * can see that they were:
+ *
+ * <ul>
+ *   <li>that no relation has a given file is forgotten at any change to any relation
+ *       (relfilenumbermap.c), and asking again counts as a scan of an index of {@code pg_class};
+ *   <li>the list of the functions of a name is forgotten at any change to any function
+ *       (catcache.c), and likewise;
+ *   <li>every prepared statement is analysed again after any change to a schema or an operator
+ *       (plancache.c), which gives the literal {@code 'now'} a new value.
+ * </ul>
+ *
+ * <p>The remaining catalogs are small, and are hashed each time. A transaction sends its word after
+ * it has become visible, but before it lets go of its locks, so a first statement looks for one
+ * that is in between. It also looks for one that is altering a publication, which the stream obeys
+ * before either.
+ */
+public final class Tripwires {
+  /** No document promises any of this, so it is trusted only as far as the tests have run. */
+  private static final int FIRST_UNTRIED_VERSION = 19_0000;
+
+  /** In the place of the id of a transaction that holds the locks of a migration. */
+  private static final long ALTERS_PUBLICATION = 0;
+
+  private static final String QUERY =
+      """
+      SELECT pg_current_snapshot()::text, (extract(epoch FROM clock_timestamp()) * 1e6)::int8, ARRAY(
+        SELECT CASE WHEN bool_or(classid = 'pg_publication'::regclass) THEN 0
+          ELSE coalesce(min(transactionid::text::int8), -1) END
+        FROM pg_lock_status()
+        WHERE granted AND (locktype IN ('transactionid', 'object') OR mode = 'AccessExclusiveLock')
+        GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
+      SELECT pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
+        pg_filenode_relation(0, 1),
+        pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
+        pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
+        to_regproc('tidemark_tripwire'),
+        pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
+        extract(epoch FROM 'now'::timestamptz)::text,
+        current_setting('track_counts')::bool AND current_setting('server_version_num')::int < %d, %s
+      """
+          .formatted(FIRST_UNTRIED_VERSION, Fingerprint.SMALL_CATALOGS);
+
+  /** A kind of thing that may have come and gone. */
+  public enum Stir {
+    RELATIONS,
+
+    /** Or operators, or schemas. */
+    ROUTINES
+  }
+
+  private final Link link;
+  private final Runnable onFullLook;
+  private final PreparedStatement glance;
+  private final Set<Stir> stirs = EnumSet.noneOf(Stir.class);
+  private String analysed = "";
+  private String smallCatalogs = "";
+  private long micros;
+
+  /** What the last full look found, if nothing has tripped since. */
+  private @Nullable Fingerprint current;
+
+  public Tripwires(Link link, Runnable onFullLook) throws SQLException {
+    this.link = link;
+    this.onFullLook = onFullLook;
+    glance = link.jdbc().prepareStatement(QUERY);
+  }
+
+  /** Gives a snapshot, and the hash as it is then or later. */
+  public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+    glance.execute();
+    ResultSet first = rowOf(glance);
+    Snapshot snapshot = Snapshot.parse(first.getString(1));
+    micros = first.getLong(2);
+    boolean isInDoubt =
+        Stream.of((Long[]) first.getArray(3).getArray())
+            .anyMatch(
+                xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
+    glance.getMoreResults();
+    if (hasTripped(rowOf(glance)) || isInDoubt || !known.equals(current)) {
+      onFullLook.run();
+      String hash = known.look(link).hash();
+      current = hash.equals(known.hash()) ? known : null;
+      return new Fingerprint.Sighting(snapshot, hash);
+    }
+    return new Fingerprint.Sighting(snapshot, known.hash());
+  }
+
+  private static ResultSet rowOf(PreparedStatement statement) throws SQLException {
+    ResultSet row = statement.getResultSet();
+    row.next();
+    return row;
+  }
+
+  private boolean hasTripped(ResultSet row) throws SQLException {
+    boolean relations = row.getLong(3) != row.getLong(1);
+    boolean routines = row.getLong(6) != row.getLong(4) || !row.getString(7).equals(analysed);
+    boolean others = !row.getBoolean(8) || !row.getString(9).equals(smallCatalogs);
+    analysed = row.getString(7);
+    smallCatalogs = row.getString(9);
+    stirs.addAll(relations ? List.of(Stir.RELATIONS) : List.of());
+    stirs.addAll(routines ? List.of(Stir.ROUTINES) : List.of());
+    return relations || routines || others;
+  }
+
+  /** PostgreSQL's time since 1970, just after the last look's snapshot. */
+  public long micros() {
+    return micros;
+  }
+
+  /** What the looks have noticed since the last call. */
+  public Set<Stir> takeStirs() {
+    Set<Stir> taken = Set.copyOf(stirs);
+    stirs.clear();
+    return taken;
+  }
+}
