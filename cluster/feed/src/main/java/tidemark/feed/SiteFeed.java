@@ -205,6 +205,14 @@ public final class SiteFeed implements Feed {
   }
 
   @Override
+  public long microsBetween(long fromTs, long toTs) {
+    Proofs proofs = freshness.proofs();
+    return isMirror
+        ? proofs.homeWallMicrosAt(toTs) - proofs.homeWallMicrosAt(fromTs)
+        : Feed.super.microsBetween(fromTs, toTs);
+  }
+
+  @Override
   public boolean isPlausible(long ts) {
     return isMirror || Feed.super.isPlausible(ts);
   }

@@ -25,6 +25,11 @@ public interface HomeRoute {
    */
   long homeMicros();
 
+  /** The time that passed at home between two timestamps, which in a mirror count bytes of WAL. */
+  default long microsBetween(long fromTs, long toTs) {
+    return toTs - fromTs;
+  }
+
   /** False for a timestamp so far ahead that it must be a mistake, which only home can confirm. */
   default boolean isPlausible(long ts) {
     return ts <= homeMicros() + 2_000_000;

@@ -41,7 +41,7 @@ public final class Frontier {
 
   /** The call's plan, or null if it is no query under this catalog. Home then has the last word. */
   public @Nullable Query query(Call call) {
-    return plans.of(call.shape(), ts());
+    return plans.of(call.shape());
   }
 
   /** False if a change of the catalog has taken its plan, so that no read can find it. */

@@ -3,6 +3,7 @@ package tidemark.results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tidemark.log.BulkChange;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
@@ -19,12 +20,14 @@ import tidemark.sql.plan.Plans;
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
 public final class LogView {
   private final RecentChanges changes;
+  private final LongSupplier clock;
   private QueryPlans plans;
   private volatile Frontier frontier;
 
-  public LogView(long startTs, Catalog catalog, long budgetBytes) {
+  public LogView(long startTs, Catalog catalog, long budgetBytes, LongSupplier clock) {
+    this.clock = clock;
     this.changes = new RecentChanges(startTs, budgetBytes);
-    this.plans = new QueryPlans(catalog);
+    this.plans = new QueryPlans(catalog, clock);
     this.frontier = new Frontier(changes.now(), plans);
   }
 
@@ -49,7 +52,7 @@ public final class LogView {
         case SchemaChange schema -> {
           Plans earlier = plans.all;
           Catalog catalog = schema.applyTo(earlier.catalog());
-          plans = new QueryPlans(catalog);
+          plans = new QueryPlans(catalog, clock);
           if (schema.isPatch()) {
             plans.all.inherit(earlier, new CatalogChange(earlier.catalog(), catalog));
           }

@@ -1,6 +1,6 @@
 package tidemark.results;
 
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.SqlException;
@@ -27,7 +27,10 @@ final class QueryPlans {
   /** Guarded by this. */
   private final Allowance heavyPlanning = new Allowance(4);
 
-  QueryPlans(Catalog catalog) {
+  private final LongSupplier clock;
+
+  QueryPlans(Catalog catalog, LongSupplier clock) {
+    this.clock = clock;
     all = new Plans(catalog);
   }
 
@@ -36,34 +39,32 @@ final class QueryPlans {
    * very long, or one of too many new long ones.
    */
   @SuppressWarnings("ReferenceEquality") // Sessions share their shapes.
-  @Nullable Query of(Shape shape, long ts) {
+  @Nullable Query of(Shape shape) {
     int slot = shape.sql().hashCode() & (RECENT_SHAPES - 1);
     Planned known = recent[slot];
     if (known != null && (known.shape == shape || known.shape.equals(shape))) {
       return known.query;
     }
-    Query query = plan(shape, ts);
+    Query query = plan(shape);
     recent[slot] =
         query == null || shape.weight() > MAX_RECENT_WEIGHT ? null : new Planned(shape, query);
     return query;
   }
 
-  private boolean mayPlan(Shape shape, long ts) {
+  private boolean mayPlan(Shape shape) {
     return shape.weight() <= MAX_RECENT_WEIGHT
-        || (!shape.isLong() && (all.has(shape) || hasTimeFor(shape, ts)));
+        || (!shape.isLong() && (all.has(shape) || hasTimeFor(shape)));
   }
 
-  /** The log's timestamps, which are near microseconds, serve as the clock. */
-  private synchronized boolean hasTimeFor(Shape shape, long ts) {
-    boolean isOpen =
-        heavyPlanning.isOpen(HEAVY_WEIGHT_PER_SECOND, TimeUnit.MICROSECONDS.toNanos(ts));
+  private synchronized boolean hasTimeFor(Shape shape) {
+    boolean isOpen = heavyPlanning.isOpen(HEAVY_WEIGHT_PER_SECOND, clock.getAsLong());
     heavyPlanning.take(isOpen ? shape.weight() : 0);
     return isOpen;
   }
 
-  private @Nullable Query plan(Shape shape, long ts) {
+  private @Nullable Query plan(Shape shape) {
     try {
-      return mayPlan(shape, ts) && all.plan(shape) instanceof Query query ? query : null;
+      return mayPlan(shape) && all.plan(shape) instanceof Query query ? query : null;
     } catch (SqlException e) {
       return null;
     }

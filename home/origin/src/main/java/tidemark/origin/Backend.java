@@ -30,6 +30,15 @@ public interface Backend {
 
   void read(Read read, long waitedNanos, Reply<ReadResult> reply);
 
+  /**
+   * The same for a {@link LoopReader}'s loop. If the read has only had to wait for the log, {@code
+   * tryAgain} may be called instead of the reply, which spares this thread the query.
+   */
+  default void readOrHandBack(
+      Read read, long waitedNanos, Reply<ReadResult> reply, Runnable tryAgain) {
+    read(read, waitedNanos, reply);
+  }
+
   /** A hint that these are about to be read, so that their waits for memory can overlap. */
   default void expect(List<Call> reads) {}
 

@@ -35,9 +35,13 @@ public final class HandedOverBackend implements Backend {
 
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
-    if (here.tryRead(read, reply)) {
-      return;
+    if (!here.tryRead(read, reply)) {
+      handOver(read, waitedNanos, reply, true);
     }
+  }
+
+  /** It comes back at most once, since its floor may have risen by then. */
+  private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, boolean mayComeBack) {
     long beganNanos = clock.nowNanos() - waitedNanos;
     Reply<ReadResult> checked =
         Reply.of(
@@ -50,7 +54,21 @@ public final class HandedOverBackend implements Backend {
             },
             reply::fail,
             reply::isWanted);
-    requests.execute(() -> backend.read(read, clock.nowNanos() - beganNanos, back(checked)));
+    Runnable tryAgain =
+        () -> {
+          if (!here.tryRead(read, reply)) {
+            handOver(read, clock.nowNanos() - beganNanos, reply, false);
+          }
+        };
+    requests.execute(
+        () -> {
+          long allNanos = clock.nowNanos() - beganNanos;
+          if (mayComeBack) {
+            backend.readOrHandBack(read, allNanos, back(checked), () -> replies.execute(tryAgain));
+          } else {
+            backend.read(read, allNanos, back(checked));
+          }
+        });
   }
 
   @Override

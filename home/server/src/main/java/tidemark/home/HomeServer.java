@@ -115,7 +115,7 @@ public final class HomeServer {
     this.database = database;
     this.metrics = metrics;
     this.limits = limits;
-    this.fills = new SharedFills(database, limits.cacheBytes());
+    this.fills = new SharedFills(scheduler, database, limits.cacheBytes());
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.leaving = new LeavingReplies(scheduler, network);
     this.siteRate = new SiteRate(scheduler, limits.readsPerSitePerSecond(), this::wishes);

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Interest;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.log.Frame;
 import tidemark.log.LogCheck;
 import tidemark.log.ProvenResult;
@@ -32,13 +33,15 @@ final class SharedFills {
 
   private record Run(List<Waiter> waiters, Interest interest) {}
 
+  private final Scheduler scheduler;
   private final Database database;
   private final long budgetBytes;
   private final ResultStore results;
   private final Map<ResultKey, Run> running = new HashMap<>();
   private @Nullable LogView log;
 
-  SharedFills(Database database, long budgetBytes) {
+  SharedFills(Scheduler scheduler, Database database, long budgetBytes) {
+    this.scheduler = scheduler;
     this.database = database;
     this.budgetBytes = budgetBytes;
     this.results = new ResultStore(budgetBytes / 2);
@@ -59,7 +62,9 @@ final class SharedFills {
   /** Answers at or above a floor that the database has closed. */
   void read(Call call, long floorTs, Asker asker, Reply<Fill> reply) {
     if (log == null) {
-      log = new LogView(database.closedTs(), database.catalog(), budgetBytes / 2);
+      log =
+          new LogView(
+              database.closedTs(), database.catalog(), budgetBytes / 2, scheduler::nowNanos);
       results.clear();
     }
     Frontier frontier = log.frontier();

@@ -133,7 +133,13 @@ public final class CacheNode implements Backend {
 
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
-    admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply));
+    admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply, null));
+  }
+
+  @Override
+  public void readOrHandBack(
+      Read read, long waitedNanos, Reply<ReadResult> reply, Runnable tryAgain) {
+    admit(new ClientSink(read, scheduler.nowNanos(), waitedNanos, reply, tryAgain));
   }
 
   @Override
@@ -364,10 +370,17 @@ public final class CacheNode implements Backend {
   private final class ClientSink extends LabellingSink {
     private final long arrivalNanos;
     private final long waitedNanos;
+    private final @Nullable Runnable tryAgain;
     private @Nullable HomeRead request;
 
-    ClientSink(Read read, long arrivalNanos, long waitedNanos, Reply<ReadResult> reply) {
+    ClientSink(
+        Read read,
+        long arrivalNanos,
+        long waitedNanos,
+        Reply<ReadResult> reply,
+        @Nullable Runnable tryAgain) {
       super(read, reply);
+      this.tryAgain = tryAgain;
       this.arrivalNanos = arrivalNanos;
       this.waitedNanos = waitedNanos;
     }
@@ -405,6 +418,14 @@ public final class CacheNode implements Backend {
     @Override
     public boolean isWanted() {
       return reply.isWanted();
+    }
+
+    @Override
+    public boolean handBack() {
+      if (tryAgain != null) {
+        tryAgain.run();
+      }
+      return tryAgain != null;
     }
   }
 

@@ -34,7 +34,8 @@ final class CatchUpGate {
     if (isOut) {
       shutUntilNanos = nowNanos + LONGEST_NANOS;
     }
-    boolean isCatchingUp = nowNanos < shutUntilNanos && floor.ts() - logTs > FAR_BEHIND_MICROS;
+    boolean isCatchingUp =
+        nowNanos < shutUntilNanos && route.microsBetween(logTs, floor.ts()) > FAR_BEHIND_MICROS;
     return (isOut || isCatchingUp) && !passed.tryTake(PASSED_PER_SECOND, nowNanos);
   }
 

@@ -74,7 +74,7 @@ final class Timings {
     tables.execute(
         "CREATE TABLE nights (hotel int, night int, price int, rooms int, PRIMARY KEY (hotel, night))");
     tables.execute("CREATE TABLE tickets (name text PRIMARY KEY, title text)");
-    log = new LogView(ts, tables.catalog(), 64 << 20);
+    log = new LogView(ts, tables.catalog(), 64 << 20, System::nanoTime);
     all = new HeldRows(log.changes());
     some = new HeldRows(log.changes());
     int cities = hotels / HOTELS_PER_CITY;

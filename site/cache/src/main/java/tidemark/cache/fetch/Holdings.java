@@ -1,5 +1,6 @@
 package tidemark.cache.fetch;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ public final class Holdings {
   private static final long BUSY_STEP_NANOS = 2 * Scheduler.MILLIS;
   private static final long IDLE_STEP_NANOS = 25 * Scheduler.MILLIS;
   private static final long PLAN_PERIOD_NANOS = 100 * Scheduler.MILLIS;
-  private static final long IDLE_RESULT_MICROS = 20_000_000;
+  private static final long IDLE_RESULT_PERIODS = 20 * Scheduler.SECONDS / PLAN_PERIOD_NANOS;
   private static final double WARM_PART = 0.995;
   private static final int EVICTION_PAGES = 4_000;
   private static final int BUSY_PAGES_PER_STEP = 16;
@@ -46,6 +47,9 @@ public final class Holdings {
   public final HeldRows rows;
   public final HoldingPlan plan;
   public final DemandFetch demandFetch;
+
+  /** One for each period of planning. In a mirror, timestamps tell nothing of time. */
+  private final ArrayDeque<Long> recentWatermarks = new ArrayDeque<>();
 
   private final CacheParts parts;
   private final FetchAhead fetchAhead;
@@ -69,7 +73,7 @@ public final class Holdings {
     this.parts = parts;
     this.history = history;
     this.recoveredTs = ts;
-    this.log = new LogView(ts, catalog, settings.logBytes());
+    this.log = new LogView(ts, catalog, settings.logBytes(), parts.scheduler()::nowNanos);
     this.results = new ResultStore(settings.resultBytes(0));
     this.rows = new HeldRows(log.changes());
     this.plan = new HoldingPlan(parts, log, rows);
@@ -182,6 +186,14 @@ public final class Holdings {
     }
   }
 
+  /** Left to fill the spare memory, they make the collector run three times as often. */
+  private void dropDeadResults() {
+    recentWatermarks.add(log.provenTs());
+    if (recentWatermarks.size() > IDLE_RESULT_PERIODS) {
+      results.dropSomeClosed(recentWatermarks.remove(), log.frontier());
+    }
+  }
+
   private void upkeep() {
     if (retired) {
       return;
@@ -192,8 +204,7 @@ public final class Holdings {
       plannedNanos = nowNanos;
       plan.update();
       watchWarmth();
-      // Left to fill the spare memory, dead results make the collector run three times as often.
-      results.dropSomeClosed(log.provenTs() - IDLE_RESULT_MICROS, log.frontier());
+      dropDeadResults();
     }
     if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
       holesRefreshedNanos = nowNanos;

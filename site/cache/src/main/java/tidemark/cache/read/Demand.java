@@ -24,6 +24,11 @@ public final class Demand {
     default boolean isWanted() {
       return true;
     }
+
+    /** Has the read tried afresh on its client's own thread, if it has one. */
+    default boolean handBack() {
+      return false;
+    }
   }
 
   /** For a refill that nobody waits for. */

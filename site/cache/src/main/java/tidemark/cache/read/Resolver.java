@@ -86,7 +86,7 @@ public final class Resolver {
     boolean logIsBehind = demand.floor.ts() > frontier.ts();
     if (logIsBehind && !demand.hasWaitedForLog) {
       demand.hasWaitedForLog = true;
-      if (logWait.park(demand.floor.ts(), () -> resolve(demand))) {
+      if (logWait.park(demand.floor.ts(), () -> resume(demand))) {
         return;
       }
     }
@@ -107,6 +107,14 @@ public final class Resolver {
       lookup.deliverKept(demand);
     } else if (!shed(held, demand)) {
       refills.refill(held, lookup.query(), lookup.key(), demand, gaps);
+    }
+  }
+
+  /** A frame may release thousands of reads, whose queries would delay the next frame. */
+  private void resume(Demand demand) {
+    Holdings held = holdings;
+    if (held == null || demand.floor.ts() > held.log.frontier().ts() || !demand.sink.handBack()) {
+      resolve(demand);
     }
   }
 

@@ -47,7 +47,7 @@ final class MadeUpRows {
         "CREATE TABLE children (parent int, n int, amount bigint, note text, PRIMARY KEY (parent, n))");
     children = Objects.requireNonNull(tables.catalog().table("children"));
     bulkUpdate = tables.call("UPDATE children SET amount = amount + 1 WHERE n < $1", CHILDREN_EACH);
-    log = new LogView(ts, tables.catalog().withVersion(ts), LOG_BYTES);
+    log = new LogView(ts, tables.catalog().withVersion(ts), LOG_BYTES, () -> 0);
     held = new HeldRows(log.changes());
 
     ByteWriter parentEntries = new ByteWriter();
