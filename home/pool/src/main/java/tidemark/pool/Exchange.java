@@ -67,6 +67,7 @@ final class Exchange implements ServerConnection.Listener {
   private int errands;
 
   private boolean settlesAfterErrands;
+  private boolean isAskedSoFar;
   private boolean nextCopies;
   private boolean takesCopyData;
   private boolean dropsPieces;
@@ -243,6 +244,7 @@ final class Exchange implements ServerConnection.Listener {
         nextCopies = hint.copies();
         transcript().setsStaleness |= hint.setsStaleness();
       }
+      case Note.AskSoFar _ -> isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
       default -> throw ByteReader.malformed();
     }
@@ -406,11 +408,30 @@ final class Exchange implements ServerConnection.Listener {
   private void onReady(FramedMessage ready) {
     if (ready.status() != 'I') {
       pool.keep(connection, false);
-      finishGroup(ready);
+      if (isAskedSoFar && ready.status() == 'T' && errands == 0) {
+        errands++;
+        Interim.judge(pool, connection, transcript(), soFar -> onSoFar(soFar, ready));
+      } else {
+        finishGroup(ready);
+      }
     } else if (errands > 0) {
       settlesAfterErrands = true;
     } else {
       settle();
+    }
+  }
+
+  private void onSoFar(Note.@Nullable SoFar soFar, FramedMessage ready) {
+    if (connection.isOpen()) {
+      errands--;
+      // A note in front of a chained COMMIT would pass for its token.
+      releaseCompletion();
+      if (soFar != null) {
+        owner.tell(soFar.message());
+        pool.hurry(site, false);
+      }
+      finishGroup(ready);
+      owner.proceed();
     }
   }
 
@@ -450,6 +471,7 @@ final class Exchange implements ServerConnection.Listener {
     releaseCompletion();
     owner.tell(ready);
     groups++;
+    isAskedSoFar = false;
     groupHasEnded = false;
     drains = false;
   }

@@ -2,6 +2,7 @@ package tidemark.passthrough.wire;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -120,6 +121,19 @@ public sealed interface Note {
       @Nullable Map<String, String> settings)
       implements Note {}
 
+  /** Asks for a {@link SoFar} at the end of this group. */
+  record AskSoFar() implements Note {}
+
+  /**
+   * Comes before a ReadyForQuery inside a transaction that is proved to have changed nothing but
+   * rows.
+   *
+   * @param token covers all that the transaction has seen or waited for
+   * @param written as {@link Doings} names them
+   * @param ranRoutines whether it may have called one of the user's
+   */
+  record SoFar(long token, Set<String> written, boolean ranRoutines) implements Note {}
+
   /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
   record Covered(long token) implements Note {}
 
@@ -184,6 +198,12 @@ public sealed interface Note {
           writeMap(settled.settings, out);
         }
       }
+      case AskSoFar _ -> out.int8('Y');
+      case SoFar soFar ->
+          out.int8('y')
+              .varLong(soFar.token)
+              .list(soFar.written, (name, to) -> to.string(name))
+              .bool(soFar.ranRoutines);
       case Covered covered -> out.int8('v').varLong(covered.token);
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error);
@@ -220,6 +240,8 @@ public sealed interface Note {
               in.bool(),
               in.bool(),
               in.bool() ? readMap(in) : null);
+      case 'Y' -> new AskSoFar();
+      case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)), in.bool());
       case 'v' -> new Covered(in.varLong());
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes());

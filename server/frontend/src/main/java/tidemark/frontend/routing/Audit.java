@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.frontend.gateway.Pipe;
@@ -207,11 +206,7 @@ final class Audit implements Pipe.Listener {
     Output out = new Output(256);
     question.format.describe(out);
     List<ByteBuffer> messages = new ArrayList<>(List.of(ByteBuffer.wrap(out.since(0))));
-    for (ByteReader rows = new ByteReader(ours.bytes()); rows.remaining() > 0; ) {
-      int start = out.size();
-      question.format.writeRow(rows, out);
-      messages.add(ByteBuffer.wrap(out.since(start)));
-    }
+    messages.addAll(question.format.dataRows(ours));
     return messages;
   }
 

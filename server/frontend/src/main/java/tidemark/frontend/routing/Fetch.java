@@ -28,6 +28,9 @@ final class Fetch<T> implements Reply<T> {
 
   boolean wasDropped;
 
+  /** The one snapshot that it was to reflect, or 0. */
+  long pinnedTs;
+
   /** Null unless it is a read. */
   @Nullable Call call;
 

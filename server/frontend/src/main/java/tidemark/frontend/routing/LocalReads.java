@@ -74,7 +74,7 @@ final class LocalReads {
     return pending >= MAX_PENDING || (waits() && bytes > MAX_BYTES / 8);
   }
 
-  private Catalog requireCatalog() {
+  Catalog requireCatalog() {
     if (catalog == null) {
       hasFallenBack = true;
       throw LocalRun.because("the node has not joined the log");
@@ -114,20 +114,27 @@ final class LocalReads {
    * @param earlier what it has asked for already. Later writes must not keep it waiting.
    */
   void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
-    if (state.sharesToken) {
-      long shared = router.admission.sharedToken().forTables(tables, router.triedNanos);
+    if (state.sharesToken && state.pinnedTs == 0) {
+      // A transaction's snapshot has to do for whichever tables it goes on to read.
+      List<Integer> read = state.sharesSnapshot() ? null : tables;
+      long shared = router.admission.sharedToken().forTables(read, router.triedNanos);
       state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
     }
   }
 
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
+    if (waits() && state.sharesSnapshot() && state.pinnedTs == 0) {
+      // An earlier read has yet to choose the snapshot.
+      return null;
+    }
     Fetch<?> fetch = request.fetch(index);
     shareToken(verdict.tables, fetch);
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
         || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
+        || fetch.pinnedTs != state.pinnedTs
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
         throw LocalRun.because(verdict.whyGaveUp);
@@ -146,13 +153,15 @@ final class LocalReads {
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
       request.keep(index, asked);
       asked.isEarly = isAhead;
+      asked.pinnedTs = state.pinnedTs;
       asked.chargeTo(router.onFetchedBytes);
 
       Call call =
           new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
       asked.call = call;
       routing.backend.read(
-          new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion),
+          new Read(
+              call, state.token, asked.maxStalenessNanos, state.pinnedTs, verdict.catalogVersion),
           0,
           asked);
       fetch = asked;

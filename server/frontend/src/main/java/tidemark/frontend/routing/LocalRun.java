@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
@@ -29,6 +30,7 @@ import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
+import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
@@ -46,6 +48,9 @@ final class LocalRun {
 
   private static final int MAX_NEW_CHARS = 128 << 10;
   private static final int CHARS_PER_TEXT = 64;
+
+  /** For so long after one has failed with 40001, transactions get PostgreSQL's snapshots. */
+  private static final long REST_NANOS = 300 * Scheduler.SECONDS;
 
   private static final String FAILED = "its transaction has failed";
   private static final List<Step> SIGNALS = List.of(signal('1'), signal('2'), signal('3'));
@@ -106,6 +111,9 @@ final class LocalRun {
   private boolean mustBeAlone;
 
   private boolean hasSuspended;
+
+  /** Whether it has answered the end of a transaction that PostgreSQL has. */
+  private boolean hasLeftPostgres;
 
   LocalRun(Router router, State before, @Nullable RuntimeException impatience) {
     routing = router.routing;
@@ -189,7 +197,7 @@ final class LocalRun {
       }
       state.endTransaction(false);
     } else {
-      state.fail(passage.isInTransaction());
+      state.fail(isInPostgres());
     }
     if (Awaited.endsGroup(request.type)) {
       ready();
@@ -250,6 +258,9 @@ final class LocalRun {
         throw because("DISCARD is not alone");
       }
       ResultRows rows = run(planned, arguments, Formats.TEXT, request, i);
+      if (rows != null && state.sharesSnapshot()) {
+        pin(PinnedRead.partOf(request.text(), i), List.of(), null, planned, Formats.TEXT, rows);
+      }
       if (rows != null && statements.size() == 1 && routing.audits.draws(routing.random)) {
         audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
       }
@@ -390,7 +401,9 @@ final class LocalRun {
     if (state.status == 'E') {
       throw because(FAILED);
     }
-    session.requireNoTransactionAtHome();
+    if (!passage.transaction.allowsReads()) {
+      requireNoTransactionAtHome();
+    }
     state.hasQueried = true;
     if (passage.owesToken()) {
       throw because(
@@ -423,7 +436,6 @@ final class LocalRun {
 
   void admitKeptRows(Text text) {
     state.statementsRun++;
-    requireOwnSnapshot();
     reportLabels();
     answered.add(new Answered(text.shown(), Place.NODE));
   }
@@ -560,6 +572,10 @@ final class LocalRun {
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = run(portal.planned, portal.arguments, portal.formats, request, 0);
+    if (rows != null && state.sharesSnapshot()) {
+      RoutedStatement statement = portal.statement;
+      pin(statement.text.sql, statement.types(), portal.bind, planned, portal.formats, rows);
+    }
     if (rows != null && routing.audits.draws(routing.random)) {
       audit(
           Audit.messagesOf(portal.statement, portal.bind, request),
@@ -568,6 +584,31 @@ final class LocalRun {
           portal.formats,
           rows);
     }
+  }
+
+  private void pin(
+      String sql,
+      List<Integer> types,
+      @Nullable WaitingMessage bind,
+      Planned planned,
+      Formats formats,
+      ResultRows rows) {
+    Verdict verdict = Objects.requireNonNull(planned.verdict);
+    if (verdict.isOwn()) {
+      return;
+    }
+    RowFormat format = format(planned, formats);
+    state.pinnedTs = state.snapshot;
+    state.pinnedReads =
+        new PinnedRead(
+            sql,
+            types,
+            bind,
+            verdict.served.tables(),
+            verdict.served.latitude() != Latitude.ORDER,
+            () -> format.dataRows(rows),
+            PinnedRead.bytesWith(state.pinnedReads, sql, bind, rows.bytes().length),
+            state.pinnedReads);
   }
 
   private void audit(
@@ -700,9 +741,16 @@ final class LocalRun {
       if (verdict.query.dependsOnTimeOrChance()) {
         throw because("it depends on the time, or on chance");
       }
+      if (!verdict.isOwn()
+          && state.status == 'T'
+          && state.pinnedTs == 0
+          && !isInPostgres()
+          && !state.isolation.startsWith("read ")) {
+        throw because("it chooses its transaction's snapshot, and reads no table");
+      }
       return verdict.query.executeInSession(call, session);
     }
-    requireOwnSnapshot();
+    requireSnapshotFor(verdict.served.tables());
     if (verdict.query.isVolatile() && (state.status != 'I' || state.readsRun > 1)) {
       // PostgreSQL could not be given the same time, if it had to go on with the transaction.
       throw because("it reads the clock inside a transaction");
@@ -714,7 +762,26 @@ final class LocalRun {
     return reads.read(verdict, all, request, index);
   }
 
-  private void requireOwnSnapshot() {
+  private boolean isInPostgres() {
+    return passage.isInTransaction() && !hasLeftPostgres;
+  }
+
+  /** Throws unless the site has a snapshot that the transaction may see these tables in. */
+  void requireSnapshotFor(List<Integer> tables) {
+    if (isInPostgres()) {
+      passage.transaction.requireUnwritten(tables, reads.requireCatalog());
+      return;
+    }
+    if (state.sharesSnapshot()) {
+      long lostNanos = routing.snapshotLostNanos;
+      if (state.pinnedTs == 0 && lostNanos != 0 && System.nanoTime() - lostNanos < REST_NANOS) {
+        throw because("a transaction has lately lost its snapshot, when it needed PostgreSQL");
+      }
+      if (state.pinnedTs != 0 && state.token > state.pinnedTs) {
+        throw because("its token is later than its transaction's snapshot");
+      }
+      return;
+    }
     // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
     String isolation = session.isolation();
     boolean isAlone = state.status == 'I' && state.readsRun++ == 0;
@@ -794,8 +861,18 @@ final class LocalRun {
     return "SET";
   }
 
+  private void requireNoTransactionAtHome() {
+    if (!hasLeftPostgres) {
+      session.requireNoTransactionAtHome();
+    }
+  }
+
   private String end(boolean commits) {
-    session.requireNoTransactionAtHome();
+    if (isInPostgres() && state.status == 'T' && passage.mayEndUnseen()) {
+      hasLeftPostgres = true;
+      onCommit.add(() -> passage.endUnseen(commits));
+    }
+    requireNoTransactionAtHome();
     if (state.status == 'I') {
       if (hasChangedSession()) {
         throw because("it ends a transaction that has changed a setting");

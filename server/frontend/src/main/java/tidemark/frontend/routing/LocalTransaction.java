@@ -31,6 +31,7 @@ final class LocalTransaction {
     }
     state.status = 'T';
     state.isolation = state.settings.isolation;
+    state.isReadOnly = "on".equals(state.settings.get("default_transaction_read_only"));
     state.hasQueried = false;
     state.beganNanos = System.nanoTime();
     state.deferred = "BEGIN" + adopt(modes) + ";";
@@ -48,6 +49,7 @@ final class LocalTransaction {
     Statement.Isolation level = modes.isolation();
     Boolean readOnly = modes.readOnly();
     state.isolation = level == null ? state.isolation : nameOf(level);
+    state.isReadOnly = readOnly == null ? state.isReadOnly : readOnly;
     return (level == null ? "" : " ISOLATION LEVEL " + nameOf(level))
         + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
   }
@@ -59,6 +61,9 @@ final class LocalTransaction {
    */
   void set(String name, String value, boolean isLocal, String sql) {
     requireOwn();
+    if (state.pinnedTs != 0) {
+      throw LocalRun.because("it changes a setting under which its snapshot has been read");
+    }
     State.Outcomes before =
         Objects.requireNonNullElse(
             state.outcomes, new State.Outcomes(state.settings, state.settings));

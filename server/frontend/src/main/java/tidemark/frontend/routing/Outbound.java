@@ -81,6 +81,10 @@ final class Outbound {
     return taken;
   }
 
+  void check(SnapshotCheck check) {
+    check.writeTo(bytes);
+  }
+
   void note(Note note) {
     bytes.raw(note.message().bytes());
   }

@@ -6,16 +6,23 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
 
-/** Sends a ParameterStatus for each reported parameter whose value the client has not been told. */
+/**
+ * Sends what a client has not asked for: a ParameterStatus for each reported parameter whose value
+ * it has not been told, and notifications.
+ */
 final class ParameterReporter {
   /** These follow from the role, which only PostgreSQL changes. */
   private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
 
+  private static final int MAX_WITHHELD_BYTES = 256 << 10;
+
+  private @Nullable ByteWriter withheld;
   private long snapshot = Long.MIN_VALUE;
   private long token = Long.MIN_VALUE;
   private String source = "";
@@ -88,7 +95,25 @@ final class ParameterReporter {
                 }
               });
     }
+    if (state.status == 'I') {
+      releaseNotifications(out);
+    }
     out.readyForQuery(state.status);
+  }
+
+  /** It waits for the end of a transaction that PostgreSQL may not know of, unless many do. */
+  void notify(FramedMessage notification, State state, Output out) {
+    withheld = (withheld == null ? new ByteWriter() : withheld).raw(notification.bytes());
+    if (state.status == 'I' || withheld.size() > MAX_WITHHELD_BYTES) {
+      releaseNotifications(out);
+    }
+  }
+
+  private void releaseNotifications(Output out) {
+    if (withheld != null) {
+      out.raw(withheld.toBytes());
+      withheld = null;
+    }
   }
 
   private void report(String name, String value, Output out) {

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.gateway.Pipe;
@@ -27,12 +29,16 @@ final class Passage implements Pipe.Listener {
   private static final int MAX_WHOLE_BYTES = 256 << 20;
   private static final int REPORT_BYTES = 128 << 10;
 
+  /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
+  private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
+
   private final Router router;
   private final Awaited<Outbound.Sent> awaited =
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
   final Descriptions descriptions;
+  final RemoteTransaction transaction = new RemoteTransaction();
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
 
@@ -40,6 +46,16 @@ final class Passage implements Pipe.Listener {
   private long session;
 
   private long reportedBytes;
+  private long sentNanos;
+
+  /** What has come for the next ReadyForQuery. */
+  private Note.@Nullable SoFar news;
+
+  /** What has to pass before any more replies are the client's. */
+  private @Nullable SnapshotCheck check;
+
+  /** Whether the next replies are to the end of a transaction that the site has answered. */
+  private boolean isEnding;
 
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
@@ -118,7 +134,10 @@ final class Passage implements Pipe.Listener {
   }
 
   long heldBytes() {
-    return recorder.heldBytes() + replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
+    return (router.state.pinnedReads == null ? 0 : router.state.pinnedReads.bytes())
+        + recorder.heldBytes()
+        + replies.queuedBytes()
+        + (pipe == null ? 0 : pipe.backlogBytes());
   }
 
   @Nullable Text textOf(WaitingMessage request) {
@@ -145,7 +164,11 @@ final class Passage implements Pipe.Listener {
     if (!isBusy() && !isInTransaction) {
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
+      transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
     }
+    sentNanos = isBusy() ? sentNanos : System.nanoTime();
+    transaction.onNews(null);
+    state.portals = null;
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
       pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
@@ -163,11 +186,15 @@ final class Passage implements Pipe.Listener {
     }
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
-        outbound.beginGroup(requests, state);
+        beginGroup(requests, state);
         isInGroup = true;
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
         descriptions.onRun(outbound.textOf(request));
+        transaction.onRun(outbound.textOf(request), state.settings);
+      }
+      if (Awaited.endsGroup(request.type) && transaction.wantsNews()) {
+        outbound.note(new Note.AskSoFar());
       }
       recorder.send(request, () -> outbound.send(request, why, state));
       if (Awaited.endsGroup(request.type)) {
@@ -176,6 +203,47 @@ final class Passage implements Pipe.Listener {
       }
     }
     pipe.write(outbound.take());
+  }
+
+  private void beginGroup(List<WaitingMessage> requests, State state) {
+    PinnedRead reads = state.pinnedReads;
+    SnapshotCheck needed = reads == null ? null : new SnapshotCheck(router, state.pinnedTs, reads);
+    outbound.beginGroup(requests, state);
+    if (needed != null) {
+      check = needed;
+      outbound.check(needed);
+    }
+  }
+
+  /** Whether the site may answer the end of PostgreSQL's transaction, and then have it ended. */
+  boolean mayEndUnseen() {
+    return !isPinned && !isEnding && transaction.endsUnnoticed();
+  }
+
+  void endUnseen(boolean commits) {
+    Objects.requireNonNull(pipe)
+        .write(FramedMessage.query(commits ? "COMMIT" : "ROLLBACK").bytes());
+    isEnding = true;
+    isInTransaction = false;
+    outbound.expectsTransaction = false;
+    transaction.onNews(null);
+    forgetOutcome();
+  }
+
+  private void takeOfEnd(FramedMessage reply) {
+    if (reply.type() == 'Z') {
+      isEnding = false;
+      recorder.keep();
+      if (!isBusy()) {
+        close();
+      }
+    }
+  }
+
+  private void forgetOutcome() {
+    hasFailed = false;
+    hasWritten = false;
+    hasChanged = false;
   }
 
   private boolean onlyReads(List<WaitingMessage> requests) {
@@ -201,6 +269,8 @@ final class Passage implements Pipe.Listener {
       reportedBytes = 0;
       failedOpen = null;
       isInUpdate = false;
+      isEnding = false;
+      check = null;
     }
   }
 
@@ -227,6 +297,20 @@ final class Passage implements Pipe.Listener {
     if (current == null) {
       return false;
     }
+    if (check != null) {
+      switch (check.stage()) {
+        case COMPARING -> {}
+        case PASSED -> check = null;
+        case AWAITING_LOG -> {
+          return false;
+        }
+        case FAILED -> {
+          router.routing.snapshotLostNanos = System.nanoTime() | 1;
+          failUnanswered(check.failure(), out);
+          return true;
+        }
+      }
+    }
     FramedMessage reply = replies.next();
     if (replies.consumedBytes() - reportedBytes >= REPORT_BYTES) {
       reportedBytes = replies.consumedBytes();
@@ -237,10 +321,14 @@ final class Passage implements Pipe.Listener {
     }
     if (reply == null) {
       onFailure(Boolean.TRUE.equals(failedOpen), out);
-    } else if (!reply.isFirst()) {
-      forward(reply, out);
     } else if (reply.type() == Note.TYPE) {
       heed(Note.read(reply), out);
+    } else if (isEnding) {
+      takeOfEnd(reply);
+    } else if (check != null && reply.type() != 'A') {
+      check.take(reply);
+    } else if (!reply.isFirst()) {
+      forward(reply, out);
     } else {
       take(reply, out);
     }
@@ -291,6 +379,10 @@ final class Passage implements Pipe.Listener {
       }
       case 'S' -> {
         router.reporter.pass(reply, router.initial.settings, out);
+        return;
+      }
+      case 'A' -> {
+        router.reporter.notify(reply, router.state, out);
         return;
       }
       case 'E' -> {
@@ -385,6 +477,12 @@ final class Passage implements Pipe.Listener {
 
   private void heed(Note note, Output out) {
     switch (note) {
+      case Note.Settled settled when isEnding ->
+          recorder.onSettled(settled.token(), settled.doings().isRepeatable());
+      case Note.SoFar soFar -> {
+        router.state.raiseToken(soFar.token());
+        news = soFar;
+      }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> coveredToken = covered.token();
       case Note.SyncIgnored _ -> {
@@ -450,14 +548,16 @@ final class Passage implements Pipe.Listener {
     wasCancelled = false;
     if (!isInTransaction) {
       state.endTransaction(!hasFailed);
-      hasFailed = false;
-      hasWritten = false;
-      hasChanged = false;
+      forgetOutcome();
     }
+    transaction.onNews(status == 'T' && !isBusy() ? news : null);
+    news = null;
     router.reporter.ready(state, out);
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction;
       outbound.onAnswered();
+      Routing routing = router.routing;
+      routing.leastTripNanos = Math.min(routing.leastTripNanos, System.nanoTime() - sentNanos);
       router.timeouts.onPostgresReady();
       if (!isInTransaction && !isPinned) {
         close();
@@ -552,9 +652,8 @@ final class Passage implements Pipe.Listener {
     isInGroup = false;
     groupHasFailed = false;
     wasCancelled = false;
-    hasFailed = false;
-    hasWritten = false;
-    hasChanged = false;
+    news = null;
+    forgetOutcome();
     outbound.expectsTransaction = false;
   }
 

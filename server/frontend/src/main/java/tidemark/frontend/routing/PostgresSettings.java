@@ -21,7 +21,8 @@ import tidemark.passthrough.wire.Profile;
  */
 final class PostgresSettings {
   private static final Pattern REGION =
-      Pattern.compile("UTC|(Africa|America|Asia|Atlantic|Australia|Europe|Pacific)/[\\w/-]+");
+      Pattern.compile(
+          "(Etc/)?(UTC|GMT)|(Africa|America|Asia|Atlantic|Australia|Europe|Pacific)/[\\w/-]+");
   private static final int MAX_CHANGED = 100;
   private static final long ENTRY_BYTES = 128;
   private static final int MAX_VALUE_CHARS = 4_096;
@@ -31,6 +32,7 @@ final class PostgresSettings {
       Pattern.compile("(?!,)(?:(?:^|, ?)(?:[a-z_]\\w*+|\"[ !#-~]++\")){1,16}");
   private static final Pattern OFFSET =
       Pattern.compile("<[+-]((?:0\\d|1[0-4])(?::[0-5]\\d)?)>[+-]\\1");
+  private static final Pattern DATE_STYLE = Pattern.compile("iso(?: *, *(ymd|dmy|mdy))?");
   private static final Set<String> ZONES = ZoneId.getAvailableZoneIds();
   private static final Pattern DURATION = Pattern.compile("(0|[1-9]\\d{0,9})(ms|s|min|h|d|)");
   private static final Set<String> TIMEOUTS =
@@ -44,6 +46,7 @@ final class PostgresSettings {
           "default_transaction_read_only", Set.of("on", "off"),
           "extra_float_digits", Set.of("0", "1", "2", "3"),
           "intervalstyle", Set.of("postgres", "postgres_verbose", "sql_standard", "iso_8601"),
+          "row_security", Set.of("on", "off"),
           "standard_conforming_strings", Set.of("on"));
 
   final Profile profile;
@@ -180,19 +183,32 @@ final class PostgresSettings {
     return switch (name) {
       case "application_name" -> value.matches("[ -+\\--~]{0,63}") ? value : null;
       case "client_encoding" -> lower.matches("utf-?8") ? "UTF8" : null;
-      case "datestyle" -> {
-        String current = String.valueOf(get(name));
-        yield lower.equals("iso") && current.startsWith("ISO,") ? current : null;
-      }
+      case "datestyle" -> dateStyle(lower);
       case "role" -> value;
       case "search_path" -> PATH.matcher(value).matches() ? value : null;
       case "timezone" ->
-          (REGION.matcher(value).matches() && ZONES.contains(value))
-                  || OFFSET.matcher(value).matches()
-              ? value
-              : null;
+          lower.matches("utc|gmt")
+              ? value.toUpperCase(Locale.ROOT)
+              : (REGION.matcher(value).matches() && ZONES.contains(value))
+                      || OFFSET.matcher(value).matches()
+                  ? value
+                  : null;
       default -> CHOICES.getOrDefault(name, Set.of()).contains(lower) ? lower : null;
     };
+  }
+
+  /** Whichever of the style and the order is not given stays as it is. */
+  private @Nullable String dateStyle(String value) {
+    Matcher given = DATE_STYLE.matcher(value);
+    String current = String.valueOf(get("datestyle"));
+    if (!given.matches() || !current.contains(", ")) {
+      return null;
+    }
+    String order = given.group(1);
+    return "ISO, "
+        + (order == null
+            ? current.substring(current.length() - 3)
+            : order.toUpperCase(Locale.ROOT));
   }
 
   /** Whether PostgreSQL takes any value for it, as it belongs to no extension. */

@@ -1,7 +1,9 @@
 package tidemark.frontend.routing;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -114,6 +116,7 @@ final class Recall {
       WaitingMessage request) {
     state.takeToken(routing.resolve(footprint.token()));
     if (part.hasRows()) {
+      run.requireSnapshotFor(footprint.tables());
       run.reads.shareToken(footprint.tables(), request.fetch(1));
     }
     LogSight sight = sight();
@@ -126,12 +129,50 @@ final class Recall {
     long neededTs = Math.max(sight.floorTs(), answer.tokenTs());
     if (closedTs < neededTs) {
       run.reads.awaitLog(neededTs, request);
-    } else if (part.hasRows()) {
-      state.snapshot = closedTs;
-      state.raiseToken(closedTs);
+    } else if (part.hasRows() && !run.reads.waits()) {
+      if (state.pinnedTs != 0 && !sight.isUntouchedSince(footprint.tables(), state.pinnedTs)) {
+        throw missing();
+      }
+      state.snapshot = state.pinnedTs != 0 ? state.pinnedTs : closedTs;
+      state.raiseToken(state.snapshot);
       state.source = "node";
+      if (state.sharesSnapshot()) {
+        pin(answer, statement == null ? request.text() : statement.text, statement, bind);
+      }
     }
     return answer;
+  }
+
+  private void pin(
+      Answer answer,
+      Text text,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind) {
+    state.pinnedTs = state.snapshot;
+    state.pinnedReads =
+        new PinnedRead(
+            text.sql,
+            statement == null ? List.of() : statement.types(),
+            bind,
+            answer.tables(),
+            true,
+            () ->
+                messagesOf(answer).stream()
+                    .filter(each -> each.type() == 'D')
+                    .map(each -> ByteBuffer.wrap(each.bytes()))
+                    .toList(),
+            PinnedRead.bytesWith(state.pinnedReads, text.sql, bind, answer.messages().length),
+            state.pinnedReads);
+  }
+
+  private static List<FramedMessage> messagesOf(Answer answer) {
+    List<FramedMessage> messages = new ArrayList<>();
+    for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
+      byte[] bytes = new byte[lengthOfNext(rest)];
+      rest.get(bytes);
+      messages.add(new FramedMessage((char) bytes[0], bytes, true, true));
+    }
+    return messages;
   }
 
   private LogSight sight() {
@@ -144,14 +185,7 @@ final class Recall {
 
   void describe(Answer answer, RoutedStatement statement) {
     send(answer);
-    run.onCommit.add(
-        () -> {
-          for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
-            byte[] bytes = new byte[lengthOfNext(rest)];
-            rest.get(bytes);
-            Passage.remember(statement, new FramedMessage((char) bytes[0], bytes, true, true));
-          }
-        });
+    run.onCommit.add(() -> messagesOf(answer).forEach(each -> Passage.remember(statement, each)));
   }
 
   private void sendRows(Answer answer, Text text, WaitingMessage request) {

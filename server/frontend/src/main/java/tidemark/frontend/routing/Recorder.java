@@ -264,9 +264,12 @@ final class Recorder {
     return first != null && capture.equals(first.remark().capture);
   }
 
-  private void keep() {
+  /** Once the transaction has ended, and has its token. */
+  void keep() {
     LogSight sight =
-        answered.isEmpty() ? null : routing.backend.sight(0, State.Staleness.DEFAULT.nanos());
+        answered.isEmpty() || token == 0
+            ? null
+            : routing.backend.sight(0, State.Staleness.DEFAULT.nanos());
     for (Capture capture : answered) {
       if (sight != null) {
         KeptAnswers.Answer answer =

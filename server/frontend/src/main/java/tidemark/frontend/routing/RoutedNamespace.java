@@ -46,6 +46,10 @@ final class RoutedNamespace {
     return new RoutedStatement(++lastId, name, text);
   }
 
+  long newId() {
+    return ++lastId;
+  }
+
   void renew(RoutedStatement statement) {
     statement.id = ++lastId;
   }

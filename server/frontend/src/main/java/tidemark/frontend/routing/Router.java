@@ -269,7 +269,7 @@ public final class Router {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (state.sharesToken && waitingSinceNanos == 0) {
+    if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
     LocalRun run = new LocalRun(this, state, impatience());

@@ -42,6 +42,12 @@ public final class Routing {
   final Footprints footprints = new Footprints(verdicts);
   final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
+  /** The least time in which PostgreSQL has answered a group. */
+  long leastTripNanos = Long.MAX_VALUE;
+
+  /** When a transaction last failed its {@link SnapshotCheck}; 0 if none has. */
+  long snapshotLostNanos;
+
   /** Recent texts, by hash. A collision only costs time. */
   private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
 

@@ -60,6 +60,12 @@ final class State {
   @Nullable Outcomes outcomes;
   @Nullable Savepoint savepoint;
   boolean hasQueried;
+  boolean isReadOnly;
+
+  /** The snapshot that all its reads share; 0 if each has its own, or it has had none. */
+  long pinnedTs;
+
+  @Nullable PinnedRead pinnedReads;
 
   /** When the site began its transaction. */
   long beganNanos;
@@ -97,6 +103,9 @@ final class State {
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;
+    copy.isReadOnly = isReadOnly;
+    copy.pinnedTs = pinnedTs;
+    copy.pinnedReads = pinnedReads;
     copy.beganNanos = beganNanos;
     copy.statementsRun = statementsRun;
     copy.readsRun = readsRun;
@@ -127,7 +136,19 @@ final class State {
     beganNanos = status == 'I' || beganNanos == 0 ? System.nanoTime() : beganNanos;
     status = 'E';
     portals = null;
-    deferred = (isOpenAtHome ? "" : savepoint == null ? "BEGIN;" : deferred) + FAIL;
+    // A rollback to a savepoint could not bring a snapshot back.
+    boolean mayGoOn = savepoint != null && pinnedTs == 0;
+    deferred = (isOpenAtHome ? "" : mayGoOn ? deferred : "BEGIN;") + FAIL;
+    pinnedTs = 0;
+    pinnedReads = null;
+  }
+
+  /** Whether the site gives its transaction one snapshot, rather than each read its own. */
+  boolean sharesSnapshot() {
+    return status == 'T'
+        && isReadOnly
+        && !deferred.isEmpty()
+        && isolation.equals("repeatable read");
   }
 
   /** The settings with which its transaction began, if that is still the site's. */
@@ -151,6 +172,8 @@ final class State {
     outcomes = null;
     savepoint = null;
     hasQueried = false;
+    pinnedTs = 0;
+    pinnedReads = null;
     deferred = "";
   }
 

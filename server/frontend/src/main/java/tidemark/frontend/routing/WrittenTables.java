@@ -27,8 +27,7 @@ final class WrittenTables {
   }
 
   /** Null stands for any. */
-  private static @Nullable Set<Integer> idsOf(
-      @Nullable Set<String> names, @Nullable Catalog catalog) {
+  static @Nullable Set<Integer> idsOf(@Nullable Set<String> names, @Nullable Catalog catalog) {
     Origin origin = catalog == null ? null : catalog.origin();
     if (names == null
         || catalog == null

@@ -1,7 +1,9 @@
 package tidemark.frontend.wire;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +104,17 @@ public final class RowFormat {
       result.remember(this, out.since(start));
     }
     return true;
+  }
+
+  /** Each of a result's rows as a DataRow. */
+  public List<ByteBuffer> dataRows(ResultRows result) {
+    Output out = new Output(256);
+    List<ByteBuffer> messages = new ArrayList<>();
+    for (ByteReader rows = new ByteReader(result.bytes()); rows.remaining() > 0; out.clear()) {
+      writeRow(rows, out);
+      messages.add(ByteBuffer.wrap(out.since(0)));
+    }
+    return messages;
   }
 
   /** Writes the next of a result's rows as a DataRow. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** What a session has seen, set and prepared holds in the site as it does in PostgreSQL. */
@@ -36,10 +37,17 @@ class SessionDetailsTest {
             CREATE TABLE job (id int PRIMARY KEY);
             CREATE TABLE moment (id int PRIMARY KEY, at timestamptz);
             INSERT INTO moment VALUES (1, '2024-01-01Z');
+            CREATE TABLE account (id int PRIMARY KEY, balance int);
+            INSERT INTO account VALUES (1, 10), (2, 20), (3, 30);
+            CREATE TABLE fee (id int PRIMARY KEY);
+            CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
+              'BEGIN UPDATE account SET balance = balance - 1 WHERE id = 1; RETURN NEW; END';
+            CREATE TRIGGER charge AFTER INSERT ON fee FOR EACH ROW EXECUTE FUNCTION charge();
             """);
     fronted.trustEveryone();
     fronted.awaitLocal("SELECT count(*) FROM job");
     fronted.awaitLocal("SELECT count(*) FROM moment");
+    fronted.awaitLocal("SELECT count(*) FROM account");
   }
 
   @AfterAll
@@ -80,6 +88,22 @@ class SessionDetailsTest {
         assertFindsJob(i % 2 == 0 ? listener : neighbour, "");
       }
     }
+  }
+
+  @Test
+  void aNotificationWaitsForTheEndOfATransaction() throws Exception {
+    assertSame(
+        (client, lines) -> {
+          client.run("LISTEN late");
+          client.run("BEGIN");
+          fronted.direct("NOTIFY late");
+          Thread.sleep(200);
+          lines.addAll(client.run("SELECT id FROM moment"));
+          lines.addAll(client.run("COMMIT"));
+          // On a slow machine it may still be on its way.
+          lines.removeIf(
+              line -> lines.indexOf(line) > lines.indexOf("C COMMIT|") && line.startsWith("A"));
+        });
   }
 
   @Test
@@ -231,6 +255,133 @@ class SessionDetailsTest {
         Thread.sleep(100);
         assertTrue(pinned.run("SELECT id FROM moment").contains("C SELECT 1|"));
       }
+    }
+  }
+
+  private static final String REPEATABLE = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+  private static final String MISS = "SELECT id FROM moment WHERE random() < 2";
+
+  private static String balance(int account) {
+    return "SELECT balance FROM account WHERE id = " + account;
+  }
+
+  private static double passedThrough() throws Exception {
+    return fronted.cluster().metric(Fronted.FAR, "tidemark_passed_through_total{kind=\"read\"}")
+        + fronted.cluster().metric(Fronted.FAR, "tidemark_passed_through_total{kind=\"other\"}");
+  }
+
+  /** Runs a query, and checks its one value and whether the site gave it. */
+  private static void assertReads(RawClient client, String sql, String value, boolean isLocal)
+      throws IOException {
+    List<String> lines = client.run(sql);
+    assertTrue(lines.get(1).matches("(?s)D \\W+" + value), lines::toString);
+    assertEquals(isLocal, !"postgres".equals(client.parameters.get("tidemark.source")), sql);
+  }
+
+  @Test
+  void whatApplicationsSetAsTheyConnectStaysInTheSite() throws Exception {
+    double before = passedThrough();
+    assertSame(
+        (client, lines) -> {
+          for (String style : List.of("ISO, YMD", "iso", "iso,dmy")) {
+            lines.addAll(client.run("SET datestyle = '" + style + "'"));
+          }
+          for (String zone : List.of("GMT", "utc", "Etc/GMT")) {
+            lines.addAll(client.run("SET timezone = '" + zone + "'"));
+            lines.addAll(client.run("SELECT at FROM moment"));
+          }
+        });
+    assertEquals(before, passedThrough());
+  }
+
+  @Test
+  void aTransactionInPostgresReadsInTheSiteWhatItHasNotWritten() throws Exception {
+    try (RawClient client = far();
+        RawClient other = direct()) {
+      other.run("BEGIN; UPDATE account SET balance = 11 WHERE id = 1; " + insertJob() + "; COMMIT");
+      other.run("BEGIN; UPDATE account SET balance = 12 WHERE id = 1");
+      other.run("DELETE FROM job WHERE id = " + lastJob);
+      client.run("BEGIN");
+      client.send(RawClient.query("DELETE FROM job WHERE id = " + lastJob));
+      Eventually.expect(
+          "the transaction to wait for the lock",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      other.run("COMMIT");
+      client.until("Z");
+      assertReads(client, balance(1), "12", true);
+
+      client.run(insertJob());
+      assertReads(client, "SELECT count(*) FROM job WHERE id = " + lastJob, "1", false);
+      assertReads(client, balance(1), "12", true);
+      // Its trigger writes the accounts.
+      client.run("INSERT INTO fee VALUES (1)");
+      assertReads(client, balance(1), "11", false);
+      client.run("ROLLBACK");
+    }
+  }
+
+  @Test
+  void aTransactionThatHasChangedItsSettingsStaysInPostgres() throws Exception {
+    for (String change :
+        List.of(
+            "SET LOCAL TIME ZONE 'Asia/Tokyo'",
+            "SELECT set_config('timezone', 'Asia/Tokyo', true) FROM moment",
+            "CREATE TEMP TABLE moment ON COMMIT DROP AS SELECT 7 AS at",
+            "UPDATE moment SET at = at + '1 day'")) {
+      assertSame(
+          (client, lines) -> {
+            client.makesTables = true;
+            for (String sql : List.of("BEGIN", MISS, change, "SELECT at FROM moment", "ROLLBACK")) {
+              lines.addAll(client.run(sql));
+            }
+          });
+    }
+  }
+
+  @Test
+  void theEndOfATransactionThatOnlyReadIsAnsweredInTheSite() throws Exception {
+    try (RawClient client = far()) {
+      double before = passedThrough();
+      for (int i = 0; i < 3; i++) {
+        client.run("BEGIN");
+        client.run(MISS);
+        assertReads(client, balance(2), "20", true);
+        assertEquals(List.of("C COMMIT|", "Z I"), client.run("COMMIT"));
+      }
+      assertEquals(before + 3, passedThrough());
+      String open = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
+      Eventually.expect("PostgreSQL to end it", () -> fronted.direct(open).equals("0"));
+    }
+  }
+
+  @Test
+  void aRepeatableReadKeepsOneSnapshotWhereverItGoes() throws Exception {
+    try (RawClient client = far();
+        RawClient watcher = far()) {
+      // What it has not read may change, as if before its snapshot.
+      client.run(REPEATABLE);
+      assertReads(client, balance(2), "20", true);
+      assertReads(
+          client, "SELECT count(*) FROM (SELECT id FROM account LIMIT 2) some_of", "2", true);
+      watcher.run("UPDATE account SET balance = 31 WHERE id = 3");
+      assertReads(client, MISS, "1", false);
+      watcher.run("UPDATE account SET balance = 32 WHERE id = 3");
+      assertReads(client, balance(3), "31", false);
+      client.run("COMMIT");
+
+      client.run(REPEATABLE);
+      assertReads(client, balance(2), "20", true);
+      watcher.run("UPDATE account SET balance = 33 WHERE id = 3");
+      assertReads(watcher, balance(3), "33", true);
+      assertReads(client, balance(3), "32", true);
+      assertTrue(client.run(balance(3) + " AND random() < 2").getFirst().contains("|C40001|"));
+      assertEquals('E', client.status);
+      client.run("ROLLBACK");
+
+      // The retry cannot fail in the same way.
+      client.run(REPEATABLE);
+      assertReads(client, balance(3), "33", false);
+      client.run("COMMIT");
     }
   }
 }
