@@ -1,7 +1,6 @@
 package tidemark.pool;
 
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -28,15 +27,13 @@ import tidemark.pool.effects.Statements;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /**
- * Lends a bounded number of connections. Reads may take only a share of them, so that no flood of
- * reads reaches PostgreSQL or keeps a write waiting. Whoever waits too long is shed.
+ * Lends a bounded number of connections, in the order that its {@link Queue} decides.
  */
 final class Pool {
   static final String TOO_MANY_CONNECTIONS = "53300";
 
   private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
   private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
-  private static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
   private static final long MAX_IDLE_NANOS = 60 * Scheduler.SECONDS;
 
   /** A private connection may have something that its session would lose with it. */
@@ -55,15 +52,11 @@ final class Pool {
   /** A seal costs PostgreSQL a commit, so reads share one. */
   private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
 
-  /** A session that wants a connection. Its need stays the same while it waits. */
-  interface Borrower {
+  /** A session that wants a connection. */
+  interface Borrower extends Queue.Waiter {
     Note.Open opening();
 
     SessionState state();
-
-    String site();
-
-    Note.Need need();
 
     long waitingBytes();
 
@@ -78,19 +71,18 @@ final class Pool {
   final CatalogWatch watch;
   final Profiles profiles = new Profiles(this);
   final Statements statements = new Statements();
+  final Queue<Borrower> queue;
 
   private final String database;
   private final int fixedSize;
-  private final Queue queue = new Queue();
-  private final Map<Borrower, Note.Need> dialling = new HashMap<>();
-  private final Map<ServerConnection, Note.Need> lent = new HashMap<>();
+  private final Map<Borrower, Queue.Line> dialling = new HashMap<>();
+  private final Map<ServerConnection, Queue.Line> lent = new HashMap<>();
 
   private final Set<ServerConnection> pinned = new HashSet<>();
 
   /** The longest idle first. */
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
 
-  private final Map<Note.Need, Integer> taken = new EnumMap<>(Note.Need.class);
   private final Set<String> readersOfSequences = new HashSet<>();
   private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
@@ -116,6 +108,7 @@ final class Pool {
       EventLoopScheduler scheduler,
       Dialler dialler,
       Timeline timeline,
+      ReadLimit readLimit,
       Lookout lookout,
       Executor lookoutThread,
       String database,
@@ -128,6 +121,9 @@ final class Pool {
     this.fixedSize = fixedSize;
     watch = new CatalogWatch(scheduler, lookoutThread, lookout, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
+    queue = new Queue<>(scheduler, readLimit, () -> size);
+    metrics.gauge(
+        "tidemark_pool_read_limit", "Reads that PostgreSQL has room to run at once", readLimit::reads);
     String name = "tidemark_pool_connections";
     metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
     metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
@@ -196,9 +192,17 @@ final class Pool {
 
   void withdraw(Borrower borrower) {
     queue.remove(borrower);
-    Note.Need need = dialling.remove(borrower);
-    if (need != null) {
-      taken.merge(need, -1, Integer::sum);
+    end(dialling.remove(borrower));
+  }
+
+  private Queue.Line start(Queue.Line line) {
+    queue.onStart(line);
+    return line;
+  }
+
+  private void end(Queue.@Nullable Line line) {
+    if (line != null) {
+      queue.onEnd(line);
     }
   }
 
@@ -227,10 +231,10 @@ final class Pool {
 
   /** The connection stays with its session between groups, and so is no longer a mere read's. */
   void keep(ServerConnection connection, boolean isPinned) {
-    Note.Need need = lent.replace(connection, Note.Need.WRITE);
-    if (need != null && need != Note.Need.WRITE) {
-      taken.merge(need, -1, Integer::sum);
-      taken.merge(Note.Need.WRITE, 1, Integer::sum);
+    Queue.Line line = lent.get(connection);
+    if (line != null && line.need() != Note.Need.WRITE) {
+      end(lent.put(connection, start(new Queue.Line(Note.Need.WRITE, line.site()))));
+      scheduler.execute(this::serve);
     }
     if (isPinned) {
       pinned.add(connection);
@@ -289,10 +293,7 @@ final class Pool {
 
   private void endLoan(ServerConnection connection) {
     pinned.remove(connection);
-    Note.Need need = lent.remove(connection);
-    if (need != null) {
-      taken.merge(need, -1, Integer::sum);
-    }
+    end(lent.remove(connection));
   }
 
   private void closeIdle(ServerConnection connection) {
@@ -306,7 +307,7 @@ final class Pool {
   }
 
   private void serve() {
-    for (Borrower next; (next = queue.next(this::mayBeMet, overdueNanos())) != null; ) {
+    for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
       if (free != null) {
         idle.remove(free);
@@ -322,22 +323,8 @@ final class Pool {
     }
   }
 
-  private long overdueNanos() {
-    return scheduler.nowNanos() - MAX_WAIT_NANOS / 3;
-  }
-
   private boolean mayDial() {
     return scheduler.nowNanos() >= nextDialNanos;
-  }
-
-  private boolean mayBeMet(Note.Need need) {
-    int fallbacks = taken.getOrDefault(Note.Need.FALLBACK, 0);
-    int reads = fallbacks + taken.getOrDefault(Note.Need.READ, 0);
-    return switch (need) {
-      case WRITE -> true;
-      case READ -> reads < Math.max(1, size * 3 / 4);
-      case FALLBACK -> reads < Math.max(1, size * 3 / 4) && fallbacks < Math.max(1, size / 8);
-    };
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */
@@ -373,8 +360,8 @@ final class Pool {
   }
 
   private void lend(ServerConnection connection, Borrower borrower) {
-    lent.put(connection, borrower.need());
-    taken.merge(borrower.need(), 1, Integer::sum);
+    lent.put(connection, start(Queue.Line.of(borrower)));
+    queue.onServed(borrower.need());
     loans.increment();
     boolean mayBeMissed =
         connection.isWorthKeeping
@@ -394,10 +381,9 @@ final class Pool {
 
   private void dial(Borrower borrower) {
     count++;
-    dialling.put(borrower, borrower.need());
-    taken.merge(borrower.need(), 1, Integer::sum);
+    dialling.put(borrower, start(Queue.Line.of(borrower)));
     scheduler.schedule(
-        MAX_WAIT_NANOS,
+        Queue.MAX_WAIT_NANOS,
         () -> {
           if (dialling.containsKey(borrower)) {
             borrower.refuse(notSent("PostgreSQL is slow to take a connection"));
@@ -428,7 +414,7 @@ final class Pool {
     if (stopsDialling(borrower)) {
       if (isFull && !(lent.isEmpty() && idle.isEmpty())) {
         // Others have taken PostgreSQL's connections, so the pool makes do with what it has.
-        queue.add(borrower, scheduler.nowNanos() - MAX_WAIT_NANOS / 2);
+        queue.add(borrower, scheduler.nowNanos() - Queue.MAX_WAIT_NANOS / 2);
       } else {
         borrower.refuse(error.state().startsWith("57") ? notSent(error.getMessage()) : error);
       }
@@ -442,9 +428,9 @@ final class Pool {
 
   private void tick() {
     long nowNanos = scheduler.nowNanos();
-    queue.since(nowNanos - MAX_WAIT_NANOS).forEach(this::shed);
+    queue.review().forEach(this::shed);
     long bytes = 0;
-    for (Borrower waiting : queue.since(nowNanos)) {
+    for (Borrower waiting : queue.all()) {
       bytes += waiting.waitingBytes();
       if (bytes > MAX_WAITING_BYTES) {
         bytes -= waiting.waitingBytes();
@@ -466,7 +452,10 @@ final class Pool {
 
   private void shed(Borrower borrower) {
     shed.increment();
-    String problem = "all connections to PostgreSQL are in use (the pool has " + size + ")";
+    String problem =
+        borrower.need() == Note.Need.WRITE
+            ? "all connections to PostgreSQL are in use (the pool has " + size + ")"
+            : "PostgreSQL has no room for more reads";
     complain("Shedding statements: " + problem);
     borrower.refuse(notSent(problem));
   }

@@ -4,11 +4,9 @@ import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Function;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
@@ -27,25 +25,25 @@ public final class PoolServer implements AutoCloseable {
 
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
   private final Lookout lookout;
+  private final DelayProbe probe;
   private final Pool pool;
   private final RoleWatch roles;
   private final HomeEnd tunnel;
 
   /**
-   * Call it on the node's thread.
-   *
+   * @param network gives the network for a thread
    * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
    * @param requiresPassword whether to refuse roles that PostgreSQL lets in without one
    */
   public PoolServer(
-      Scheduler node,
-      Network network,
+      Function<EventLoopScheduler, Network> network,
       PostgresUrl url,
       Timeline timeline,
       int size,
       boolean requiresPassword,
       Metrics metrics) {
-    Network handedOver = new HandedOverNetwork(node, network, own);
+    probe = new DelayProbe(own, url);
+    ReadLimit readLimit = own.call(() -> new ReadLimit(own, probe::measure, timeline::lagNanos));
     lookout = new Lookout(url);
     Executor lookoutThread = own.newWorkers("pool-lookout", 1);
     Dialler dialler = new Dialler(own, url, requiresPassword);
@@ -53,12 +51,12 @@ public final class PoolServer implements AutoCloseable {
         own.call(
             () ->
                 new Pool(
-                    own, dialler, timeline, lookout, lookoutThread, url.database(), size, metrics));
+                    own, dialler, timeline, readLimit, lookout, lookoutThread, url.database(), size, metrics));
     roles = own.call(() -> new RoleWatch(own, url));
     LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, checks, peer.site(), stream);
-    tunnel = own.call(() -> new HomeEnd(own, handedOver, new SecureRandom(), accept));
+    tunnel = own.call(() -> new HomeEnd(own, network.apply(own), new SecureRandom(), pool.queue, accept));
   }
 
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */
@@ -75,36 +73,6 @@ public final class PoolServer implements AutoCloseable {
     own.close();
     lookout.close();
     roles.close();
-  }
-
-  private record HandedOverNetwork(Scheduler node, Network network, Scheduler own)
-      implements Network {
-    private static final Logger LOG = LoggerFactory.getLogger(PoolServer.class);
-
-    @Override
-    public Peer self() {
-      return network.self();
-    }
-
-    @Override
-    public void listen(Network.Service service, Network.Receiver receiver) {
-      node.execute(
-          () ->
-              network.listen(
-                  service, (from, message) -> own.execute(() -> deliver(receiver, from, message))));
-    }
-
-    private static void deliver(Network.Receiver receiver, Peer from, byte[] message) {
-      try {
-        receiver.onMessage(from, message);
-      } catch (SqlException malformed) {
-        LOG.debug("Dropped a message from {}", from.name(), malformed);
-      }
-    }
-
-    @Override
-    public void send(Peer to, Network.Service service, Network.Lane lane, byte[] message) {
-      node.execute(() -> network.send(to, service, lane, message));
-    }
+    probe.close();
   }
 }

@@ -1,35 +1,106 @@
 package tidemark.pool;
 
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidemark.passthrough.wire.Note;
+import tidemark.core.Scheduler;
+import tidemark.passthrough.tunnel.Rationer;
+import tidemark.passthrough.wire.Note.Need;
+import tidemark.passthrough.wire.Rations;
 
-/** The sessions that wait for a connection: writes before reads, and the sites in turn. */
-final class Queue {
-  private record Line(Note.Need need, String site) {}
+/**
+ * Decides who gets to use PostgreSQL, and who is shed. This is the order of priority:
+ *
+ * <ol>
+ *   <li>Writes, which only the pool's size limits.
+ *   <li>The mirror's stream, since without it every read comes here.
+ *   <li>Reads that only PostgreSQL can answer. They keep to the {@link ReadLimit} while the mirror
+ *       lags.
+ *   <li>Reads that a site would answer if all were well. They always keep to it.
+ * </ol>
+ *
+ * <p>Within each, the sites take turns. Once reads are shed, {@link ReadRate} has the sites refuse
+ * the excess themselves.
+ */
+final class Queue<T extends Queue.Waiter> implements Rationer {
+  static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
 
-  /** Each borrower, with when it came. A line that is served goes to the back. */
-  private final SequencedMap<Line, SequencedMap<Pool.Borrower, Long>> lines = new LinkedHashMap<>();
+  /** Whoever has waited this long counts as a write, so that writes cannot starve the rest. */
+  private static final long OVERDUE_NANOS = Scheduler.SECONDS;
 
+  /** A flood's reads wait no longer. */
+  private static final long SHORT_WAIT_NANOS = 100 * Scheduler.MILLIS;
+
+  /** A queue that goes sooner is a burst, and no flood. */
+  private static final long STANDING_NANOS = 400 * Scheduler.MILLIS;
+
+  /** So few clients are slowed by their own waiting, and may wait their full time. */
+  private static final int FEW = 32;
+
+  /** So many overdue reads may exceed the limit, because those within it may be asleep. */
+  private static final int OVERDUE_BEYOND_LIMIT = 3;
+
+  /** Its need stays the same while it waits. */
+  interface Waiter {
+    String site();
+
+    Need need();
+  }
+
+  /** A kind of work from one site. */
+  record Line(Need need, String site) {
+    static Line of(Waiter waiter) {
+      return new Line(waiter.need(), waiter.site());
+    }
+  }
+
+  private static final class Kind {
+    final ReadRate rate = new ReadRate();
+    int running;
+    long shortNanos;
+  }
+
+  private final Scheduler scheduler;
+  private final ReadLimit limit;
+  private final IntSupplier poolSize;
+
+  /** Each waiter, with when it came. A line that is served goes to the back. */
+  private final SequencedMap<Line, SequencedMap<T, Long>> lines = new LinkedHashMap<>();
+
+  private final Map<Need, Kind> kinds = new EnumMap<>(Need.class);
+  private final Map<String, Integer> readsBySite = new HashMap<>();
   private int size;
+
+  Queue(Scheduler scheduler, ReadLimit limit, IntSupplier poolSize) {
+    this.scheduler = scheduler;
+    this.limit = limit;
+    this.poolSize = poolSize;
+    for (Need need : Need.values()) {
+      kinds.put(need, new Kind());
+    }
+  }
 
   int size() {
     return size;
   }
 
-  void add(Pool.Borrower borrower, long nowNanos) {
-    lines.computeIfAbsent(lineOf(borrower), _ -> new LinkedHashMap<>()).put(borrower, nowNanos);
+  void add(T waiter, long sinceNanos) {
+    lines.computeIfAbsent(Line.of(waiter), _ -> new LinkedHashMap<>()).put(waiter, sinceNanos);
     size++;
   }
 
-  void remove(Pool.Borrower borrower) {
-    Line line = lineOf(borrower);
-    SequencedMap<Pool.Borrower, Long> waiting = lines.get(line);
-    if (waiting != null && waiting.remove(borrower) != null) {
+  void remove(T waiter) {
+    Line line = Line.of(waiter);
+    SequencedMap<T, Long> waiting = lines.get(line);
+    if (waiting != null && waiting.remove(waiter) != null) {
       size--;
       lines.remove(line);
       if (!waiting.isEmpty()) {
@@ -38,17 +109,35 @@ final class Queue {
     }
   }
 
-  /**
-   * Whose turn it is, among those whose need may be met. One who has waited since before {@code
-   * overdueNanos} counts as a write, so that writes cannot starve the rest.
-   */
-  Pool.@Nullable Borrower next(Predicate<Note.Need> mayBeMet, long overdueNanos) {
-    Pool.Borrower best = null;
-    Note.Need bestNeed = null;
+  /** One of a line has a connection, or is getting one. */
+  void onStart(Line line) {
+    count(line, 1);
+  }
+
+  void onEnd(Line line) {
+    count(line, -1);
+  }
+
+  void onServed(Need need) {
+    kind(need).rate.onServed();
+  }
+
+  private void count(Line line, int change) {
+    kind(line.need).running += change;
+    if (line.need != Need.WRITE) {
+      readsBySite.merge(line.site, change, Integer::sum);
+    }
+  }
+
+  /** Whose turn it is, if anyone may start. */
+  @Nullable T next() {
+    T best = null;
+    Need bestNeed = null;
     for (var line : lines.entrySet()) {
       var first = line.getValue().firstEntry();
-      Note.Need need = first.getValue() < overdueNanos ? Note.Need.WRITE : line.getKey().need;
-      if (mayBeMet.test(line.getKey().need) && (bestNeed == null || need.compareTo(bestNeed) < 0)) {
+      boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
+      Need need = isOverdue ? Need.WRITE : line.getKey().need;
+      if ((bestNeed == null || need.compareTo(bestNeed) < 0) && mayStart(line.getKey(), isOverdue)) {
         best = first.getKey();
         bestNeed = need;
       }
@@ -56,15 +145,79 @@ final class Queue {
     return best;
   }
 
-  /** Everyone who came before a time. */
-  List<Pool.Borrower> since(long beforeNanos) {
-    return lines.values().stream()
-        .flatMap(line -> line.entrySet().stream().takeWhile(each -> each.getValue() < beforeNanos))
-        .map(Map.Entry::getKey)
+  /** Reads leave connections for writes, and one site's reads leave some for the others'. */
+  private boolean mayStart(Line line, boolean isOverdue) {
+    if (line.need == Need.WRITE) {
+      return true;
+    }
+    int fallbacks = kind(Need.FALLBACK).running;
+    int reads = fallbacks + kind(Need.READ).running;
+    return reads < eighths(6)
+        && readsBySite.getOrDefault(line.site, 0) < eighths(5)
+        && (line.need == Need.READ || fallbacks < eighths(4))
+        && (!isLimited(line.need)
+            || limit.allows(
+                (line.need == Need.READ ? reads : fallbacks)
+                    - (isOverdue ? OVERDUE_BEYOND_LIMIT : 0)));
+  }
+
+  private int eighths(int count) {
+    return Math.max(1, poolSize.getAsInt() * count / 8);
+  }
+
+  private boolean isLimited(Need need) {
+    return need == Need.FALLBACK || limit.isMirrorLagging();
+  }
+
+  /** Everyone who waits, the sites' lines one after another. */
+  List<T> all() {
+    return lines.values().stream().flatMap(line -> line.keySet().stream()).toList();
+  }
+
+  /** Those who have waited too long, and are to be shed. Call it many times a second. */
+  List<T> review() {
+    long nowNanos = scheduler.nowNanos();
+    List<T> shed = new ArrayList<>();
+    kinds.forEach((need, kind) -> review(need, kind, nowNanos, shed));
+    return shed;
+  }
+
+  private void review(Need need, Kind kind, long nowNanos, List<T> shed) {
+    List<Map.Entry<T, Long>> oldestFirst =
+        lines.entrySet().stream()
+            .filter(line -> line.getKey().need == need)
+            .flatMap(line -> line.getValue().entrySet().stream())
+            .sorted(Map.Entry.comparingByValue())
+            .toList();
+    long longestNanos = oldestFirst.isEmpty() ? 0 : nowNanos - oldestFirst.getFirst().getValue();
+    boolean hasQueue = longestNanos > SHORT_WAIT_NANOS / 2;
+    if (!hasQueue) {
+      kind.shortNanos = nowNanos;
+    }
+    boolean isFlood =
+        need != Need.WRITE
+            && (kind.rate.isRationed(nowNanos)
+                || (nowNanos - kind.shortNanos > STANDING_NANOS && isLimited(need)));
+    int left = oldestFirst.size();
+    for (Map.Entry<T, Long> waiter : oldestFirst) {
+      long allowedNanos = isFlood && left-- > FEW ? SHORT_WAIT_NANOS : MAX_WAIT_NANOS;
+      if (nowNanos - waiter.getValue() <= allowedNanos) {
+        break;
+      }
+      shed.add(waiter.getKey());
+      kind.rate.onShed(nowNanos);
+    }
+    kind.rate.step(hasQueue, nowNanos);
+  }
+
+  @Override
+  public List<Long> grant(String node, List<Long> wishes) {
+    return IntStream.range(0, Math.min(wishes.size(), Rations.NEEDS.size()))
+        .mapToObj(i -> kind(Rations.NEEDS.get(i)).rate.grant(node, wishes.get(i), scheduler.nowNanos()))
         .toList();
   }
 
-  private static Line lineOf(Pool.Borrower borrower) {
-    return new Line(borrower.need(), borrower.site());
+  private Kind kind(Need need) {
+    return Objects.requireNonNull(kinds.get(need));
   }
 }

@@ -11,6 +11,9 @@ public interface Timeline {
   /** Whether this is the replica that the sites prefer. */
   boolean leads();
 
+  /** How long a commit now takes to get through the mirror, as far as is known. */
+  long lagNanos();
+
   /** The token that covers every commit before a position of PostgreSQL's log. */
   long tokenOf(long position);
 

@@ -17,6 +17,8 @@ import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
 final class MirrorTimeline implements Timeline, CommitLog.LogListener {
+  private static final long TIMING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+
   private final Scheduler scheduler;
   private final Database database;
   private final Positions positions;
@@ -25,6 +27,9 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   /** The sites for which a seal is about to be asked. */
   private final Set<String> due = ConcurrentHashMap.newKeySet();
 
+  private long timedNanos;
+  private volatile boolean isTiming;
+  private volatile long lastLagNanos;
   private volatile boolean leads;
   private volatile long closedTs;
   private volatile Origin origin = new Origin("", 0, Definitions.NONE);
@@ -48,6 +53,33 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   @Override
   public boolean leads() {
     return leads;
+  }
+
+  @Override
+  public long lagNanos() {
+    long nowNanos = scheduler.nowNanos();
+    long sinceNanos = nowNanos - timedNanos;
+    if (isTiming) {
+      return Math.max(lastLagNanos, sinceNanos);
+    }
+    if (sinceNanos > TIMING_PERIOD_NANOS) {
+      // The last figure says nothing after a quiet spell.
+      lastLagNanos = sinceNanos > lastLagNanos + Scheduler.SECONDS ? 0 : lastLagNanos;
+      timedNanos = nowNanos;
+      isTiming = true;
+      scheduler.execute(
+          () ->
+              database.prove(
+                  Reply.of(
+                      _ -> onTimed(scheduler.nowNanos() - nowNanos),
+                      _ -> onTimed(Scheduler.SECONDS))));
+    }
+    return lastLagNanos;
+  }
+
+  private void onTimed(long nanos) {
+    lastLagNanos = nanos;
+    isTiming = false;
   }
 
   @Override

@@ -147,8 +147,7 @@ public final class ReplicaRole {
           postgres == null
               ? null
               : new PoolServer(
-                  scheduler,
-                  wiring.network(),
+ wiring.network()::on,
                   postgres.url(),
                   new MirrorTimeline(
                       new Positions(postgres.url()),

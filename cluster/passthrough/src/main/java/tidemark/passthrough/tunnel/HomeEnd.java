@@ -34,15 +34,6 @@ public final class HomeEnd implements Network.Receiver {
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private boolean isLeaving;
 
-  /** One that rations nothing. */
-  public HomeEnd(
-      Scheduler scheduler,
-      Network network,
-      RandomGenerator random,
-      BiFunction<Peer, Stream, Stream.Listener> accept) {
-    this(scheduler, network, random, (_, _) -> List.of(), accept);
-  }
-
   public HomeEnd(
       Scheduler scheduler,
       Network network,

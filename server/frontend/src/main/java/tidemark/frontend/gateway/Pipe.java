@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
 
@@ -37,6 +39,7 @@ public final class Pipe {
   private long writtenBytes;
   private long consumedBytes;
   private boolean isClosed;
+  private boolean isRefused;
 
   // On the gateway's thread.
   private final List<byte[]> early = new ArrayList<>();
@@ -60,7 +63,7 @@ public final class Pipe {
 
   public void write(byte[] bytes) {
     writtenBytes += bytes.length;
-    gateway.scheduler.execute(
+    onGateway(
         () -> {
           if (stream != null) {
             stream.write(bytes);
@@ -72,7 +75,7 @@ public final class Pipe {
 
   /** Cancels what is running. A pipe that has yet to open gives up instead. */
   public void interrupt() {
-    gateway.scheduler.execute(
+    onGateway(
         () -> {
           if (stream != null) {
             stream.interrupt();
@@ -84,18 +87,30 @@ public final class Pipe {
 
   /** See {@link Stream#consumed}. */
   public void consumed(long totalBytes) {
-    gateway.scheduler.execute(() -> Objects.requireNonNull(stream).consumed(totalBytes));
+    onGateway(() -> Objects.requireNonNull(stream).consumed(totalBytes));
   }
 
   public void close() {
     isClosed = true;
-    gateway.scheduler.execute(
+    onGateway(
         () -> {
           gateway.unopened.remove(this);
           if (stream != null) {
             stream.close();
           }
         });
+  }
+
+  private void onGateway(Runnable task) {
+    if (!isRefused) {
+      gateway.scheduler.execute(task);
+    }
+  }
+
+  /** Instead of starting, and on the session's thread. */
+  void refuse(SqlException reason) {
+    isRefused = true;
+    tell(() -> listener.onBytes(Note.Refused.of(reason).message().bytes()));
   }
 
   void start(long patienceNanos) {

@@ -1,0 +1,87 @@
+package tidemark.pool;
+
+import java.sql.SQLException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Measures how long a statement waits for one of PostgreSQL's processors. It has a thread of its
+ * own, so that the pool's work is not counted.
+ */
+final class DelayProbe implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DelayProbe.class);
+
+  /** The best time is forgotten slowly, in case the way to PostgreSQL has become longer. */
+  private static final double DRIFT = 1.001;
+
+  private final Scheduler scheduler;
+  private final PostgresUrl url;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("probe").daemon().factory());
+  private @Nullable Link link;
+  private double bestNanos;
+  private boolean wasUsed;
+
+  DelayProbe(Scheduler scheduler, PostgresUrl url) {
+    this.scheduler = scheduler;
+    this.url = url;
+    var _ = thread.scheduleWithFixedDelay(this::disconnectIfUnused, 1, 1, TimeUnit.MINUTES);
+  }
+
+  /** Tells the delay on the scheduler's thread. A failure counts as a second's. */
+  void measure(LongConsumer then) {
+    thread.execute(
+        () -> {
+          try {
+            long delayNanos = time();
+            scheduler.execute(() -> then.accept(delayNanos));
+          } catch (SQLException failure) {
+            LOG.debug("Cannot time PostgreSQL: {}", Link.describe(failure));
+            disconnect();
+            scheduler.schedule(Scheduler.SECONDS, () -> then.accept(Scheduler.SECONDS));
+          }
+        });
+  }
+
+  private long time() throws SQLException {
+    wasUsed = true;
+    if (link == null) {
+      link = Link.open(url);
+      bestNanos = Scheduler.SECONDS;
+    }
+    long startNanos = System.nanoTime();
+    link.one("SELECT 1", _ -> 1);
+    long tookNanos = System.nanoTime() - startNanos;
+    bestNanos = Math.min(bestNanos * DRIFT, (double) tookNanos);
+    // A longer way has more jitter.
+    return tookNanos - (long) (1.25 * bestNanos);
+  }
+
+  private void disconnectIfUnused() {
+    if (!wasUsed) {
+      disconnect();
+    }
+    wasUsed = false;
+  }
+
+  private void disconnect() {
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.execute(this::disconnect);
+    thread.shutdown();
+  }
+}

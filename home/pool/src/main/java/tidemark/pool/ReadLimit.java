@@ -1,0 +1,84 @@
+package tidemark.pool;
+
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import tidemark.core.Scheduler;
+
+/**
+ * How many reads PostgreSQL has room to run at once. That is not a matter of connections: reads that
+ * take the processor from its WAL sender leave the sites without proofs, so that they send it still
+ * more. The limit grows while a trivial statement is answered promptly, and shrinks when it has had
+ * to wait. A lagging mirror makes it stricter, but does not shrink it alone, since the lag may have
+ * another cause. See journal/falling-back.md.
+ */
+final class ReadLimit {
+  private static final long STEP_NANOS = 10 * Scheduler.MILLIS;
+  private static final long LAGGING_NANOS = 300 * Scheduler.MILLIS;
+  private static final long LATE_NANOS = Scheduler.MILLIS;
+  private static final long LATE_WHILE_LAGGING_NANOS = LATE_NANOS / 2;
+
+  /** PostgreSQL is left in peace once no read has been subject to the limit for this long. */
+  private static final long UNUSED_NANOS = Scheduler.SECONDS;
+
+  private static final double AT_FIRST = 4;
+  private static final double KEPT = 0.8;
+
+  private final Scheduler scheduler;
+  private final Consumer<LongConsumer> probe;
+  private final LongSupplier mirrorLagNanos;
+  private double limit = AT_FIRST;
+  private long usedUntilNanos = Long.MIN_VALUE;
+  private boolean isProbing;
+  private boolean wasReached;
+
+  /**
+   * @param probe times a trivial statement, and tells by how much it was slower than at best
+   */
+  ReadLimit(Scheduler scheduler, Consumer<LongConsumer> probe, LongSupplier mirrorLagNanos) {
+    this.scheduler = scheduler;
+    this.probe = probe;
+    this.mirrorLagNanos = mirrorLagNanos;
+    scheduler.repeat(STEP_NANOS, this::step);
+  }
+
+  int reads() {
+    return (int) limit;
+  }
+
+  boolean isMirrorLagging() {
+    return mirrorLagNanos.getAsLong() > LAGGING_NANOS;
+  }
+
+  /** Whether one more may join so many. */
+  boolean allows(int running) {
+    usedUntilNanos = scheduler.nowNanos() + UNUSED_NANOS;
+    wasReached |= running >= reads();
+    return running < reads();
+  }
+
+  private void step() {
+    if (scheduler.nowNanos() >= usedUntilNanos) {
+      limit = AT_FIRST;
+    } else if (isProbing) {
+      shrink();
+    } else {
+      isProbing = true;
+      probe.accept(this::onDelay);
+    }
+  }
+
+  private void onDelay(long delayNanos) {
+    isProbing = false;
+    if (delayNanos > (isMirrorLagging() ? LATE_WHILE_LAGGING_NANOS : LATE_NANOS)) {
+      shrink();
+    } else if (wasReached) {
+      limit += Math.max(0.5, limit / 16);
+    }
+    wasReached = false;
+  }
+
+  private void shrink() {
+    limit = Math.max(1, limit * KEPT);
+  }
+}
