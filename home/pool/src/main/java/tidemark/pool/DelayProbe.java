@@ -25,7 +25,8 @@ final class DelayProbe implements AutoCloseable {
   private final Scheduler scheduler;
   private final PostgresUrl url;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("probe").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("probe").daemon().factory());
   private @Nullable Link link;
   private double bestNanos;
   private boolean wasUsed;

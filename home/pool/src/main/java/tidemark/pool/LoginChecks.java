@@ -56,7 +56,7 @@ final class LoginChecks {
   /** Answers a stream that starts with a question about logins. */
   void answer(Note question, Consumer<Note> answer) {
     switch (question) {
-      case Note.Check check -> roles.whenLooking(() -> check(check.login(), answer));
+      case Note.Check check -> roles.afterNextLook(() -> check(check.login(), answer));
       case Note.AskRoles ask -> answer.accept(new Note.Roles(roles.newsSince(ask.since())));
       default -> throw ByteReader.malformed();
     }

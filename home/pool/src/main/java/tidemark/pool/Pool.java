@@ -26,9 +26,7 @@ import tidemark.pool.effects.Lookout;
 import tidemark.pool.effects.Statements;
 import tidemark.transport.loop.EventLoopScheduler;
 
-/**
- * Lends a bounded number of connections, in the order that its {@link Queue} decides.
- */
+/** Lends a bounded number of connections, in the order that its {@link Queue} decides. */
 final class Pool {
   static final String TOO_MANY_CONNECTIONS = "53300";
 
@@ -123,7 +121,9 @@ final class Pool {
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     queue = new Queue<>(scheduler, readLimit, () -> size);
     metrics.gauge(
-        "tidemark_pool_read_limit", "Reads that PostgreSQL has room to run at once", readLimit::reads);
+        "tidemark_pool_read_limit",
+        "Reads that PostgreSQL has room to run at once",
+        readLimit::reads);
     String name = "tidemark_pool_connections";
     metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
     metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");

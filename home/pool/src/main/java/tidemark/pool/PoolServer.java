@@ -51,12 +51,22 @@ public final class PoolServer implements AutoCloseable {
         own.call(
             () ->
                 new Pool(
-                    own, dialler, timeline, readLimit, lookout, lookoutThread, url.database(), size, metrics));
+                    own,
+                    dialler,
+                    timeline,
+                    readLimit,
+                    lookout,
+                    lookoutThread,
+                    url.database(),
+                    size,
+                    metrics));
     roles = own.call(() -> new RoleWatch(own, url));
     LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, checks, peer.site(), stream);
-    tunnel = own.call(() -> new HomeEnd(own, network.apply(own), new SecureRandom(), pool.queue, accept));
+    tunnel =
+        own.call(
+            () -> new HomeEnd(own, network.apply(own), new SecureRandom(), pool.queue, accept));
   }
 
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */

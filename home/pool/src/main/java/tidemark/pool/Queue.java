@@ -137,7 +137,8 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
       var first = line.getValue().firstEntry();
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
       Need need = isOverdue ? Need.WRITE : line.getKey().need;
-      if ((bestNeed == null || need.compareTo(bestNeed) < 0) && mayStart(line.getKey(), isOverdue)) {
+      if ((bestNeed == null || need.compareTo(bestNeed) < 0)
+          && mayStart(line.getKey(), isOverdue)) {
         best = first.getKey();
         bestNeed = need;
       }
@@ -213,7 +214,8 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   @Override
   public List<Long> grant(String node, List<Long> wishes) {
     return IntStream.range(0, Math.min(wishes.size(), Rations.NEEDS.size()))
-        .mapToObj(i -> kind(Rations.NEEDS.get(i)).rate.grant(node, wishes.get(i), scheduler.nowNanos()))
+        .mapToObj(
+            i -> kind(Rations.NEEDS.get(i)).rate.grant(node, wishes.get(i), scheduler.nowNanos()))
         .toList();
   }
 

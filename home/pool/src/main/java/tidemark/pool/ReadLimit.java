@@ -6,11 +6,11 @@ import java.util.function.LongSupplier;
 import tidemark.core.Scheduler;
 
 /**
- * How many reads PostgreSQL has room to run at once. That is not a matter of connections: reads that
- * take the processor from its WAL sender leave the sites without proofs, so that they send it still
- * more. The limit grows while a trivial statement is answered promptly, and shrinks when it has had
- * to wait. A lagging mirror makes it stricter, but does not shrink it alone, since the lag may have
- * another cause. See journal/falling-back.md.
+ * How many reads PostgreSQL has room to run at once. That is not a matter of connections: reads
+ * that take the processor from its WAL sender leave the sites without proofs, so that they send it
+ * still more. The limit grows while a trivial statement is answered promptly, and shrinks when it
+ * has had to wait. A lagging mirror makes it stricter, but does not shrink it alone, since the lag
+ * may have another cause. See journal/falling-back.md.
  */
 final class ReadLimit {
   private static final long STEP_NANOS = 10 * Scheduler.MILLIS;

@@ -6,8 +6,8 @@ import tidemark.core.Scheduler;
 import tidemark.net.Ration;
 
 /**
- * Turns what the pool gets through of one kind of read into the nodes' rations. There are none until
- * a read has been shed, and they lapse when there has been enough for all for a while.
+ * Turns what the pool gets through of one kind of read into the nodes' rations. There are none
+ * until a read has been shed, and they lapse when there has been enough for all for a while.
  */
 final class ReadRate {
   private static final long WISH_NANOS = Scheduler.SECONDS;

@@ -28,14 +28,13 @@ final class RoleWatch implements AutoCloseable {
   private final Scheduler scheduler;
   private final PostgresUrl url;
   private final Map<String, Long> changed = new HashMap<>();
-  private final List<Runnable> awaitingFirstLook = new ArrayList<>();
+  private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
   private long mark = new SecureRandom().nextLong(1, 1L << 62);
   private long allChanged = mark + 1;
   private long lookedNanos;
   private long askedNanos;
   private boolean isWanted;
-  private boolean isSettled;
   private boolean isLooking;
 
   // These two belong to whichever thread is looking.
@@ -63,24 +62,22 @@ final class RoleWatch implements AutoCloseable {
   }
 
   RoleNews newsSince(long since) {
-    whenLooking(() -> {});
+    askedNanos = scheduler.nowNanos();
+    isWanted = true;
     Map<String, Long> later = new HashMap<>(changed);
     later.values().removeIf(when -> when <= Math.max(since, allChanged));
     return new RoleNews(mark, scheduler.nowNanos() - lookedNanos, allChanged, later);
   }
 
-  /** Runs a task once the watch has begun, or has failed to. */
-  void whenLooking(Runnable task) {
+  /**
+   * Runs a task after a look that begins after this call, even if it fails. Otherwise a role that
+   * was made a moment before its login would seem to have changed since.
+   */
+  void afterNextLook(Runnable task) {
     askedNanos = scheduler.nowNanos();
-    if (isSettled) {
-      task.run();
-      return;
-    }
-    awaitingFirstLook.add(task);
-    if (!isWanted) {
-      isWanted = true;
-      tick();
-    }
+    isWanted = true;
+    awaitingLook.add(task);
+    tick();
   }
 
   private void tick() {
@@ -90,17 +87,29 @@ final class RoleWatch implements AutoCloseable {
     long startNanos = scheduler.nowNanos();
     if (startNanos - askedNanos > UNASKED_NANOS) {
       isWanted = false;
-      isSettled = false;
       close();
       return;
     }
     isLooking = true;
+    List<Runnable> tasks = List.copyOf(awaitingLook);
+    awaitingLook.clear();
     Thread.ofVirtual()
         .start(
             () -> {
               RoleReader.Look look = look();
-              scheduler.execute(() -> onLook(look, startNanos));
+              scheduler.execute(
+                  () -> {
+                    onLook(look, startNanos);
+                    tasks.forEach(Runnable::run);
+                  });
             });
+  }
+
+  private void endRest() {
+    isLooking = false;
+    if (!awaitingLook.isEmpty()) {
+      tick();
+    }
   }
 
   private RoleReader.@Nullable Look look() {
@@ -121,8 +130,9 @@ final class RoleWatch implements AutoCloseable {
   }
 
   private void onLook(RoleReader.@Nullable Look look, long startNanos) {
-    isLooking = false;
-    isSettled = true;
+    // However many log in, looking takes only a part of one of PostgreSQL's cores.
+    long restNanos = Math.min(4 * (scheduler.nowNanos() - startNanos), LOOK_NANOS / 4);
+    scheduler.schedule(restNanos, this::endRest);
     if (look != null) {
       mark++;
       lookedNanos = startNanos;
@@ -133,9 +143,6 @@ final class RoleWatch implements AutoCloseable {
         changed.clear();
       }
     }
-    List<Runnable> tasks = List.copyOf(awaitingFirstLook);
-    awaitingFirstLook.clear();
-    tasks.forEach(Runnable::run);
   }
 
   @Override

@@ -147,7 +147,7 @@ public final class ReplicaRole {
           postgres == null
               ? null
               : new PoolServer(
- wiring.network()::on,
+                  wiring.network()::on,
                   postgres.url(),
                   new MirrorTimeline(
                       new Positions(postgres.url()),

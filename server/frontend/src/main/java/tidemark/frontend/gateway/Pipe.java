@@ -7,9 +7,9 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Note;
 
 /** A {@link Stream} for a session on another thread. */
 public final class Pipe {
