@@ -26,7 +26,9 @@ public interface Network {
     /** What comes back from it. */
     POSTGRES_REPLY,
     /** Figures of statements, between the nodes of a site. */
-    QUERIES
+    QUERIES,
+    /** Writes that have just been confirmed, between the nodes of a site. */
+    WRITES
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

@@ -22,6 +22,7 @@ import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.routing.Audits;
 import tidemark.frontend.routing.KeptAnswers;
@@ -122,9 +123,12 @@ public final class Node {
     Supplier<Peer> leader = sampled(role::leader);
     Supplier<Gateway.Mode> mode = sampled(role::mode);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    EventLoopScheduler node = wiring.scheduler();
+    SharedTokens sharedTokens =
+        node.call(() -> new SharedTokens(node, wiring.network(), role::neighbours, () -> role.backend().catalogAt(0)));
     return own.call(
         () ->
-            new Gateway(own, wiring.network().on(own), settings.replicas(), leader, mode, random));
+            new Gateway(own, wiring.network().on(own), settings.replicas(), leader, mode, sharedTokens, random));
   }
 
   /** Lets any thread see what only the node's may ask, a moment late. */

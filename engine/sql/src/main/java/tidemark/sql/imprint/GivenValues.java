@@ -131,10 +131,19 @@ final class GivenValues {
             case Boolean truth when type == SqlType.BOOLEAN -> truth;
             case null, default -> null;
           };
-      return value instanceof String text && text.length() > MAX_TEXT_CHARS ? null : value;
+      return isPortable(value) ? value : null;
     } catch (SqlException onlyPostgresReadsIt) {
       return null;
     }
+  }
+
+  /** Beyond ASCII, text depends on the session's encoding at that moment. */
+  private static boolean isPortable(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length() <= MAX_TEXT_CHARS && text.chars().allMatch(c -> c < 128);
+      case List<?> elements -> elements.stream().allMatch(GivenValues::isPortable);
+      case null, default -> true;
+    };
   }
 
   private static boolean isPlain(SqlType type) {

@@ -3,7 +3,6 @@ package tidemark.sql.imprint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import tidemark.core.Rows;
 import tidemark.sql.Comparison;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Column;
-import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.syntax.Command;
 import tidemark.sql.syntax.Node;
@@ -24,7 +22,6 @@ import tidemark.sql.syntax.Parser;
  */
 public final class Imprints {
   private static final int MAX_ROWS = 32;
-  private static final Set<String> OPERATORS = Set.of("=", "<", "<=", ">", ">=");
 
   private final Table table;
   private final GivenValues values;
@@ -34,11 +31,13 @@ public final class Imprints {
     this.values = values;
   }
 
-  /** Whether comparisons and casts in this database mean what they do in any other. */
-  public static boolean holdIn(Definitions database) {
-    return !database.hasOwnCasts()
-        && database.schemas().values().stream()
-            .allMatch(schema -> Collections.disjoint(schema.routines(), OPERATORS));
+  /** The name of the table that a mutation changes. */
+  public static String targetOf(Shape mutation) {
+    return switch (Parser.parse(mutation).command()) {
+      case Command.Insert insert -> insert.table();
+      case Command.Modify modify -> modify.table();
+      case null, default -> throw new IllegalArgumentException("not a mutation");
+    };
   }
 
   /**

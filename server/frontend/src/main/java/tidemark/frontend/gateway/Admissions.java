@@ -46,7 +46,6 @@ final class Admissions {
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
-  private record Role(String user, String database) {}
 
   private record Waiter(Runnable onEnd, Reply<LoginShare> reply) {}
 
@@ -58,9 +57,6 @@ final class Admissions {
 
   /** When PostgreSQL last asked each role for its password. */
   private final Map<Role, Long> passwordsSeen = new HashMap<>();
-
-  /** For each role that has a login here, or has just written. */
-  private final Map<Role, SharedToken> sharedTokens = new HashMap<>();
 
   private int newsAwaited;
 
@@ -110,13 +106,7 @@ final class Admissions {
       }
     }
     askForNews();
-    Set<Role> roles = logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet());
-    sharedTokens
-        .entrySet()
-        .removeIf(
-            shared ->
-                !roles.contains(shared.getKey())
-                    && shared.getValue().forTables(null, System.nanoTime()) == 0);
+    gateway.sharedTokens.keep(logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet()));
   }
 
   private void askForNews() {
@@ -226,7 +216,7 @@ final class Admissions {
     }
 
     private void admitWaiters() {
-      SharedToken shared = sharedTokens.computeIfAbsent(roleOf(login), _ -> new SharedToken());
+      SharedToken shared = gateway.sharedTokens.of(roleOf(login));
       for (Waiter waiter : waiters) {
         LoginShare admission = new LoginShare(this, shared, waiter.onEnd);
         sessions.add(admission);

@@ -35,6 +35,7 @@ public final class Gateway {
 
   final Scheduler scheduler;
   final SiteEnd tunnel;
+  final SharedTokens sharedTokens;
 
   /** The pipes that wait for a replica to answer. */
   final Set<Pipe> unopened = new LinkedHashSet<>();
@@ -57,7 +58,9 @@ public final class Gateway {
       List<Peer> replicas,
       Supplier<Peer> leader,
       Supplier<Mode> knownMode,
+      SharedTokens sharedTokens,
       RandomGenerator random) {
+    this.sharedTokens = sharedTokens;
     this.scheduler = scheduler;
     this.knownMode = knownMode;
     mode = knownMode.get();

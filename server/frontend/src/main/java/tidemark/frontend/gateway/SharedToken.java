@@ -1,19 +1,32 @@
 package tidemark.frontend.gateway;
 
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.origin.PendingWrites;
+import tidemark.origin.PendingWrites.Pending;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Imprint;
 
 /**
- * Covers one role's latest writes through this node. An application that knows nothing of tokens
- * writes on one connection of its pool and reads on another, before the log can have come. It is
- * kept by table, so that reads of other tables need not wait. Thread-safe.
+ * Covers one role's latest writes. An application that knows nothing of tokens writes on one
+ * connection of its pool and reads on another, before the log can have come. The writes are kept by
+ * table and with their imprints, so that only the reads that they can affect have to wait. Tables go
+ * by their bare names, since one may enter the site's catalog just after it was written to.
+ * Thread-safe.
  */
 public final class SharedToken {
   /** By then the bound on staleness covers the write, which PostgreSQL may even have lost. */
   private static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
+
+  /** Older writes count for their whole table. The log has nearly always brought them by then. */
+  private static final int MAX_IMPRINTS = 64;
 
   /** Tables that share a slot only wait for each other. */
   private static final int TABLE_SLOTS = 1_024;
@@ -21,50 +34,112 @@ public final class SharedToken {
   private static final int EVERY_TABLE = TABLE_SLOTS;
   private static final int ANY_TABLE = TABLE_SLOTS + 1;
 
-  private record Written(long token, long atNanos) {}
-
-  private final AtomicReferenceArray<@Nullable Written> slots =
-      new AtomicReferenceArray<>(ANY_TABLE + 1);
-
   /**
-   * Notes a write.
-   *
-   * @param tables the ids of their primary indexes; null if it may have changed anything
+   * @param wholeTs covers the writes that are not listed
+   * @param listed the oldest first
    */
-  public void raise(@Nullable Collection<Integer> tables, long token, long nowNanos) {
-    if (tables == null) {
-      raise(EVERY_TABLE, token, nowNanos);
-    } else {
-      tables.forEach(table -> raise(table & (TABLE_SLOTS - 1), token, nowNanos));
+  private record Slot(long wholeTs, List<Pending> listed, long atNanos) {
+    static final Slot EMPTY = new Slot(0, List.of(), 0);
+
+    Slot with(Pending write, long nowNanos) {
+      boolean isFull = listed.size() == MAX_IMPRINTS;
+      List<Pending> more = new ArrayList<>(listed.size() + 1);
+      more.addAll(isFull ? listed.subList(1, MAX_IMPRINTS) : listed);
+      more.add(write);
+      more.sort(Comparator.comparingLong(Pending::ts));
+      return new Slot(Math.max(wholeTs, isFull ? listed.getFirst().ts() : 0), more, nowNanos);
     }
-    raise(ANY_TABLE, token, nowNanos);
+  }
+
+  private final AtomicReferenceArray<@Nullable Slot> slots =
+      new AtomicReferenceArray<>(ANY_TABLE + 1);
+  private final Consumer<Committed> neighbours;
+
+  SharedToken(Consumer<Committed> neighbours) {
+    this.neighbours = neighbours;
+  }
+
+  /** Notes a write that was made through this node, and has the site's other nodes told. */
+  public void share(Committed write, long nowNanos) {
+    neighbours.accept(write);
+    note(write, nowNanos);
+  }
+
+  void note(Committed write, long nowNanos) {
+    if (write.wholeTables() == null) {
+      raise(EVERY_TABLE, write.token(), nowNanos);
+    } else {
+      write.wholeTables().forEach(name -> raise(slotOf(name), write.token(), nowNanos));
+    }
+    for (Imprint imprint : write.imprints()) {
+      Pending pending = new Pending(write.token(), imprint);
+      slots.updateAndGet(
+          slotOf(imprint.table().name()), old -> useful(old, nowNanos).with(pending, nowNanos));
+    }
+    raise(ANY_TABLE, write.token(), nowNanos);
   }
 
   private void raise(int slot, long token, long nowNanos) {
-    slots.updateAndGet(slot, old -> new Written(Math.max(token, valueOf(old, nowNanos)), nowNanos));
+    slots.updateAndGet(
+        slot,
+        old -> {
+          Slot kept = useful(old, nowNanos);
+          return new Slot(Math.max(token, kept.wholeTs), kept.listed, nowNanos);
+        });
   }
 
   /** What every statement has to reflect; 0 if nothing. */
   public long forAll(long nowNanos) {
-    return valueOf(slots.get(EVERY_TABLE), nowNanos);
+    return useful(slots.get(EVERY_TABLE), nowNanos).wholeTs;
+  }
+
+  /** What covers every write; 0 if there has been none lately. */
+  long forAny(long nowNanos) {
+    return useful(slots.get(ANY_TABLE), nowNanos).wholeTs;
   }
 
   /**
-   * What a read of these tables has to reflect besides. Null stands for tables that are unknown.
+   * What a read has to reflect besides {@link #forAll}.
+   *
+   * @param tables the ids of their primary indexes in the catalog; null if they are not known
+   * @param isInLog whether the node's log has reached a timestamp
    */
-  public long forTables(@Nullable List<Integer> tables, long nowNanos) {
-    long any = valueOf(slots.get(ANY_TABLE), nowNanos);
-    if (any == 0 || tables == null) {
-      return any;
+  public PendingWrites forTables(
+      @Nullable List<Integer> tables, Catalog catalog, LongPredicate isInLog, long nowNanos) {
+    long anyTs = forAny(nowNanos);
+    if (anyTs == 0) {
+      return PendingWrites.NONE;
     }
-    long token = 0;
-    for (int table : tables) {
-      token = Math.max(token, valueOf(slots.get(table & (TABLE_SLOTS - 1)), nowNanos));
+    if (tables == null || isInLog.test(anyTs)) {
+      return new PendingWrites(anyTs, List.of());
     }
-    return token;
+    long coveredTs = 0;
+    List<Pending> pending = new ArrayList<>(0);
+    for (int id : tables) {
+      Table table = catalog.tableOfIndex(id);
+      Slot slot = useful(slots.get(table == null ? ANY_TABLE : slotOf(table.name())), nowNanos);
+      coveredTs = Math.max(coveredTs, slot.wholeTs);
+      for (Pending write : slot.listed.reversed()) {
+        if (write.ts() <= coveredTs || isInLog.test(write.ts())) {
+          coveredTs = Math.max(coveredTs, write.ts());
+          break;
+        }
+        pending.add(write);
+      }
+    }
+    return new PendingWrites(coveredTs, pending);
   }
 
-  private static long valueOf(@Nullable Written written, long nowNanos) {
-    return written != null && nowNanos - written.atNanos < USEFUL_NANOS ? written.token : 0;
+  /** The same for a bare name as for the catalog's, which may have a schema and quotes. */
+  private static int slotOf(String name) {
+    int hash = 0;
+    for (int i = name.lastIndexOf('.') + 1; i < name.length(); i++) {
+      hash = name.charAt(i) == '"' ? hash : 31 * hash + name.charAt(i);
+    }
+    return (hash ^ hash >>> 10) & (TABLE_SLOTS - 1);
+  }
+
+  private static Slot useful(@Nullable Slot slot, long nowNanos) {
+    return slot != null && nowNanos - slot.atNanos < USEFUL_NANOS ? slot : Slot.EMPTY;
   }
 }

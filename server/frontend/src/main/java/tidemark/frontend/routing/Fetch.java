@@ -4,6 +4,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.origin.PendingWrites;
 import tidemark.origin.ReadResult;
 import tidemark.sql.Call;
 
@@ -33,6 +34,9 @@ final class Fetch<T> implements Reply<T> {
 
   /** Null unless it is a read. */
   @Nullable Call call;
+
+  /** The writes of its role's other sessions that a read has to reflect besides its token. */
+  @Nullable PendingWrites others;
 
   private LongConsumer account = _ -> {};
   private long chargedBytes;

@@ -10,6 +10,7 @@ import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Pace;
 import tidemark.frontend.session.Parameters;
 import tidemark.origin.LogSight;
+import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.sql.Call;
@@ -116,10 +117,16 @@ final class LocalReads {
   void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
     if (state.sharesToken && state.pinnedTs == 0) {
       // A transaction's snapshot has to do for whichever tables it goes on to read.
-      List<Integer> read = state.sharesSnapshot() ? null : tables;
-      long shared = router.admission.sharedToken().forTables(read, router.triedNanos);
+      long shared = othersWrites(state.sharesSnapshot() ? null : tables).highestTs();
       state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
     }
+  }
+
+  private PendingWrites othersWrites(@Nullable List<Integer> tables) {
+    return router
+        .admission
+        .sharedToken()
+        .forTables(tables, requireCatalog(), routing.isInLog, router.triedNanos);
   }
 
   /** The rows, or null if they have not come. */
@@ -129,7 +136,11 @@ final class LocalReads {
       return null;
     }
     Fetch<?> fetch = request.fetch(index);
-    shareToken(verdict.tables, fetch);
+    // The clock, and a snapshot that later reads share, have to be after every write.
+    boolean mayPassWrites = state.sharesToken && state.pinnedTs == 0 && !state.sharesSnapshot() && !verdict.query.isVolatile();
+    if (!mayPassWrites) {
+      shareToken(verdict.tables, fetch);
+    }
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
         || (fetch.wasDropped && !isAhead)
@@ -159,11 +170,18 @@ final class LocalReads {
       Call call =
           new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
       asked.call = call;
-      routing.backend.read(
+      Read read =
           new Read(
-              call, state.token, asked.maxStalenessNanos, state.pinnedTs, verdict.catalogVersion),
-          0,
-          asked);
+              call, state.token, asked.maxStalenessNanos, state.pinnedTs, verdict.catalogVersion);
+      if (mayPassWrites) {
+        // Later writes must not keep a read waiting that is made again.
+        asked.others =
+            fetch != null && fetch.others != null && fetch.basis.equals(verdict)
+                ? fetch.others
+                : othersWrites(verdict.tables);
+        read = read.after(asked.others);
+      }
+      routing.backend.read(read, 0, asked);
       fetch = asked;
     }
     fetch.isEarly &= isAhead;

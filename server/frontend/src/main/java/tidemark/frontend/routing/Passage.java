@@ -11,6 +11,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.gateway.Committed;
 import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.wire.Output;
@@ -37,6 +38,7 @@ final class Passage implements Pipe.Listener {
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
+  private final SentWrites writes = new SentWrites();
   final Descriptions descriptions;
   final RemoteTransaction transaction = new RemoteTransaction();
   private Splitter replies = newSplitter();
@@ -162,6 +164,7 @@ final class Passage implements Pipe.Listener {
   void send(List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = router.state;
     if (!isBusy() && !isInTransaction) {
+      writes.clear();
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
       transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
@@ -191,6 +194,7 @@ final class Passage implements Pipe.Listener {
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
         descriptions.onRun(outbound.textOf(request));
+        writes.add(request, router.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
       }
       if (Awaited.endsGroup(request.type) && transaction.wantsNews()) {
@@ -415,8 +419,9 @@ final class Passage implements Pipe.Listener {
   }
 
   private void share(long token, Doings doings) {
-    if (router.state.sharesToken) {
-      WrittenTables.share(token, doings, router.routing.backend.catalogAt(0), router.admission);
+    if (router.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
+      Committed write = writes.committed(token, doings, router.routing.targets());
+      router.admission.sharedToken().share(write, System.nanoTime());
     }
   }
 

@@ -1,5 +1,7 @@
 package tidemark.frontend.routing;
 
+import tidemark.sql.imprint.Targets;
+import java.util.function.LongPredicate;
 import io.netty.util.concurrent.EventExecutor;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -41,6 +43,11 @@ public final class Routing {
   final Verdicts verdicts = new Verdicts(formats);
   final Footprints footprints = new Footprints(verdicts);
   final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+  /** Whether the node's log has reached a timestamp. */
+  final LongPredicate isInLog = this::isInLog;
+
+  private @Nullable Targets targets;
 
   /** The least time in which PostgreSQL has answered a group. */
   long leastTripNanos = Long.MAX_VALUE;
@@ -162,5 +169,18 @@ public final class Routing {
 
   long resolve(long givenToken) {
     return GivenToken.resolve(givenToken, this::origin);
+  }
+
+  private boolean isInLog(long ts) {
+    return backend.catalogAt(ts) != null;
+  }
+
+  /** Of the newest catalog; null if there is none. */
+  @Nullable Targets targets() {
+    Catalog catalog = backend.catalogAt(0);
+    if (catalog != null && (targets == null || targets.catalog().version() != catalog.version())) {
+      targets = new Targets(catalog);
+    }
+    return catalog == null ? null : targets;
   }
 }

@@ -32,6 +32,9 @@ final class Text {
   /** Whether the site could not answer it the last time that it tried. */
   boolean wasPassedThrough;
 
+  /** Whether it has proved to be a write outside the SQL that sites know. */
+  boolean isUnreadableWrite;
+
   private @Nullable Traits traits;
   private long judgedVersion = Verdict.NO_CATALOG;
   private boolean isHarmless;

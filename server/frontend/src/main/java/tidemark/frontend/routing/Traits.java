@@ -60,12 +60,6 @@ public final class Traits {
   /** Whether its statements leave names and settings as they were, unless a routine does not. */
   boolean keepsMeanings = true;
 
-  /** Whether it may change more than its {@link #targets} and what its routines do. */
-  boolean writesUnnamed;
-
-  /** The tables that it inserts into, updates or deletes from, without their schemas. */
-  final Set<String> targets = new LinkedHashSet<>(0);
-
   /** Whether it may undo settings, as a rollback to a savepoint does too. */
   boolean rollsBack;
 
@@ -128,7 +122,6 @@ public final class Traits {
     if (sql.length() > Limits.STATEMENT_CHARS) {
       traits.onlyReads = false;
       traits.onlyBeginsAndReads = false;
-      traits.writesUnnamed = true;
       traits.changesSession = true;
     }
     new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
@@ -176,7 +169,6 @@ public final class Traits {
     private boolean isInRoutine;
 
     private boolean mutates;
-    private boolean isInTarget;
     private boolean makesTable;
     private boolean setsConfig;
     private boolean namesOurs;
@@ -251,28 +243,9 @@ public final class Traits {
       if (last.equals("execute") && traits.executed.size() < MAX_NAMES) {
         traits.executed.add(token);
       }
-      takeTarget(token);
       third = second;
       second = last;
       last = token;
-    }
-
-    /** Takes each part of a target's name, as one too many only makes others wait. */
-    private void takeTarget(String token) {
-      boolean isAfterVerb =
-          (last.equals("into") && MUTATIONS.contains(second))
-              || (last.equals("update") && !second.equals("for") && !second.equals("key"))
-              || (last.equals("from") && second.equals("delete"));
-      boolean isName =
-          isAfterVerb
-              || (isInTarget && (last.equals(".") || last.equals("only") || last.equals("(")));
-      isInTarget = isName || (isInTarget && token.equals("."));
-      if (isName) {
-        traits.writesUnnamed |= token.isEmpty() || traits.targets.size() == MAX_NAMES;
-        if (!traits.writesUnnamed) {
-          traits.targets.add(FramedMessage.toText(token));
-        }
-      }
     }
 
     /** Only ASCII has case, and the other characters are parts of others. */
@@ -309,7 +282,6 @@ public final class Traits {
         traits.onlyReads = false;
         traits.onlyBeginsAndReads = false;
         traits.keepsMeanings = false;
-        traits.writesUnnamed = true;
         traits.writes = true;
         traits.changesSession = true;
       } else if (!leading.isEmpty()) {
@@ -346,10 +318,6 @@ public final class Traits {
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;
       traits.keepsMeanings &=
           !traits.changesSession && (traits.isData || OPENINGS.contains(verb)) && !makesTable;
-      traits.writesUnnamed |=
-          makesTable
-              || (!traits.isData && !OF_SESSION.contains(verb))
-              || leading.contains("prepared");
       traits.commits |= verb.equals("commit") || verb.equals("end") || verb.equals("prepare");
       switch (verb) {
         case "begin", "start" -> traits.opensTransaction = true;

@@ -3,8 +3,6 @@ package tidemark.frontend.routing;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.passthrough.wire.Doings;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
@@ -15,16 +13,6 @@ final class WrittenTables {
   private static final int MAX_SCHEMAS = 32;
 
   private WrittenTables() {}
-
-  /** Has the role's other sessions read up to a transaction that has ended. */
-  static void share(long token, Doings doings, @Nullable Catalog catalog, LoginShare admission) {
-    if (token != 0 && doings.mayHaveWritten()) {
-      Set<Integer> tables = idsOf(doings.written(), catalog);
-      if (tables == null || !tables.isEmpty()) {
-        admission.sharedToken().raise(tables, token, System.nanoTime());
-      }
-    }
-  }
 
   /** Null stands for any. */
   static @Nullable Set<Integer> idsOf(@Nullable Set<String> names, @Nullable Catalog catalog) {

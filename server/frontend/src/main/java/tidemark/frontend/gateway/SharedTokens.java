@@ -1,0 +1,70 @@
+package tidemark.frontend.gateway;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
+ * application behind a load balancer reads its own too. Nothing waits for those messages, so a read
+ * can be quicker than one. Messages come and go on the node's thread, and any may ask for a token.
+ */
+public final class SharedTokens {
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Supplier<List<Peer>> neighbours;
+  private final Supplier<@Nullable Catalog> catalog;
+  private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
+
+  public SharedTokens(
+      Scheduler scheduler,
+      Network network,
+      Supplier<List<Peer>> neighbours,
+      Supplier<@Nullable Catalog> catalog) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.neighbours = neighbours;
+    this.catalog = catalog;
+    network.listen(Network.Service.WRITES, this::onMessage);
+  }
+
+  SharedToken of(Role role) {
+    return tokens.computeIfAbsent(
+        role, _ -> new SharedToken(write -> scheduler.execute(() -> tell(role, write))));
+  }
+
+  /** Forgets the other roles, once their writes no longer matter. */
+  void keep(Set<Role> roles) {
+    long nowNanos = System.nanoTime();
+    tokens
+        .entrySet()
+        .removeIf(token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
+  }
+
+  private void tell(Role role, Committed write) {
+    List<Peer> peers = neighbours.get();
+    if (!peers.isEmpty()) {
+      ByteWriter out = new ByteWriter().string(role.user()).string(role.database());
+      write.writeTo(out);
+      byte[] message = out.toBytes();
+      peers.forEach(peer -> network.send(peer, Network.Service.WRITES, Network.Lane.LIVE, message));
+    }
+  }
+
+  private void onMessage(Peer from, byte[] message) {
+    ByteReader in = new ByteReader(message);
+    SharedToken token = tokens.get(new Role(in.string(), in.string()));
+    if (token != null && from.site().equals(network.self().site())) {
+      token.note(Committed.readFrom(in, catalog.get()), System.nanoTime());
+    }
+  }
+}

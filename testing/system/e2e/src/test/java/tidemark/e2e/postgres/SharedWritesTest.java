@@ -1,0 +1,156 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** Connections that carry no token read each other's writes, and wait for no others. */
+class SharedWritesTest {
+  private static final List<String> WRITES =
+      List.of(
+          "UPDATE orders SET total = total + 1 WHERE id = ?",
+          "UPDATE orders SET customer = ?, total = ? WHERE id = ?",
+          "UPDATE orders o SET total = ? WHERE o.customer = ? AND o.id > ?",
+          "UPDATE orders SET total = total + 1 FROM (SELECT ?::int AS k) s WHERE id = s.k",
+          "UPDATE orders SET total = total + 1 WHERE id IN (?, ?); DELETE FROM orders WHERE id = ?",
+          "INSERT INTO orders VALUES (?, ?, ?) ON CONFLICT (id) DO UPDATE SET customer = ?",
+          "INSERT INTO orders (id) VALUES (?), (10 + ?) ON CONFLICT DO NOTHING",
+          "WITH gone AS (DELETE FROM orders WHERE id = 10 + ? RETURNING 1) SELECT * FROM gone",
+          "UPDATE of_one SET total = total + 1 WHERE id = ?");
+  private static final List<String> READS =
+      List.of(
+          "SELECT customer, total FROM orders WHERE id = ?",
+          "SELECT id, total FROM orders WHERE customer = ? ORDER BY id",
+          "SELECT count(*) FROM orders WHERE customer = ?");
+  private static final int VALUES = 4;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    String schema =
+        """
+        CREATE TABLE orders (id int PRIMARY KEY, customer int DEFAULT 1, total int DEFAULT 0);
+        CREATE INDEX ON orders (customer);
+        CREATE VIEW of_one AS SELECT * FROM orders WHERE customer = 1;
+        CREATE TABLE stock (id int PRIMARY KEY, shelf int, count int);
+        CREATE INDEX ON stock (shelf);
+        INSERT INTO stock VALUES (1, 1, 0), (2, 2, 0);
+        CREATE TABLE visit (id serial PRIMARY KEY);
+        CREATE TABLE tally (id int PRIMARY KEY, visits int);
+        INSERT INTO tally VALUES (1, 0);
+        CREATE FUNCTION count_visit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE tally SET visits = visits + 1; RETURN NULL; END'""";
+    fronted = Fronted.start(dir, Postgres.versions().getLast(), "", 20, 4, schema, "--site-nodes=eu=2");
+    for (String table : List.of("orders", "stock", "visit", "tally")) {
+      fronted.awaitLocal("SELECT count(*) FROM " + table);
+    }
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    fronted.close();
+  }
+
+  @Test
+  void aReadOnAnotherConnectionReflectsEveryWriteThatWasConfirmed() throws Exception {
+    Random random = new Random(1);
+    try (Session writer = fronted.far();
+        Session reader = fronted.far();
+        Session postgres = fronted.admin()) {
+      for (int round = 0; round < 300; round++) {
+        String write = WRITES.get(random.nextInt(WRITES.size()));
+        List<Integer> values = random.ints(count(write), 0, VALUES).boxed().toList();
+        String read = READS.get(random.nextInt(READS.size()));
+        int key = random.nextBoolean() ? values.getLast() : random.nextInt(VALUES);
+        run(writer, write, values, random.nextBoolean());
+        String answer = reader.read(read, key);
+        assertEquals(postgres.read(read, key), answer, write + values + ", then " + read + key);
+      }
+    }
+  }
+
+  @Test
+  void aReadOfOtherRowsDoesNotWaitForTheLog() throws Exception {
+    for (String read :
+        List.of("SELECT count FROM stock WHERE id = 2", "SELECT count FROM stock WHERE shelf = 2")) {
+      try (Session writer = fronted.far();
+          Session reader = fronted.far()) {
+        Eventually.expect(
+            "an answer from before the write to " + read,
+            () -> {
+              run(writer, "UPDATE stock SET count = count + 1 WHERE id = ?", List.of(1), true);
+              assertEquals("0", reader.read(read));
+              return reader.source().equals("node") && reader.snapshot() < writer.token();
+            });
+      }
+    }
+  }
+
+  @Test
+  void whatANewTriggerWritesIsSeenAtOnce() throws Exception {
+    try (Session writer = fronted.far();
+        Session reader = fronted.far();
+        Session postgres = fronted.admin()) {
+      for (int round = 1; round <= 10; round++) {
+        writer.write("INSERT INTO visit DEFAULT VALUES");
+        postgres.jdbc().createStatement().execute(
+            "CREATE TRIGGER counts AFTER INSERT ON visit EXECUTE FUNCTION count_visit()");
+        writer.write("INSERT INTO visit DEFAULT VALUES");
+        assertEquals("" + round, reader.read("SELECT visits FROM tally WHERE id = 1"));
+        postgres.jdbc().createStatement().execute("DROP TRIGGER counts ON visit");
+      }
+    }
+  }
+
+  @Test
+  void theSitesOtherNodesAreToldWithoutTheLog() throws Exception {
+    String read = "SELECT count FROM stock WHERE id = 1";
+    try (Session writer = fronted.far();
+        Session reader = new Session(Fronted.connect(fronted.port("eu-2"), "shop", "app", "secret"))) {
+      Eventually.expect(
+          "the other node to answer", () -> reader.read(read) != null && reader.source().equals("node"));
+      String before = reader.read(read);
+      fronted.cluster().fault("stall", "eu");
+      try {
+        writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+        // The message takes well under a millisecond, and the bound on staleness two seconds.
+        Thread.sleep(500);
+        assertNotEquals(before, reader.read(read));
+        assertEquals(fronted.direct(read), reader.read(read));
+      } finally {
+        fronted.cluster().fault("heal");
+      }
+    }
+  }
+
+  private static long count(String sql) {
+    return sql.chars().filter(c -> c == '?').count();
+  }
+
+  private static void run(Session session, String sql, List<Integer> values, boolean isBound)
+      throws SQLException {
+    String text = sql;
+    for (int value : isBound ? List.<Integer>of() : values) {
+      text = text.replaceFirst("\\?", "" + value);
+    }
+    try (PreparedStatement statement = session.jdbc().prepareStatement(text)) {
+      for (int i = 0; isBound && i < values.size(); i++) {
+        statement.setInt(i + 1, values.get(i));
+      }
+      statement.execute();
+    }
+  }
+}
