@@ -125,10 +125,20 @@ public final class Node {
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     EventLoopScheduler node = wiring.scheduler();
     SharedTokens sharedTokens =
-        node.call(() -> new SharedTokens(node, wiring.network(), role::neighbours, () -> role.backend().catalogAt(0)));
+        node.call(
+            () ->
+                new SharedTokens(
+                    node, wiring.network(), role::neighbours, () -> role.backend().catalogAt(0)));
     return own.call(
         () ->
-            new Gateway(own, wiring.network().on(own), settings.replicas(), leader, mode, sharedTokens, random));
+            new Gateway(
+                own,
+                wiring.network().on(own),
+                settings.replicas(),
+                leader,
+                mode,
+                sharedTokens,
+                random));
   }
 
   /** Lets any thread see what only the node's may ask, a moment late. */

@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
  * {@code *} stands for any text.
  */
 public final class TableFilter {
+  /** Why a table that it leaves out is passed through. */
+  public static final String EXCLUDED = "it is excluded";
+
   public static final TableFilter ALL = new TableFilter(List.of(), List.of());
 
   private final List<Pattern> included;

@@ -1,5 +1,7 @@
 package tidemark.postgres.connect;
 
+import java.io.EOFException;
+import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -217,6 +219,13 @@ public final class Link implements AutoCloseable {
 
   /** One line, which says what the server said or why it could not be reached. */
   public static String describe(SQLException failure) {
+    // The driver calls both of these "an I/O error".
+    if (failure.getCause() instanceof SocketTimeoutException) {
+      return "PostgreSQL has not answered for " + SILENCE_SECONDS + " s, and may hang";
+    }
+    if (failure.getCause() instanceof EOFException) {
+      return "PostgreSQL has closed the connection";
+    }
     return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
   }
 

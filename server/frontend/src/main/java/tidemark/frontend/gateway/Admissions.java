@@ -46,7 +46,6 @@ final class Admissions {
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
-
   private record Waiter(Runnable onEnd, Reply<LoginShare> reply) {}
 
   private final Gateway gateway;
@@ -106,7 +105,8 @@ final class Admissions {
       }
     }
     askForNews();
-    gateway.sharedTokens.keep(logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet()));
+    gateway.sharedTokens.keep(
+        logins.keySet().stream().map(Admissions::roleOf).collect(Collectors.toSet()));
   }
 
   private void askForNews() {

@@ -25,7 +25,8 @@ public record Committed(
 
   void writeTo(ByteWriter out) {
     out.varLong(token).varLong(catalogVersion).bool(wholeTables == null);
-    out.list(wholeTables == null ? List.of() : List.copyOf(wholeTables), (name, to) -> to.string(name));
+    out.list(
+        wholeTables == null ? List.of() : List.copyOf(wholeTables), (name, to) -> to.string(name));
     out.list(
         imprints,
         (imprint, to) -> {
@@ -44,7 +45,8 @@ public record Committed(
     List<Imprint> imprints = new ArrayList<>();
     record Sent(String table, byte[] bounds) {}
     for (Sent sent : in.list(from -> new Sent(from.string(), from.bytes()))) {
-      Table table = catalog != null && catalog.version() == version ? catalog.table(sent.table) : null;
+      Table table =
+          catalog != null && catalog.version() == version ? catalog.table(sent.table) : null;
       if (table == null) {
         whole.add(sent.table);
       } else {

@@ -17,8 +17,8 @@ import tidemark.sql.imprint.Imprint;
 /**
  * Covers one role's latest writes. An application that knows nothing of tokens writes on one
  * connection of its pool and reads on another, before the log can have come. The writes are kept by
- * table and with their imprints, so that only the reads that they can affect have to wait. Tables go
- * by their bare names, since one may enter the site's catalog just after it was written to.
+ * table and with their imprints, so that only the reads that they can affect have to wait. Tables
+ * go by their bare names, since one may enter the site's catalog just after it was written to.
  * Thread-safe.
  */
 public final class SharedToken {

@@ -47,7 +47,8 @@ public final class SharedTokens {
     long nowNanos = System.nanoTime();
     tokens
         .entrySet()
-        .removeIf(token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
+        .removeIf(
+            token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
   }
 
   private void tell(Role role, Committed write) {

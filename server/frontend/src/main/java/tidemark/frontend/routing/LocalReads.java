@@ -137,7 +137,11 @@ final class LocalReads {
     }
     Fetch<?> fetch = request.fetch(index);
     // The clock, and a snapshot that later reads share, have to be after every write.
-    boolean mayPassWrites = state.sharesToken && state.pinnedTs == 0 && !state.sharesSnapshot() && !verdict.query.isVolatile();
+    boolean mayPassWrites =
+        state.sharesToken
+            && state.pinnedTs == 0
+            && !state.sharesSnapshot()
+            && !verdict.query.isVolatile();
     if (!mayPassWrites) {
       shareToken(verdict.tables, fetch);
     }

@@ -1,7 +1,5 @@
 package tidemark.frontend.routing;
 
-import tidemark.sql.imprint.Targets;
-import java.util.function.LongPredicate;
 import io.netty.util.concurrent.EventExecutor;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -11,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
@@ -24,6 +23,7 @@ import tidemark.origin.Backend;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.GivenToken;
 
 /** Opens the sessions of one event loop, and holds what they share. */

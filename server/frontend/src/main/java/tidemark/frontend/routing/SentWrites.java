@@ -61,7 +61,10 @@ final class SentWrites {
         || text.sql.contains("\\")) {
       isComplete = false;
     } else {
-      sent.add(prepared == null ? new Sent(text, List.of(), null) : new Sent(text, prepared.types(), request));
+      sent.add(
+          prepared == null
+              ? new Sent(text, List.of(), null)
+              : new Sent(text, prepared.types(), request));
     }
   }
 
@@ -117,7 +120,8 @@ final class SentWrites {
     try {
       return write.bind == null
           ? Statements.simple(sql)
-          : List.of(Statements.prepared(sql, write.types.stream().map(SentWrites::typeOf).toList()));
+          : List.of(
+              Statements.prepared(sql, write.types.stream().map(SentWrites::typeOf).toList()));
     } catch (SqlException outsideOurSql) {
       write.text.isUnreadableWrite = true;
       throw outsideOurSql;

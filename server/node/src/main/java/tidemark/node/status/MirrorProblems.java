@@ -8,8 +8,10 @@ import static tidemark.node.status.Words.size;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tidemark.node.status.Problem.Severity;
 import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
@@ -32,9 +34,7 @@ final class MirrorProblems {
     MirrorProblems problems = new MirrorProblems();
     problems.findLag(mirror);
     problems.findSlotTrouble(mirror.slot());
-    problems.findTables(
-        mirror, State.COPYING, "being copied", "go to PostgreSQL until it is done.");
-    problems.findTables(mirror, State.PASSED_THROUGH, "passed through", "all go to PostgreSQL.");
+    problems.findTables(mirror.tables());
     return problems.found;
   }
 
@@ -79,17 +79,36 @@ final class MirrorProblems {
     }
   }
 
-  private void findTables(MirrorStatus mirror, State state, String words, String effect) {
-    List<String> names =
-        mirror.tables().stream()
-            .filter(table -> table.state() == state)
-            .map(TableStatus::name)
+  private void findTables(List<TableStatus> tables) {
+    Predicate<TableStatus> isExcluded = table -> table.detail().equals(TableFilter.EXCLUDED);
+    List<TableStatus> copying =
+        tables.stream().filter(table -> table.state() == State.COPYING).toList();
+    List<TableStatus> passed =
+        tables.stream()
+            .filter(isExcluded.negate().and(table -> table.state() == State.PASSED_THROUGH))
             .toList();
+    String cause =
+        passed.isEmpty()
+            ? ""
+            : " %s: %s.".formatted(passed.getFirst().name(), passed.getFirst().detail());
+    findTables(copying, WARNING, "being copied", "go to PostgreSQL until it is done.");
+    findTables(
+        passed,
+        WARNING,
+        "passed through",
+        "all go to PostgreSQL." + cause + " If that is meant, list it in `--exclude`.");
+    findTables(
+        tables.stream().filter(isExcluded).toList(), NOTICE, "excluded", "all go to PostgreSQL.");
+  }
+
+  private void findTables(
+      List<TableStatus> tables, Severity severity, String words, String effect) {
+    List<String> names = tables.stream().map(TableStatus::name).toList();
     if (!names.isEmpty()) {
       String count = names.size() + agreeing(names, " table is ", " tables are ");
       add(
           words,
-          state == State.COPYING ? WARNING : NOTICE,
+          severity,
           count + words + ": " + Words.list(names) + ".",
           agreeing(names, "Its reads ", "Their reads ") + effect);
     }

@@ -24,7 +24,7 @@ public interface Observed {
     return null;
   }
 
-  /** All the replicas, if it is one. */
+  /** All the replicas. */
   default List<Peer> replicas() {
     return List.of();
   }

@@ -49,6 +49,10 @@ public final class StatusExchange {
   private final @Nullable Attendance roll;
 
   private final Map<Long, Consumer<Forgetting>> forgetters = new HashMap<>();
+
+  /** The nodes that replicas have named since the last question, which no leader has answered. */
+  private final Map<String, Gathered.Absent> listedByFollowers = new HashMap<>();
+
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
   private byte[] ownReport;
   private long lastForgetId;
@@ -120,18 +124,27 @@ public final class StatusExchange {
     if (roll != null) {
       return new Gathered(name, node.hasDuty(), roll.heard(), roll.absent());
     }
-    List<Gathered.Absent> neighbours =
-        node.neighbours().stream()
-            .map(
-                peer ->
-                    new Gathered.Absent(peer.name(), peer.site(), false, Gathered.Absent.UNKNOWN))
-            .toList();
-    return new Gathered(name, false, own().reports(), neighbours);
+    Map<String, Gathered.Absent> others = new HashMap<>(listedByFollowers);
+    node.neighbours().forEach(peer -> others.put(peer.name(), unheard(peer, false)));
+    others.remove(name);
+    return new Gathered(name, false, own().reports(), List.copyOf(others.values()));
+  }
+
+  private static Gathered.Absent unheard(Peer peer, boolean isReplica) {
+    return new Gathered.Absent(peer.name(), peer.site(), isReplica, Gathered.Absent.UNKNOWN);
   }
 
   private void ask() {
     List<Consumer<Gathered>> askers = waiting;
     send(node.leader(), new ByteWriter().int8(ASK));
+    listedByFollowers.clear();
+    scheduler.schedule(
+        ASK_TIMEOUT_NANOS / 2,
+        () -> {
+          if (!askers.isEmpty() && roll == null) {
+            node.replicas().forEach(replica -> send(replica, new ByteWriter().int8(ASK)));
+          }
+        });
     scheduler.schedule(
         ASK_TIMEOUT_NANOS,
         () -> {
@@ -173,7 +186,12 @@ public final class StatusExchange {
       }
       case ANSWER -> {
         Gathered answer = Gathered.readFrom(network.self().name(), in);
-        answerWaiting(answer.isWholeCluster() ? answer : known());
+        if (answer.isWholeCluster()) {
+          answerWaiting(answer);
+        } else {
+          answer.absent().forEach(other -> listedByFollowers.put(other.name(), other));
+          listedByFollowers.put(from.name(), unheard(from, true));
+        }
       }
       case FORGET -> {
         ByteWriter answer = new ByteWriter().int8(FORGOTTEN).int64(in.int64());

@@ -106,6 +106,16 @@ class RosterTest {
   }
 
   @Test
+  void withNoLeaderACacheStillListsEverySite() {
+    node("db-1").sim.kill();
+    world.runFor(5 * SECOND);
+
+    assertEquals(
+        List.of("db-1", "db-2", "db-3", "ap-1", "eu-1"),
+        node("eu-1").overview().nodes().stream().map(NodeState::name).toList());
+  }
+
+  @Test
   void aFullRosterDropsOnlyWhatIsForgotten() {
     Roster roster = new Roster();
     for (int i = 0; i < Roster.MAX_NODES; i++) {

@@ -47,10 +47,12 @@ public class AlertsTest {
             .toList());
   }
 
-  /** The metrics that the rules or the manual name, and this text lacks. */
+  /** The metrics that the rules, the dashboard or the manual name, and this text lacks. */
   public static List<String> missingFrom(String published) throws IOException {
     String named =
-        Files.readString(RULES) + Files.readString(Path.of("../../../docs/operations.md"));
+        Files.readString(RULES)
+            + Files.readString(RULES.resolveSibling("dashboard.json")).replace("_bucket", "")
+            + Files.readString(Path.of("../../../docs/operations.md"));
     return Pattern.compile("tidemark_\\w+")
         .matcher(named)
         .results()

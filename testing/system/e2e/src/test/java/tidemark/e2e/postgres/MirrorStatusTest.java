@@ -32,7 +32,7 @@ class MirrorStatusTest {
     try (StatusPage page = new StatusPage();
         Fronted fronted = Fronted.start(dir, 40, 4, SCHEMA)) {
       page.visit(fronted.cluster(), Fronted.FAR);
-      page.await("#problems", "^Nothing is wrong.*2 tables are passed through: [^\n]*" + MARKUP);
+      page.await("#problems", "^2 tables are passed through: [^\n]*" + MARKUP + ".*unlogged");
       page.await("#tables", "draft\tpassed through\t[^\n]*unlogged");
       page.await("#mirror tbody", "^following\t[^\t]+\t\\d+ .B\t\\d+ .B\t[^\t]+\t1\t0\t2$");
       try (Session far = fronted.far()) {
@@ -62,7 +62,7 @@ class MirrorStatusTest {
         fronted.direct("SET ROLE app; CREATE TABLE late (id int PRIMARY KEY)");
         page.await("#problems", "^1 table is being copied: public.late\\.");
       }
-      page.await("#problems", "^Nothing is wrong");
+      page.await("#problems", "^2 tables are passed through(?!.*being copied)");
 
       try (Session open = fronted.admin()) {
         open.jdbc().setAutoCommit(false);

@@ -53,7 +53,8 @@ class SharedWritesTest {
         INSERT INTO tally VALUES (1, 0);
         CREATE FUNCTION count_visit() RETURNS trigger LANGUAGE plpgsql
           AS 'BEGIN UPDATE tally SET visits = visits + 1; RETURN NULL; END'""";
-    fronted = Fronted.start(dir, Postgres.versions().getLast(), "", 20, 4, schema, "--site-nodes=eu=2");
+    fronted =
+        Fronted.start(dir, Postgres.versions().getLast(), "", 20, 4, schema, "--site-nodes=eu=2");
     for (String table : List.of("orders", "stock", "visit", "tally")) {
       fronted.awaitLocal("SELECT count(*) FROM " + table);
     }
@@ -85,7 +86,8 @@ class SharedWritesTest {
   @Test
   void aReadOfOtherRowsDoesNotWaitForTheLog() throws Exception {
     for (String read :
-        List.of("SELECT count FROM stock WHERE id = 2", "SELECT count FROM stock WHERE shelf = 2")) {
+        List.of(
+            "SELECT count FROM stock WHERE id = 2", "SELECT count FROM stock WHERE shelf = 2")) {
       try (Session writer = fronted.far();
           Session reader = fronted.far()) {
         Eventually.expect(
@@ -106,8 +108,10 @@ class SharedWritesTest {
         Session postgres = fronted.admin()) {
       for (int round = 1; round <= 10; round++) {
         writer.write("INSERT INTO visit DEFAULT VALUES");
-        postgres.jdbc().createStatement().execute(
-            "CREATE TRIGGER counts AFTER INSERT ON visit EXECUTE FUNCTION count_visit()");
+        postgres
+            .jdbc()
+            .createStatement()
+            .execute("CREATE TRIGGER counts AFTER INSERT ON visit EXECUTE FUNCTION count_visit()");
         writer.write("INSERT INTO visit DEFAULT VALUES");
         assertEquals("" + round, reader.read("SELECT visits FROM tally WHERE id = 1"));
         postgres.jdbc().createStatement().execute("DROP TRIGGER counts ON visit");
@@ -119,9 +123,11 @@ class SharedWritesTest {
   void theSitesOtherNodesAreToldWithoutTheLog() throws Exception {
     String read = "SELECT count FROM stock WHERE id = 1";
     try (Session writer = fronted.far();
-        Session reader = new Session(Fronted.connect(fronted.port("eu-2"), "shop", "app", "secret"))) {
+        Session reader =
+            new Session(Fronted.connect(fronted.port("eu-2"), "shop", "app", "secret"))) {
       Eventually.expect(
-          "the other node to answer", () -> reader.read(read) != null && reader.source().equals("node"));
+          "the other node to answer",
+          () -> reader.read(read) != null && reader.source().equals("node"));
       String before = reader.read(read);
       fronted.cluster().fault("stall", "eu");
       try {
