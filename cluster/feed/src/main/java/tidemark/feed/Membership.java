@@ -31,7 +31,7 @@ import tidemark.protocol.ProbeClock;
  *   <li>Following: it sends the relay heartbeats. If the relay is silent, or brings no proofs while
  *       home answers this node, it waits a time that grows with its place in the view, and then
  *       takes the duty, unless another has announced that it did.
- *   <li>Relaying: until a rival with a better claim replies to a {@link Contest}.
+ *   <li>Relaying: until a rival with a better claim replies to a {@link Contest}, or it retires.
  * </ul>
  *
  * <p>None of this bears on what a cache may serve, so there is no election: two relays only cost a
@@ -86,6 +86,7 @@ final class Membership {
   private int place;
   private List<Peer> members;
   private List<Peer> children = List.of();
+  private boolean hasRetired;
   private long tick;
   private int silentTicks;
   private int unprovedTicks;
@@ -121,7 +122,26 @@ final class Membership {
     return children;
   }
 
+  /**
+   * Passes the duty on, because this node is about to stop. Home streams to it for a while yet, and
+   * it still hands that on, so the site is not without the log while the successor asks for its own.
+   *
+   * @return whether there was a duty, and somebody to take it
+   */
+  boolean retire() {
+    if (duty == null || view.members().size() < 2) {
+      return false;
+    }
+    duty.handOver(view.members().get(1));
+    duty = null;
+    hasRetired = true;
+    return true;
+  }
+
   void tick() {
+    if (hasRetired) {
+      return;
+    }
     patience.tick();
     if (duty != null) {
       duty.tick();
@@ -134,6 +154,9 @@ final class Membership {
   }
 
   void onMessage(Peer from, FeedMessage message) {
+    if (hasRetired) {
+      return;
+    }
     if (!(message instanceof Answer || message instanceof Appointment)) {
       patience.onHeard(from.name());
     }
@@ -142,7 +165,9 @@ final class Membership {
       case View announced -> onView(from, announced);
       case Status status -> onStatus(from, status);
       case Redirect redirect -> {
-        if (follows(from) && !outbox.isSelf(redirect.relay())) {
+        if (follows(from) && outbox.isSelf(redirect.relay())) {
+          takeDuty(from.name() + " is stopping");
+        } else if (follows(from)) {
           follow(redirect.relay(), from.name() + " gave way to it");
         }
       }

@@ -37,6 +37,10 @@ import tidemark.sql.catalog.Catalog;
 public final class SiteFeed implements Feed {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFeed.class);
   private static final long JOIN_RETRY_NANOS = 300 * Scheduler.MILLIS;
+
+  /** Beyond a round trip: for home to answer a new relay, and for a lost packet to be made up. */
+  private static final long HANDOVER_NANOS = 400 * Scheduler.MILLIS;
+
   private static final long SILENCE_NANOS = Membership.SILENT_TICKS * Membership.TICK_NANOS;
   private static final Progress NOT_JOINED = new Progress(FeedMessage.NO_HISTORY, 0, List.of());
 
@@ -148,6 +152,11 @@ public final class SiteFeed implements Feed {
   /** The same for any timestamp. */
   public long lagMicros(long ts) {
     return Math.max(0, homeMicros() - (isMirror ? freshness.proofs().homeWallMicrosAt(ts) : ts));
+  }
+
+  /** Call it before stopping. It says when the site no longer needs this node to bring the log. */
+  public void retire(Runnable done) {
+    scheduler.schedule(membership.retire() ? roundTripNanos + HANDOVER_NANOS : 0, done);
   }
 
   public boolean isRelay() {

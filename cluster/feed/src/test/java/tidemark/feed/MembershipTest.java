@@ -53,6 +53,21 @@ class MembershipTest {
     scene.assertNobodyRejoined();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 30})
+  void aRelayThatIsStoppedLeavesNoPauseInTheLog(int nodes) {
+    Scene scene = Scene.of(nodes);
+    CheckedCache relay = scene.relay();
+    List<CheckedCache> others = scene.allBut(relay);
+    relay.node.execute(() -> relay.feed.retire(relay.node::kill));
+    scene.runChecking(
+        2 * SECONDS,
+        () -> others.forEach(it -> assertTrue(it.serves() && it.extraLagMillis() < 100, it.name())));
+    assertEquals(others, scene.running());
+    scene.assertSettled();
+    scene.assertNobodyRejoined();
+  }
+
   @Test
   void aMachineWithTheRelayAndItsNextSevenFailsUnnoticed() {
     Scene scene = Scene.of(40);

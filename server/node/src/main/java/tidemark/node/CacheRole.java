@@ -24,7 +24,7 @@ final class CacheRole implements Role {
   private static final int MIN_DISK_READERS = 32;
 
   private static final long DISK_QUEUE_BYTES = 64 << 20;
-  private static final long CLOSE_SECONDS = 3;
+  private static final long CLOSE_SECONDS = 4;
 
   private final Peer self;
   private final SiteFeed feed;
@@ -66,7 +66,7 @@ final class CacheRole implements Role {
   @Override
   public void close() {
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
-    cache.close(() -> closed.complete(true));
+    scheduler.execute(() -> feed.retire(() -> cache.close(() -> closed.complete(true))));
     // What a stuck disk has not saved by then is fetched again after the restart.
     closed.completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS).join();
   }
