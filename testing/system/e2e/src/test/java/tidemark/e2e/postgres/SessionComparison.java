@@ -84,9 +84,12 @@ final class SessionComparison implements AutoCloseable {
     List<List<String>> expected = new ArrayList<>();
     try (Run direct = new Run(fronted.server().port())) {
       for (SessionStep step : withEndings(program)) {
-        if (direct.allows(step)) {
-          steps.add(step);
-          expected.add(direct.play(step, null));
+        for (SessionStep next : direct.admit(step)) {
+          steps.add(next);
+          expected.add(direct.play(next, null));
+          if (expected.getLast().toString().startsWith("[no answer")) {
+            throw new AssertionError(new Difference(steps, expected.getLast(), List.of()));
+          }
         }
       }
     }
@@ -159,11 +162,26 @@ final class SessionComparison implements AutoCloseable {
       }
     }
 
+    /** The steps to take in its place. A failed transaction has little to show after a few. */
+    List<SessionStep> admit(SessionStep step) {
+      SessionPlayer player = players.get(step.session());
+      if (!allows(step)) {
+        return List.of();
+      }
+      // PostgreSQL 18 does not survive every use of a portal that a failure has left.
+      boolean rollsBack =
+          player != null
+              && player.hasFailed()
+              && !step.toString().contains("ROLLBACK")
+              && (player.stepsSinceFailure > 2 || step.resumesPortal());
+      return rollsBack ? List.of(SessionStep.parse(step.session() + ": Q ROLLBACK"), step) : List.of(step);
+    }
+
     /**
      * Leaves out a step that would find the whole pool held, and one that would show that a site's
      * reads neither take nor wait for locks on tables.
      */
-    boolean allows(SessionStep step) {
+    private boolean allows(SessionStep step) {
       SessionPlayer player = players.get(step.session());
       if (step.isLogin() || player == null) {
         return step.isLogin();

@@ -21,6 +21,7 @@ final class SessionPlayer implements AutoCloseable {
   /** These come at any time, so they are compared apart from the steps. */
   final List<String> notifications = new ArrayList<>();
 
+  int stepsSinceFailure;
   private boolean mayBePinned;
   private boolean mayBePinnedForGood;
   private List<String> seen = new ArrayList<>();
@@ -41,6 +42,10 @@ final class SessionPlayer implements AutoCloseable {
 
   boolean isInTransaction() {
     return client.status != 'I';
+  }
+
+  boolean hasFailed() {
+    return client.status == 'E';
   }
 
   boolean mayHoldConnection() {
@@ -72,6 +77,7 @@ final class SessionPlayer implements AutoCloseable {
     }
     sendAndAwait(unsent);
     mayBePinned |= step.mayPin();
+    stepsSinceFailure = hasFailed() ? stepsSinceFailure + 1 : 0;
     return seen;
   }
 
@@ -130,7 +136,7 @@ final class SessionPlayer implements AutoCloseable {
         line.append(' ').append(code).append('=').append(reply.field(code));
       }
     }
-    return line.toString().replaceAll("pg_temp_\\d+", "pg_temp").replace('\n', ' ');
+    return line.toString().replaceAll("(?<=pg_temp)_\\d+|(?<=tuple) \\(\\d+,\\d+\\)", "").replace('\n', ' ');
   }
 
   private String columns(ByteBuffer body) {

@@ -41,6 +41,10 @@ record SessionStep(String session, List<String> messages) {
     return PINS_FOR_GOOD.matcher(toString()).find();
   }
 
+  boolean resumesPortal() {
+    return messages.getFirst().matches("(E|D P) .*");
+  }
+
   boolean changesSchema() {
     return messages.stream()
         .anyMatch(it -> it.matches(".*\\b(ALTER|GRANT|REVOKE|CREATE [^T]|CREATE TRIGGER).*"));

@@ -1,0 +1,41 @@
+# Generated sessions
+
+## The problem
+
+A site and the pool must make a few shared connections look like one PostgreSQL session for each client. Each
+way in which that failed had been found by someone thinking of it. The generated queries could not help, since they
+use one session and change nothing in it.
+
+## The design
+
+A program is about 50 steps of three sessions. It runs straight on PostgreSQL, and then through a site with a pool of two,
+and every message that each session gets is compared. PostgreSQL is the only model, so the generator need not know what a
+statement should do, or even whether it is valid. Its vocabulary is a text file of templates.
+
+- **Sessions take turns.** A race would make PostgreSQL differ from itself. Lock conflicts stay in, through a short
+  `lock_timeout`. What this cannot find is a fault that needs two statements under way at once.
+- **Each program keeps to two to five topics.** With all of them at once, a `FETCH` would hardly ever meet its cursor.
+- **No staleness is excused.** Two thirds of the programs use one role and no tokens, where each must see the others'
+  writes at once. The rest mix roles, and read strongly.
+- **The direct run decides which steps are left out,** such as one that would find both connections held. So any part of a
+  program is a valid program, and shrinking needs no knowledge of it.
+- **Each run has a start-up option of its own,** so it gets new pooled connections and can be replayed alone.
+
+## What is not compared
+
+| | why |
+|---|---|
+| The file, line and routine of an error | Some errors come from the site. |
+| The place of a tuple, and the numbers of temporary tables | They differ between any two runs. |
+| When a parameter is reported within a reply | Its value at each ReadyForQuery is compared. |
+| The tables that a cursor's columns come from | Lost when a cursor moves from the site to PostgreSQL. |
+| A schema change while another session is in a transaction | A site's reads neither take nor wait for locks on tables. |
+
+## What went wrong with it
+
+The first failures would not shrink, and showed PostgreSQL itself refusing a free lock. An earlier program had left
+an advisory lock on a pooled connection for good, which was a real fault, blamed on the wrong program. Such connections are now
+ended between runs.
+
+A session whose transaction had failed often spent the rest of its program on `25P02`, so it now rolls back after two more
+steps. It also does so before it returns to an old portal, because one such program ended PostgreSQL 18's own backend.
