@@ -34,6 +34,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Rows on a cache's disk](rows-on-disk.md)
 - [Coming back warm](warm-restart.md)
 - [A cold site under full traffic](cold-start.md)
+- [Packing a block once](packing-once.md)
 - [What a hit costs](hit-path.md)
 - [Where a cache's processor time goes](cache-cpu.md)
 - [One process to a machine](threads.md)
@@ -99,6 +100,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The simulator, and what it found](simulator.md)
 - [Judging a real cluster from the outside](fault-checks.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
+- [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
 
 ## Earlier figures

@@ -124,7 +124,8 @@ final class Membership {
 
   /**
    * Passes the duty on, because this node is about to stop. Home streams to it for a while yet, and
-   * it still hands that on, so the site is not without the log while the successor asks for its own.
+   * it still hands that on, so the site is not without the log while the successor asks for its
+   * own.
    *
    * @return whether there was a duty, and somebody to take it
    */

@@ -62,7 +62,8 @@ class MembershipTest {
     relay.node.execute(() -> relay.feed.retire(relay.node::kill));
     scene.runChecking(
         2 * SECONDS,
-        () -> others.forEach(it -> assertTrue(it.serves() && it.extraLagMillis() < 100, it.name())));
+        () ->
+            others.forEach(it -> assertTrue(it.serves() && it.extraLagMillis() < 100, it.name())));
     assertEquals(others, scene.running());
     scene.assertSettled();
     scene.assertNobodyRejoined();

@@ -11,7 +11,6 @@ import tidemark.core.Allowance;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Gathering;
-import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -248,14 +247,13 @@ public final class HomeClient {
         reply);
   }
 
-  /** Gives a compressed {@link Fetched}. A replica that does not lead may use an older snapshot. */
-  public void fetch(
-      Peer replica, List<KeyRange> ranges, int maxBytesEach, boolean isCold, Reply<byte[]> reply) {
+  /** A replica that does not lead may use an older snapshot. */
+  public void fetch(Peer replica, FetchRequest request, Reply<PackedFetch> reply) {
     submitTo(
         replica,
         HomeProtocol.FETCH,
-        out -> out.bool(isCold).varLong(maxBytesEach).list(ranges, KeyRange::writeTo),
-        in -> in.raw(in.remaining()),
+        request::writeTo,
+        PackedFetch::readFrom,
         defaultDeadline(),
         reply);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -51,6 +52,12 @@ class FetchedTest {
     return entries.toBytes();
   }
 
+  private static byte[] packed(Fetched fetched) {
+    ByteWriter out = new ByteWriter();
+    fetched.pack().writeTo(out);
+    return out.toBytes();
+  }
+
   @Test
   void compressionGivesBackEveryByte() {
     for (int trial = 0; trial < 300; trial++) {
@@ -59,7 +66,9 @@ class FetchedTest {
               new Slice(KeyRange.all(1), trial, anyEntries()),
               new Slice(KeyRange.prefix(2, Keys.of(5L)), 9, anyEntries()));
 
-      Fetched back = Fetched.decompress(new Fetched(HISTORY, slices, trial % 2 == 0).compress());
+      Fetched back =
+          PackedFetch.readFrom(new ByteReader(packed(new Fetched(HISTORY, slices, trial % 2 == 0))))
+              .unpack();
 
       assertEquals(HISTORY, back.history());
       assertEquals(trial % 2 == 0, back.isLinkFull());
@@ -80,6 +89,6 @@ class FetchedTest {
     }
     Slice slice = new Slice(KeyRange.all(1), 1, entries.toBytes());
 
-    assertTrue(new Fetched(HISTORY, List.of(slice), false).compress().length < 1_000);
+    assertTrue(packed(new Fetched(HISTORY, List.of(slice), false)).length < 1_000);
   }
 }

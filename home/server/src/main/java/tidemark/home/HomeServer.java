@@ -35,10 +35,11 @@ import tidemark.origin.RowStream;
 import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
-import tidemark.protocol.Fetched;
+import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeProtocol;
 import tidemark.protocol.HomeRead;
+import tidemark.protocol.PackedFetch;
 import tidemark.protocol.SharedLayouts;
 import tidemark.results.Fill;
 import tidemark.sql.catalog.Catalog;
@@ -92,6 +93,7 @@ public final class HomeServer {
   private final HomeLimits limits;
   private final Consumer<String> onAnswered;
   private final SharedFills fills;
+  private final SharedSlices slices;
   private final SharedLayouts layouts;
   private final BusyIndexes busyIndexes = new BusyIndexes();
   private final Cursors cursors;
@@ -116,6 +118,7 @@ public final class HomeServer {
     this.metrics = metrics;
     this.limits = limits;
     this.fills = new SharedFills(scheduler, database, limits.cacheBytes());
+    this.slices = new SharedSlices(scheduler, database, 2 * limits.cacheBytes(), metrics);
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.leaving = new LeavingReplies(scheduler, network);
     this.siteRate = new SiteRate(scheduler, limits.readsPerSitePerSecond(), this::wishes);
@@ -169,11 +172,11 @@ public final class HomeServer {
         reach(floor, history, reply, _ -> reply.succeed(database.catalog()));
       }
       case HomeProtocol.FETCH -> {
-        boolean isCold = in.bool();
-        if (isCold) {
+        FetchRequest request = FetchRequest.readFrom(in);
+        if (request.isCold()) {
           network.hurryBulk(from.site());
         }
-        fetch(exchange, history, in.varInt(), in.list(KeyRange::readFrom));
+        fetch(exchange, history, request);
       }
       case HomeProtocol.TIME ->
           database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
@@ -305,7 +308,8 @@ public final class HomeServer {
             reply::fail));
   }
 
-  private void fetch(Exchange exchange, History history, int maxBytes, List<KeyRange> ranges) {
+  private void fetch(Exchange exchange, History history, FetchRequest request) {
+    List<KeyRange> ranges = request.ranges();
     if (ranges.isEmpty() || ranges.size() > MAX_FETCH_RANGES) {
       throw ByteReader.malformed();
     }
@@ -322,16 +326,17 @@ public final class HomeServer {
     budget.fetchRanges.take(ranges.size());
     budget.fetched.add(ranges.size());
     boolean isLinkFull = network.isFull(exchange.peer.site());
-    database.fetch(
-        ranges,
-        Math.clamp(maxBytes, 1, MAX_FETCH_BYTES / ranges.size()),
-        slices -> new Fetched(history.id(), slices, isLinkFull).compress(),
+    slices.fetch(
+        history.id(),
+        request,
+        Math.clamp(request.maxBytesEach(), 1, MAX_FETCH_BYTES / ranges.size()),
         exchange
             .start()
             .replyWith(
                 (packed, out) -> {
-                  bytes.take(new ByteReader(packed).varInt());
-                  out.raw(packed);
+                  PackedFetch fetched = new PackedFetch(history.id(), packed, isLinkFull);
+                  bytes.take((double) fetched.rowBytes());
+                  fetched.writeTo(out);
                 }));
   }
 

@@ -92,7 +92,7 @@ public final class DiskDatabase implements AutoCloseable {
 
             slicer("writer", Math.max(4, cores / 2), cores / 2),
             slicer("reader", Math.max(4, cores / 3), cores / 2),
-            slicer("copier", Math.max(2, cores / 3), cores / 3),
+            slicer("copier", Math.max(2, cores / 2), cores / 3),
             pool("folder", 1),
             () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
             System::nanoTime,

@@ -132,9 +132,13 @@ final class Scene {
   }
 
   void start(int node, CacheSettings settings) {
+    start(node, settings, SITE);
+  }
+
+  void start(int node, CacheSettings settings, String site) {
     SimNode process =
         world.start(
-            new Peer(SITE + "-" + node, SITE, "machine-%d:%d".formatted(node % machines, node)));
+            new Peer(site + "-" + node, site, "machine-%d:%d".formatted(node % machines, node)));
     SiteFeed feed = new SiteFeed(process, process, replicas, world.newRandom(), Metrics.NONE);
     processes.put(node, process);
     feeds.put(node, feed);

@@ -44,9 +44,9 @@ final class FetchAhead {
   /**
    * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
    */
-  private static final int SITE_RANGES = 1024;
+  private static final int SITE_RANGES = 3072;
 
-  private static final int MAX_HOME_REQUESTS = 256;
+  private static final int MAX_HOME_REQUESTS = 512;
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;

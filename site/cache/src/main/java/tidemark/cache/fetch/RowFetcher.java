@@ -11,10 +11,15 @@ import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.log.LogPoint;
 import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.origin.Slice;
+import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Fetched;
+import tidemark.protocol.PackedFetch;
+import tidemark.protocol.PackedSlice;
+import tidemark.protocol.RecentSlices;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
 
@@ -29,7 +34,7 @@ final class RowFetcher {
 
   private static final long LINK_FULL_NANOS = 30 * Scheduler.SECONDS;
   private static final int LEAST_SITE_RANGES = 384;
-  private static final int FIRST_PLANNED_RANGES = 16;
+  private static final int FIRST_PLANNED_RANGES = 128;
   private static final int FIRST_UNPLANNED_RANGES = 128;
 
   /** The two have windows apart, since a planned range is many times the size of the others. */
@@ -41,7 +46,14 @@ final class RowFetcher {
   private final LogView log;
   private final Stock stock;
   private final Runnable onOtherHistory;
+
+  /** What home has just sent, which the neighbours of a cold site will ask for next. */
+  private final RecentSlices fromHome;
+
   private long linkFullUntilNanos;
+
+  /** Where the log stood when it last failed to reach back to a slice. */
+  private long outrunTs;
 
   RowFetcher(CacheParts parts, History history, LogView log, Stock stock, Runnable onOtherHistory) {
     this.parts = parts;
@@ -50,6 +62,7 @@ final class RowFetcher {
     this.stock = stock;
     this.onOtherHistory = onOtherHistory;
     parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
+    fromHome = new RecentSlices(parts.scheduler(), parts.settings().logBytes());
     planned =
         new FetchWindow(parts.scheduler(), parts.route(), FIRST_PLANNED_RANGES, this::leastPlanned);
     unplanned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_UNPLANNED_RANGES, () -> 1);
@@ -71,7 +84,8 @@ final class RowFetcher {
   void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
     boolean forRead = round == HeldRows.UNPLANNED;
     Reply<Fetched> reply = installing(round, done);
-    Consumer<ByteWriter> request = out -> out.bool(forRead).list(ranges, KeyRange::writeTo);
+    Consumer<ByteWriter> request =
+        out -> out.varLong(oldestUsableTs(round)).list(ranges, KeyRange::writeTo);
     long timeoutNanos = forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS;
     Neighbours neighbours = parts.neighbours();
     if (!forRead) {
@@ -80,8 +94,8 @@ final class RowFetcher {
           Neighbours.Ask.ROWS,
           request,
           timeoutNanos,
-          in -> in.raw(in.remaining()),
-          decompressing(reply));
+          PackedFetch::readFrom,
+          unpacking(reply));
     } else {
       neighbours.ask(peer, Neighbours.Ask.ROWS, request, timeoutNanos, Fetched::readFrom, reply);
     }
@@ -111,20 +125,43 @@ final class RowFetcher {
       int round,
       Consumer<List<Slice>> done) {
     FetchWindow window = round == HeldRows.UNPLANNED ? unplanned : planned;
+    Reply<PackedFetch> reply = unpacking(installing(round, done));
     parts
         .home()
         .fetch(
             replica,
-            ranges,
-            maxBytesEach,
-            stock.isCold(),
-            window.track(ranges.size(), decompressing(installing(round, done))));
+            new FetchRequest(ranges, maxBytesEach, oldestUsableTs(round), stock.isCold()),
+            window.track(
+                ranges.size(),
+                reply.after(
+                    packed -> {
+                      if (round != HeldRows.UNPLANNED
+                          && packed.history().equals(history.id())
+                          && parts.placement().size() > 1) {
+                        packed.slices().forEach(fromHome::add);
+                      }
+                      reply.succeed(packed);
+                    })));
+  }
+
+  /** The oldest snapshot that the recent log is likely to bring a slice forward from. */
+  private long oldestUsableTs(int round) {
+    LogPoint now = log.changes().now();
+    return round == HeldRows.UNPLANNED
+        ? FetchRequest.UNSHARED
+        : Math.max(outrunTs, Math.max(now.redefinedTs(), now.lastBulkTs()));
   }
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
-    boolean forRead = in.bool();
+    long oldestTs = in.varLong();
+    boolean forRead = oldestTs == FetchRequest.UNSHARED;
     List<KeyRange> ranges = in.list(KeyRange::readFrom);
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
+    PackedSlice ready = ranges.size() == 1 ? fromHome.find(ranges.getFirst(), oldestTs) : null;
+    if (ready != null) {
+      reply.succeed(new PackedFetch(history.id(), List.of(ready), false)::writeTo);
+      return;
+    }
     stock.copy(
         ranges,
         MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()),
@@ -132,15 +169,15 @@ final class RowFetcher {
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
           if (!forRead) {
-            onWorker(fetched::compress, reply.after(bytes -> reply.succeed(out -> out.raw(bytes))));
+            onWorker(fetched::pack, reply.after(packed -> reply.succeed(packed::writeTo)));
           } else {
             reply.succeed(fetched::writeTo);
           }
         });
   }
 
-  private Reply<byte[]> decompressing(Reply<Fetched> reply) {
-    return reply.after(bytes -> onWorker(() -> Fetched.decompress(bytes), reply));
+  private Reply<PackedFetch> unpacking(Reply<Fetched> reply) {
+    return reply.after(packed -> onWorker(packed::unpack, reply));
   }
 
   /** The scheduler's thread follows the log, which reads with a token wait for. */
@@ -190,6 +227,8 @@ final class RowFetcher {
     for (Slice slice : slices) {
       if (stock.install(slice, round)) {
         installed.add(slice);
+      } else if (round != HeldRows.UNPLANNED) {
+        outrunTs = log.provenTs();
       }
     }
     return installed;

@@ -174,7 +174,9 @@ final class SessionComparison implements AutoCloseable {
               && player.hasFailed()
               && !step.toString().contains("ROLLBACK")
               && (player.stepsSinceFailure > 2 || step.resumesPortal());
-      return rollsBack ? List.of(SessionStep.parse(step.session() + ": Q ROLLBACK"), step) : List.of(step);
+      return rollsBack
+          ? List.of(SessionStep.parse(step.session() + ": Q ROLLBACK"), step)
+          : List.of(step);
     }
 
     /**

@@ -136,7 +136,9 @@ final class SessionPlayer implements AutoCloseable {
         line.append(' ').append(code).append('=').append(reply.field(code));
       }
     }
-    return line.toString().replaceAll("(?<=pg_temp)_\\d+|(?<=tuple) \\(\\d+,\\d+\\)", "").replace('\n', ' ');
+    return line.toString()
+        .replaceAll("(?<=pg_temp)_\\d+|(?<=tuple) \\(\\d+,\\d+\\)", "")
+        .replace('\n', ' ');
   }
 
   private String columns(ByteBuffer body) {

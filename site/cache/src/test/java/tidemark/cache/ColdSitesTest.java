@@ -1,0 +1,77 @@
+package tidemark.cache;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.origin.ReadResult;
+import tidemark.results.Source;
+
+/** Sites that fetch the same table at about the same time. All times are simulated. */
+class ColdSitesTest {
+  private static final CacheSettings PINNED =
+      new CacheSettings(64 << 20, Set.of("nights"), Set.of(), true);
+  private static final String ALL = "SELECT count(*), sum(price), sum(rooms) FROM nights";
+
+  private final Scene scene = Scene.withRows(0, 6, 64 << 20);
+  private int nodes;
+  private int writes;
+
+  @BeforeEach
+  void load() {
+    scene.loadHotels();
+  }
+
+  private void startSite(String site, int roundTripMillis, int size) {
+    scene.world.links().setRoundTrip(site, roundTripMillis * 1_000_000L);
+    for (int i = 0; i < size; i++) {
+      scene.start(nodes++, PINNED, site);
+    }
+  }
+
+  /** Changes rows all the while, so that a shared block is out of date when it arrives. */
+  private void pass(int millis) {
+    for (int passed = 0; passed < millis; passed += 10, writes++) {
+      scene.writeLater(
+          "UPDATE nights SET price = price + 1 WHERE hotel = %d AND night = %d"
+              .formatted(writes * 7 % 100, writes % 60));
+      scene.pass(10);
+    }
+  }
+
+  private void assertEveryNodeHoldsTheRows() {
+    long token = scene.write("UPDATE nights SET rooms = rooms + 1 WHERE hotel = 1 AND night = 1");
+    scene.pass(1_000);
+    for (int node = 0; node < nodes; node++) {
+      ReadResult result = scene.read(node, ALL, token);
+      assertEquals(Source.NODE, result.source());
+      assertEquals(Scene.text(scene.readAtHome(ALL)), Scene.text(result));
+    }
+  }
+
+  @Test
+  void theStoreIsReadOnceForSitesThatAreColdTogether() {
+    long before = scene.databaseReads();
+    startSite(Scene.SITE, 250, 3);
+    startSite("eu", 240, 2);
+    startSite("us", 245, 1);
+    pass(8_000);
+    long reads = scene.databaseReads() - before;
+    assertTrue(scene.fetchedRanges() >= 100 && reads < 1.2 * scene.fetchedRanges(), "" + reads);
+    assertEveryNodeHoldsTheRows();
+  }
+
+  @Test
+  void aSiteIsNotSentBlocksFromBeforeItJoined() {
+    startSite("eu", 20, 1);
+    pass(2_000);
+    long before = scene.databaseReads();
+    startSite(Scene.SITE, 250, 1);
+    pass(6_000);
+    assertEquals(scene.fetchedRanges(), scene.databaseReads() - before);
+    assertEveryNodeHoldsTheRows();
+  }
+}
