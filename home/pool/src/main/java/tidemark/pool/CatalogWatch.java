@@ -38,6 +38,7 @@ final class CatalogWatch {
   private @Nullable List<Waiter> served;
 
   private CatalogGraph graph = new CatalogGraph();
+  private long changes;
   private long changedNanos;
   private long lookedNanos;
   private long nextRedialNanos;
@@ -56,6 +57,10 @@ final class CatalogWatch {
   /** As of the last look. */
   CatalogGraph graph() {
     return graph;
+  }
+
+  long changes() {
+    return changes;
   }
 
   boolean hasChangedLately() {
@@ -105,6 +110,7 @@ final class CatalogWatch {
     lookedNanos = scheduler.nowNanos();
     if (look != null && !look.graph().equals(graph)) {
       graph = look.graph();
+      changes++;
       changedNanos = lookedNanos;
     }
     maybeStart();

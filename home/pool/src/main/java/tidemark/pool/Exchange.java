@@ -1,16 +1,12 @@
 package tidemark.pool;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -23,14 +19,8 @@ import tidemark.pool.effects.Effect;
  * a Query. Only its answer shows whether a transaction has ended, and so whether a query of ours
  * may follow without the session noticing. That wait is a round trip inside the home site.
  */
-final class Exchange implements ServerConnection.Listener {
+final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final long CANCEL_RETRY_NANOS = 20 * Scheduler.MILLIS;
-  private static final FramedMessage RESULT_TYPE_CHANGED =
-      FramedMessage.error(
-          "ERROR",
-          new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type"),
-          "RevalidateCachedQuery");
 
   /** The session's side. */
   interface Owner {
@@ -47,10 +37,10 @@ final class Exchange implements ServerConnection.Listener {
 
   /**
    * @param onAnswer null if the client sent it; otherwise it takes the answer in the client's place
+   * @param onDone run if a Parse or a Close succeeds
    */
-  private record Sent(@Nullable Consumer<FramedMessage> onAnswer, @Nullable Runnable onParsed) {
-    static final Sent CLIENTS = new Sent(null, null);
-    static final Sent OURS = new Sent(_ -> {}, null);
+  private record Sent(@Nullable Consumer<FramedMessage> onAnswer, Runnable onDone) {
+    static final Sent CLIENTS = new Sent(null, () -> {});
   }
 
   private final Pool pool;
@@ -58,6 +48,7 @@ final class Exchange implements ServerConnection.Listener {
   private final SessionState state;
   private final String site;
   private final Owner owner;
+  private final Preparations preparations;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -74,8 +65,6 @@ final class Exchange implements ServerConnection.Listener {
 
   /** Whether the last error answered a message that the client does not know of. */
   private boolean failedUnasked;
-
-  private @Nullable FramedMessage errorInstead;
 
   /** The last CommandComplete of a group and what follows, which its token is to precede. */
   private final List<FramedMessage> held = new ArrayList<>();
@@ -94,6 +83,7 @@ final class Exchange implements ServerConnection.Listener {
     this.state = state;
     this.site = site;
     this.owner = owner;
+    preparations = new Preparations(pool, connection, state, this);
     connection.handOver(this);
   }
 
@@ -165,6 +155,7 @@ final class Exchange implements ServerConnection.Listener {
       connection.statements.remove("");
       noteRun();
       transcript().add(message);
+      preparations.hideShared(transcript(), true);
       endGroup(message);
     } else {
       dropsPieces = true;
@@ -180,11 +171,11 @@ final class Exchange implements ServerConnection.Listener {
       endGroup(message);
       return;
     }
-    if (message.type() == 'C' && message.body().get() == 'S' && !awaited.skips()) {
-      connection.statements.remove(nameIn(message, 1));
-    }
     transcript().add(message);
-    send(message, Sent.CLIENTS);
+    if (message.type() == 'B') {
+      preparations.hideShared(transcript(), false);
+    }
+    preparations.send(message);
     // Planning can call routines too.
     if (message.type() == 'B' || message.type() == 'E') {
       noteRun();
@@ -203,13 +194,6 @@ final class Exchange implements ServerConnection.Listener {
     return transcript;
   }
 
-  /** PostgreSQL tells names apart by their first 63 bytes. */
-  private static String nameIn(FramedMessage message, int offset) {
-    ByteBuffer body = message.body();
-    String name = FramedMessage.string(body.position(body.position() + offset));
-    return name.substring(0, Math.min(name.length(), 63));
-  }
-
   private void noteRun() {
     if (!ran) {
       ran = true;
@@ -224,11 +208,27 @@ final class Exchange implements ServerConnection.Listener {
     drains = true;
   }
 
-  private void drain() {
+  @Override
+  public void drain() {
     if (!awaited.isEmpty()) {
       connection.send(FramedMessage.FLUSH);
       drains = true;
     }
+  }
+
+  @Override
+  public boolean skips() {
+    return awaited.skips();
+  }
+
+  @Override
+  public void send(FramedMessage message, Runnable onDone) {
+    send(message, new Sent(null, onDone));
+  }
+
+  @Override
+  public void sendUnseen(FramedMessage message, Consumer<FramedMessage> onAnswer) {
+    send(message, new Sent(onAnswer, () -> {}));
   }
 
   private void send(FramedMessage message, Sent sent) {
@@ -238,8 +238,8 @@ final class Exchange implements ServerConnection.Listener {
 
   private boolean heed(Note note) {
     switch (note) {
-      case Note.Prepare prepare -> prepare(prepare);
-      case Note.Forget forget -> forget(forget.name());
+      case Note.Prepare prepare -> preparations.prepare(prepare, transcript());
+      case Note.Forget forget -> preparations.forget(forget.name());
       case Note.Foresee hint -> {
         nextCopies = hint.copies();
         transcript().setsStaleness |= hint.setsStaleness();
@@ -249,51 +249,6 @@ final class Exchange implements ServerConnection.Listener {
       default -> throw ByteReader.malformed();
     }
     return true;
-  }
-
-  private void forget(String name) {
-    if (!awaited.skips()) {
-      connection.statements.remove(name);
-      send(FramedMessage.about('C', 'S', name), Sent.OURS);
-    }
-  }
-
-  private void prepare(Note.Prepare prepare) {
-    FramedMessage parse = new FramedMessage('P', prepare.parse(), true, true);
-    String name = nameIn(parse, 0);
-    transcript().add(parse);
-    Runnable remember = () -> connection.statements.put(name, prepare.id());
-    if (prepare.isAsked()) {
-      state.noteUnparsed(prepare.id());
-      send(
-          parse,
-          new Sent(
-              null,
-              () -> {
-                remember.run();
-                state.unparsed.remove(prepare.id());
-              }));
-    } else if (!state.unparsed.contains(prepare.id())
-        && !Objects.equals(connection.statements.get(name), prepare.id())) {
-      forget(name);
-      send(parse, new Sent(_ -> {}, remember));
-      if (prepare.resultType() != 0) {
-        send(
-            FramedMessage.about('D', 'S', name),
-            new Sent(answer -> requireResultType(name, prepare.resultType(), answer), null));
-        drain();
-      }
-    }
-  }
-
-  /** The connection that first prepared it would refuse to run it, and the client would misread. */
-  private void requireResultType(String name, long told, FramedMessage answer) {
-    if (answer.type() != 't' && answer.resultType() != told) {
-      forget(name);
-      errorInstead = RESULT_TYPE_CHANGED;
-      send(FramedMessage.about('D', 'S', name), Sent.OURS);
-      drain();
-    }
   }
 
   private void replay(Note.Replay replay) {
@@ -346,8 +301,8 @@ final class Exchange implements ServerConnection.Listener {
     char type = message.type();
     Awaited.Request<Sent> request = awaited.onReply(type);
     Sent sent = request == null ? Sent.CLIENTS : request.remark();
-    if (type == '1' && sent.onParsed != null) {
-      sent.onParsed.run();
+    if (type == '1' || type == '3') {
+      sent.onDone.run();
     }
     if (type == 'Z') {
       onReady(message);
@@ -372,7 +327,7 @@ final class Exchange implements ServerConnection.Listener {
     releaseCompletion();
     switch (message.type()) {
       case 'C' -> {
-        noteTag(FramedMessage.string(message.body()));
+        preparations.onCompleted(FramedMessage.string(message.body()));
         if (groupHasEnded) {
           held.add(message);
           return;
@@ -382,22 +337,12 @@ final class Exchange implements ServerConnection.Listener {
       case 'E' -> {
         takesCopyData = false;
         failedUnasked = sent.onAnswer != null;
-        FramedMessage instead = errorInstead;
-        errorInstead = null;
-        if (instead != null && !message.isFatal()) {
-          owner.tell(instead);
-          return;
-        }
+        owner.tell(preparations.translate(message));
+        return;
       }
       default -> {}
     }
     owner.tell(message);
-  }
-
-  private void noteTag(String tag) {
-    if (tag.startsWith("DEALLOCATE") || tag.equals("DISCARD ALL")) {
-      connection.statements.clear();
-    }
   }
 
   private void releaseCompletion() {
@@ -470,6 +415,7 @@ final class Exchange implements ServerConnection.Listener {
   private void finishGroup(FramedMessage ready) {
     releaseCompletion();
     owner.tell(ready);
+    preparations.endGroup();
     groups++;
     isAskedSoFar = false;
     groupHasEnded = false;

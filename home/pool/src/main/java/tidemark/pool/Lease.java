@@ -148,9 +148,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   }
 
   private void restore(ServerConnection lent) {
-    if (!lent.isLastOf(opening().session())) {
-      lent.statements.clear();
-    }
+    lent.statements.sweep(!lent.isLastOf(opening().session()), lent::closeUnseen);
     String restore = lent.residue().passTo(opening().session(), state());
     boolean doubtsToken = need() != Note.Need.WRITE && pool.doubts(opening().token());
     if (restore.isEmpty() && !doubtsToken) {

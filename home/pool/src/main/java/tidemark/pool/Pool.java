@@ -213,8 +213,6 @@ final class Pool {
     endLoan(connection);
     long nowNanos = scheduler.nowNanos();
     connection.releasedNanos = nowNanos;
-    connection.isWorthKeeping =
-        usedSequences || connection.statements.keySet().stream().anyMatch(name -> !name.isEmpty());
     connection.reservedNanos =
         usedSequences && readersOfSequences.contains(connection.login.user())
             ? nowNanos + RETURN_NANOS
@@ -313,7 +311,7 @@ final class Pool {
         idle.remove(free);
         queue.remove(next);
         lend(free, next);
-      } else if (hasRoom() && dialling.size() < MAX_DIALLING && mayDial()) {
+      } else if (canDial()) {
         queue.remove(next);
         dial(next);
       } else {
@@ -321,6 +319,10 @@ final class Pool {
         return;
       }
     }
+  }
+
+  private boolean canDial() {
+    return hasRoom() && dialling.size() < MAX_DIALLING && mayDial();
   }
 
   private boolean mayDial() {
@@ -338,6 +340,9 @@ final class Pool {
           return each;
         }
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
+        // Its session would lose lastval(), which nothing can restore.
+        boolean isMissed = each.residue != null && each.residue.hasSequences();
+        fit = fit < 0 || (isMissed && canDial()) ? -1 : isMissed ? 0 : fit + 1;
         if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
           best = each;
           bestFit = fit;
@@ -363,20 +368,7 @@ final class Pool {
     lent.put(connection, start(Queue.Line.of(borrower)));
     queue.onServed(borrower.need());
     loans.increment();
-    boolean mayBeMissed =
-        connection.isWorthKeeping
-            && !connection.isLastOf(borrower.opening().session())
-            && scheduler.nowNanos() - connection.releasedNanos < RETURN_NANOS;
-    if (mayBeMissed && count == idle.size() + lent.size() && hasRoom() && mayDial()) {
-      count++;
-      dialler.dial(connection.login, Reply.of(spare -> giveBack(spare, false), this::onNoSpare));
-    }
     borrower.onLent(connection);
-  }
-
-  private void onNoSpare(SqlException unused) {
-    nextDialNanos = scheduler.nowNanos() + RETURN_NANOS / 4;
-    onGone();
   }
 
   private void dial(Borrower borrower) {

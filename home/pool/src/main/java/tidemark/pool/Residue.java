@@ -3,6 +3,7 @@ package tidemark.pool;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Profile;
@@ -39,6 +40,7 @@ final class Residue {
   /** Those of them that a new session would not know of. PostgreSQL never forgets one. */
   private int customNames;
 
+  private Map<String, String> parsingSettings = Map.of();
   private boolean hasSequences;
   private boolean hasPlans;
 
@@ -60,7 +62,18 @@ final class Residue {
 
   void setSettings(Map<String, String> found) {
     settings = Map.copyOf(found);
+    parsingSettings = settingsThat(name -> name.equals("role") || Code.bearsOnMeanings(name));
     customNames = (int) found.keySet().stream().filter(this::isAddedName).count();
+  }
+
+  /** Those on which it can depend what a Parse makes. */
+  Map<String, String> parsingSettings() {
+    return parsingSettings;
+  }
+
+  /** Whether its session may yet ask what a sequence last gave it. */
+  boolean hasSequences() {
+    return hasSequences;
   }
 
   private boolean isAddedName(String name) {
@@ -116,7 +129,6 @@ final class Residue {
     session = next;
     String sql = changeTo(state);
     if (isAnothers) {
-      sql += "DEALLOCATE ALL;";
       sql += hasSequences ? "DISCARD SEQUENCES;" : "";
       sql += hasOwnPlans ? "DISCARD PLANS;" : "";
       hasSequences = false;
@@ -133,15 +145,16 @@ final class Residue {
     if (wanted.equals(settings)) {
       return "";
     }
-    hasOwnPlans |= hasPlans && !meaningsIn(wanted).equals(meaningsIn(settings));
     String sql = SessionSql.change(settings, wanted);
+    Map<String, String> meanings = settingsThat(Code::bearsOnMeanings);
     setSettings(wanted);
+    hasOwnPlans |= hasPlans && !meanings.equals(settingsThat(Code::bearsOnMeanings));
     return sql;
   }
 
-  private static Map<String, String> meaningsIn(Map<String, String> settings) {
+  private Map<String, String> settingsThat(Predicate<String> matter) {
     return settings.entrySet().stream()
-        .filter(setting -> Code.bearsOnMeanings(setting.getKey()))
+        .filter(setting -> matter.test(setting.getKey()))
         .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

@@ -97,6 +97,11 @@ final class Review {
     }
     boolean hadOwnPlans = residue.hasOwnPlans() || reach.has(Effect.CHANGES_MEANINGS);
     residue.note(reach);
+    if (reach.has(Effect.RELEASES)
+        && (reach.has(Effect.RUNS_ROUTINES) || reach.has(Effect.HOLDS))) {
+      // A routine or a block can drop prepared statements without a word to the client.
+      connection.statements.doubtShared();
+    }
     state.hidesState |= reach.has(Effect.HIDES_STATE);
     doings =
         new Doings(

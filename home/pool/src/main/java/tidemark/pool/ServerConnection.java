@@ -57,17 +57,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   final PostgresLogin login;
   final Map<String, String> reported = new HashMap<>();
 
-  /** The id of each of the session's prepared statements that is here, by name. */
-  final Map<String, Long> statements = new HashMap<>();
+  final HeldStatements statements = new HeldStatements();
 
   /** Null until {@link Profiles} has read how it started. */
   @Nullable Residue residue;
 
   boolean isRetired;
   long releasedNanos;
-
-  /** Whether its last session would be better off with it than with another. */
-  boolean isWorthKeeping;
 
   /** Until when only its last session may have it. */
   long reservedNanos;
@@ -79,6 +75,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable IntConsumer awaitsByte;
   private @Nullable ByteBuf unsent;
   private @Nullable OwnQuery ownQuery;
+  private int unseenCloses;
   private boolean isPaused;
   private boolean isDelivering;
   private boolean hasEnded;
@@ -189,6 +186,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** Closes a statement while nothing is under way. That cannot fail, so nothing waits for it. */
+  void closeUnseen(String statement) {
+    unseenCloses++;
+    send(FramedMessage.about('C', 'S', statement));
+  }
+
   void pause() {
     isPaused = true;
     channel.config().setAutoRead(false);
@@ -257,7 +260,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
       if (message.type() == 'S') {
         learn(message);
       }
-      if (ownQuery == null || message.type() == 'A') {
+      if (message.type() == '3' && unseenCloses > 0) {
+        unseenCloses--;
+      } else if (ownQuery == null || message.type() == 'A') {
         listener.onMessage(message);
       } else {
         ownQuery.take(message);

@@ -9,6 +9,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Reach;
 import tidemark.pool.effects.Statement;
 import tidemark.pool.effects.Statements;
 
@@ -28,6 +29,9 @@ final class Transcript {
 
   /** A Query that comes in pieces. */
   private @Nullable StringBuilder longQuery;
+
+  /** Null if more has been run since it was worked out. */
+  private @Nullable Reach foreseen;
 
   Transcript(Pool pool, ServerConnection connection) {
     this.connection = connection;
@@ -90,6 +94,7 @@ final class Transcript {
   }
 
   private void addRun(Statement statement) {
+    foreseen = null;
     code.add(statement.code());
     if (statement.code().has(Effect.RUNS_PREPARED)) {
       for (Statement named : prepared.values()) {
@@ -104,6 +109,31 @@ final class Transcript {
     ByteBuffer body = parse.body();
     String name = FramedMessage.string(body);
     prepared.put(name, read(FramedMessage.string(body)));
+  }
+
+  /**
+   * Whether a Parse that it has taken gives what the same would have given at any other time, to
+   * any session that starts a transaction with these settings.
+   *
+   * @param isDescribed whether it is known which columns the client expects
+   */
+  boolean isSameForAll(FramedMessage parse, boolean isDescribed) {
+    Statement statement = prepared.get(FramedMessage.string(parse.body()));
+    if (statement == null || statement.mayFixTime() || !(isDescribed || statement.onlyWrites())) {
+      return false;
+    }
+    Reach own = graphBefore.reachOf(statement.code());
+    return !own.has(Effect.FOLDS_STATE)
+        && !own.has(Effect.CHANGES_MEANINGS)
+        && !foresees(Effect.CHANGES_MEANINGS);
+  }
+
+  /** By the catalog as it was last seen. */
+  boolean foresees(Effect effect) {
+    if (foreseen == null) {
+      foreseen = graphBefore.reachOf(code);
+    }
+    return foreseen.has(effect);
   }
 
   private Statement read(String sql) {

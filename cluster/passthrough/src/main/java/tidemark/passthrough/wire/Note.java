@@ -79,11 +79,22 @@ public sealed interface Note {
    * Has the connection hold a prepared statement.
    *
    * @param id tells apart a session's statements of one name
-   * @param isAsked whether this is the client's own Parse. Otherwise it is left out if the
-   *     connection has the statement, and only an error is passed back.
    * @param resultType the {@link FramedMessage#resultType} that the client has been told, or 0
    */
-  record Prepare(long id, byte[] parse, boolean isAsked, long resultType) implements Note {}
+  record Prepare(long id, byte[] parse, Use use, long resultType) implements Note {
+    /**
+     * Unless it is asked for, it is left out if the connection has it, and only an error comes
+     * back.
+     */
+    public enum Use {
+      /** It is the client's own Parse. */
+      ASKED,
+      /** Only Binds and Describes will name it. */
+      BOUND,
+      /** It has to be there under its own name. */
+      NAMED
+    }
+  }
 
   /** Closes a statement, with no answer. */
   record Forget(String name) implements Note {}
@@ -185,7 +196,7 @@ public sealed interface Note {
           out.int8('p')
               .varLong(prepare.id)
               .bytes(prepare.parse)
-              .bool(prepare.isAsked)
+              .int8(prepare.use.ordinal())
               .int64(prepare.resultType);
       case Forget forget -> out.int8('f').string(forget.name);
       case Replay replay -> out.int8('r').string(replay.sql).int8(replay.status);
@@ -229,7 +240,7 @@ public sealed interface Note {
               readMap(in),
               in.oneOf(Need.values()),
               in.varLong());
-      case 'p' -> new Prepare(in.varLong(), in.bytes(), in.bool(), in.int64());
+      case 'p' -> new Prepare(in.varLong(), in.bytes(), in.oneOf(Prepare.Use.values()), in.int64());
       case 'f' -> new Forget(in.string());
       case 'r' -> new Replay(in.string(), (char) in.int8());
       case 'e' -> new Foresee(in.bool(), in.bool());

@@ -51,6 +51,9 @@ public final class Code {
   /** Whether it has a string that PostgreSQL may turn into the time as it parses. */
   boolean mayFixTime;
 
+  /** Whether it begins with an insert, an update or a delete, and returns no rows. */
+  boolean onlyWrites;
+
   public static Code of(Effect effect) {
     Code code = new Code();
     code.effects.add(effect);

@@ -36,6 +36,7 @@ final class CompiledRoutines {
     return switch (name) {
       case "nextval", "setval" -> Code.of(Effect.ADVANCES_SEQUENCES);
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);
+      case "pg_prepared_statement" -> Code.of(Effect.LISTS_PREPARED);
       case "current_setting", "now" -> Code.of(Effect.READS_STATE);
       // Where it is called by name, its arguments are read instead.
       case "set_config" -> Code.of(Effect.RUNS_UNREAD_CODE);

@@ -40,6 +40,9 @@ public enum Effect {
   /** It calls a routine that does so but is marked immutable, so that plans keep its value. */
   FOLDS_STATE,
 
+  /** It reads {@code pg_prepared_statements}. */
+  LISTS_PREPARED,
+
   ADVANCES_SEQUENCES,
 
   /** It asks what a sequence last gave the session. */

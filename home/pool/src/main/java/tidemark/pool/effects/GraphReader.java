@@ -116,6 +116,7 @@ final class GraphReader {
     reader.each(
         RELATIONS + "SELECT oid, relname, relkind, relispartition FROM relations",
         reader::addRelation);
+    reader.each("SELECT 'pg_prepared_statements'::regclass::oid", reader::addListOfPrepared);
     reader.each(ROUTINES, reader::addRoutine);
     reader.each(TREES, reader::addTree);
     reader.each(SPREADS, reader::addSpread);
@@ -148,6 +149,11 @@ final class GraphReader {
       // Its server may be this one.
       graph.node(Use.WRITE, name).effects.add(Effect.WRITES_ANYTHING);
     }
+  }
+
+  private void addListOfPrepared(ResultSet row) throws SQLException {
+    relations.put(row.getLong(1), "pg_prepared_statements");
+    graph.node(Use.READ, "pg_prepared_statements").effects.add(Effect.LISTS_PREPARED);
   }
 
   private void addRoutine(ResultSet row) throws SQLException {

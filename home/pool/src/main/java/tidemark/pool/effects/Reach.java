@@ -56,6 +56,7 @@ public final class Reach {
             Effect.WRITES_ANYTHING,
             Effect.CHANGES_SETTINGS,
             Effect.HOLDS,
+            Effect.LISTS_PREPARED,
             Effect.ADVANCES_SEQUENCES));
     settings.addAll(graph.customSettings());
     code.possibleSettings.stream().limit(CatalogGraph.MAX_SETTINGS).forEach(settings::add);

@@ -60,6 +60,11 @@ public final class Statement {
     return code.mayFixTime;
   }
 
+  /** Whether it is a write that returns no rows. */
+  public boolean onlyWrites() {
+    return code.onlyWrites;
+  }
+
   /** Whether what it does depends on its parameters, which then name settings. */
   public boolean needsValues() {
     return !code.nameParameters.isEmpty();

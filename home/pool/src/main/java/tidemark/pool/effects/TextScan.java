@@ -28,10 +28,12 @@ final class TextScan {
               + " listen load prepare reassign refresh reindex reset revoke security set truncate"
               + " unlisten");
 
+  private static final Set<String> MUTATIONS = words("insert update delete merge");
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
   private static final Set<String> BEFORE_LOCKING_UPDATE = words("for key on");
+  private static final Set<String> NOT_EXECUTED = words("function procedure on");
   private static final Set<String> OF_STATE =
       words(
           "current_date current_role current_schema current_time current_timestamp current_user"
@@ -64,7 +66,10 @@ final class TextScan {
 
   static Code ofStatements(String sql) {
     Code code = new Code();
-    new TextScan(sql, false, 0, code).run();
+    TextScan scan = new TextScan(sql, false, 0, code);
+    scan.run();
+    code.onlyWrites =
+        MUTATIONS.contains(scan.tokens.at(0).syntax()) && !scan.tokens.has("returning");
     return code;
   }
 
@@ -274,7 +279,7 @@ final class TextScan {
   }
 
   private void takeExecute(int at) {
-    if (tokens.at(at + 1).syntax().matches("function|procedure|on")) {
+    if (NOT_EXECUTED.contains(tokens.at(at + 1).syntax())) {
       return;
     }
     if (isProgram) {

@@ -43,6 +43,7 @@ public final class Pipe {
 
   // On the gateway's thread.
   private final List<byte[]> early = new ArrayList<>();
+  private final Trickle trickle;
   private @Nullable Stream stream;
   private long deadlineNanos;
 
@@ -50,6 +51,7 @@ public final class Pipe {
     this.gateway = gateway;
     this.loop = loop;
     this.listener = listener;
+    trickle = new Trickle(gateway.scheduler, this::send);
   }
 
   /** What has been written and may still be held on this node. */
@@ -63,14 +65,15 @@ public final class Pipe {
 
   public void write(byte[] bytes) {
     writtenBytes += bytes.length;
-    onGateway(
-        () -> {
-          if (stream != null) {
-            stream.write(bytes);
-          } else {
-            early.add(bytes);
-          }
-        });
+    onGateway(() -> trickle.write(bytes));
+  }
+
+  private void send(byte[] bytes) {
+    if (stream != null) {
+      stream.write(bytes);
+    } else {
+      early.add(bytes);
+    }
   }
 
   /** Cancels what is running. A pipe that has yet to open gives up instead. */
@@ -78,6 +81,7 @@ public final class Pipe {
     onGateway(
         () -> {
           if (stream != null) {
+            trickle.flush();
             stream.interrupt();
           } else {
             giveUp();
@@ -154,6 +158,7 @@ public final class Pipe {
   private final class HandingOver implements Stream.Listener {
     @Override
     public void onBytes(byte[] bytes) {
+      trickle.onAnswer();
       tell(() -> listener.onBytes(bytes));
     }
 

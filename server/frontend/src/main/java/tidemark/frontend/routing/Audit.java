@@ -68,7 +68,8 @@ final class Audit implements Pipe.Listener {
   /** What runs a portal on a connection that has nothing of the session's. */
   static List<FramedMessage> messagesOf(
       RoutedStatement statement, WaitingMessage bind, WaitingMessage execute) {
-    Note prepare = new Note.Prepare(statement.id, statement.parse().bytes(), false, 0);
+    Note prepare =
+        new Note.Prepare(statement.id, statement.parse().bytes(), Note.Prepare.Use.NAMED, 0);
     return List.of(
         prepare.message(),
         bind.message,

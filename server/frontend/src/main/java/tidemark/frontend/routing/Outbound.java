@@ -12,6 +12,7 @@ import tidemark.frontend.queries.Kind;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Note.Prepare.Use;
 import tidemark.sql.catalog.Catalog;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
@@ -189,7 +190,7 @@ final class Outbound {
       parsedInDoubt.add(statement);
     }
     statement.wasSent = true;
-    note(new Note.Prepare(statement.id, statement.parse().bytes(), true, 0));
+    note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
     awaited.add('P', new Sent(null, false, null, expectsTransaction, changes, null, false));
   }
 
@@ -277,7 +278,7 @@ final class Outbound {
     Traits traits = text.traits();
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     namespace.hasPreparedBySql |= traits.prepares;
-    traits.executed.forEach(this::ensure);
+    traits.executed.forEach(name -> ensure(name, Use.NAMED));
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
         .stream().map(name -> namespace.propose(name, null)).toList();
@@ -303,19 +304,19 @@ final class Outbound {
         || statement.literals == null
         || ensured.contains(statement)
         || !statement.isReadOtherwise(reporter.literals())) {
-      return ensure(name);
+      return ensure(name, Use.BOUND);
     }
     runUnseen(FramedMessage.fromText(statement.literals.enter()));
-    ensure(name);
+    ensure(name, Use.NAMED);
     runUnseen(LiteralSettings.leave());
     return statement;
   }
 
-  private @Nullable RoutedStatement ensure(String name) {
+  private @Nullable RoutedStatement ensure(String name, Use use) {
     RoutedStatement statement = namespace.get(name);
-    if (statement != null && ensured.add(statement)) {
+    if (statement != null && (ensured.add(statement) || use == Use.NAMED)) {
       statement.wasSent = true;
-      note(new Note.Prepare(statement.id, statement.parse().bytes(), false, statement.resultType));
+      note(new Note.Prepare(statement.id, statement.parse().bytes(), use, statement.resultType));
     }
     return statement;
   }
@@ -328,7 +329,7 @@ final class Outbound {
     RoutedStatement taken = namespace.get(name);
     if (taken != null) {
       RoutedStatement empty = namespace.create(name, new Text("", List.of()));
-      note(new Note.Prepare(empty.id, empty.parse().bytes(), false, 0));
+      note(new Note.Prepare(empty.id, empty.parse().bytes(), Use.NAMED, 0));
       taken.wasSent = true;
       ensured.remove(taken);
     }

@@ -64,7 +64,10 @@ final class SnapshotCheck {
   void writeTo(ByteWriter out) {
     for (PinnedRead read : reads) {
       byte[] parse = FramedMessage.parse(NAME, read.sql(), read.types()).bytes();
-      out.raw(new Note.Prepare(router.namespace.newId(), parse, false, 0).message().bytes());
+      out.raw(
+          new Note.Prepare(router.namespace.newId(), parse, Note.Prepare.Use.NAMED, 0)
+              .message()
+              .bytes());
       out.raw(bindOf(read.bind()).bytes());
       out.raw(FramedMessage.of('E', body -> body.raw(new byte[1 + Integer.BYTES])).bytes());
     }
