@@ -17,10 +17,12 @@ import tidemark.postgres.connect.Link;
  * @param relations the ids of those whose columns and indexes count, as an array's text
  */
 public record Fingerprint(String relations, String hash) {
+  /** Those that users have made, other than arrays and the rows of relations. */
+  static final String OWN_TYPES = "pg_type WHERE typrelid = 0 AND typelem = 0 AND oid >= 16384";
+
   /** Those that {@link Tripwires} cannot watch. */
   static final String SMALL_CATALOGS =
       hashOf(
-          "xmin FROM pg_type WHERE typrelid = 0 AND typelem = 0 AND oid >= 16384",
           "xmin FROM pg_enum",
           "xmin FROM pg_cast WHERE oid >= 16384",
           "xmin FROM pg_seclabel",
@@ -49,6 +51,7 @@ public record Fingerprint(String relations, String hash) {
               + " FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'",
           "xmin FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0",
           "xmin FROM pg_index WHERE indrelid = ANY (?::text::oid[])",
+          "xmin FROM " + OWN_TYPES,
           "xmin FROM pg_rewrite WHERE oid >= 16384",
           "xmin FROM pg_policy",
           "xmin FROM pg_inherits",

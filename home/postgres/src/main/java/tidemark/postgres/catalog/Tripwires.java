@@ -1,5 +1,6 @@
 package tidemark.postgres.catalog;
 
+import java.util.Objects;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,7 +28,8 @@ import tidemark.postgres.connect.Link;
  *       (plancache.c), which gives the literal {@code 'now'} a new value.
  * </ul>
  *
- * <p>The remaining catalogs are small, and are hashed each time. A transaction sends its word after
+ * <p>The remaining catalogs are small, and are hashed each time. So are the types that share a name
+ * with one that is known, since any other new type changes no answer that a site gives. A transaction sends its word after
  * it has become visible, but before it lets go of its locks, so a first statement looks for one
  * that is in between. It also looks for one that is altering a publication, which the stream obeys
  * before either.
@@ -39,7 +41,8 @@ public final class Tripwires {
   /** In the place of the id of a transaction that holds the locks of a migration. */
   private static final long ALTERS_PUBLICATION = 0;
 
-  private static final String QUERY =
+  /** A glance. It may follow other statements in one round trip. */
+  public static final String QUERY =
       """
       SELECT pg_current_snapshot()::text, (extract(epoch FROM clock_timestamp()) * 1e6)::int8, ARRAY(
         SELECT CASE WHEN bool_or(classid = 'pg_publication'::regclass) THEN 0
@@ -53,8 +56,9 @@ public final class Tripwires {
         pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
         to_regproc('tidemark_tripwire'),
         pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
-        extract(epoch FROM 'now'::timestamptz)::text,
-        current_setting('track_counts')::bool AND current_setting('server_version_num')::int < %d, %s
+        current_setting('track_counts')::bool AND current_setting('server_version_num')::int < %d,
+        %s || ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]))::text;
+      EXECUTE tidemark_analysed
       """
           .formatted(FIRST_UNTRIED_VERSION, Fingerprint.SMALL_CATALOGS);
 
@@ -68,39 +72,71 @@ public final class Tripwires {
 
   private final Link link;
   private final Runnable onFullLook;
-  private final PreparedStatement glance;
   private final Set<Stir> stirs = EnumSet.noneOf(Stir.class);
   private String analysed = "";
   private String smallCatalogs = "";
   private long micros;
+  private String[] typeNames = {};
+
+  /** That of a glance which no look has used yet. */
+  private @Nullable Snapshot glanced;
 
   /** What the last full look found, if nothing has tripped since. */
   private @Nullable Fingerprint current;
 
+  /** A link can have only one. */
   public Tripwires(Link link, Runnable onFullLook) throws SQLException {
+    link.execute("PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
     this.link = link;
     this.onFullLook = onFullLook;
-    glance = link.jdbc().prepareStatement(QUERY);
   }
 
   /** Gives a snapshot, and the hash as it is then or later. */
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
-    glance.execute();
-    ResultSet first = rowOf(glance);
+    if (glanced == null) {
+      try (PreparedStatement statement = link.jdbc().prepareStatement(QUERY)) {
+        bind(statement, 1);
+        statement.execute();
+        read(statement);
+      }
+    }
+    Snapshot snapshot = Objects.requireNonNull(glanced);
+    glanced = null;
+    if (known.equals(current)) {
+      return new Fingerprint.Sighting(snapshot, known.hash());
+    }
+    onFullLook.run();
+    typeNames =
+        link.list("SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES, row -> row.getString(1))
+            .toArray(String[]::new);
+    String hash = known.look(link).hash();
+    current = hash.equals(known.hash()) ? known : null;
+    return new Fingerprint.Sighting(snapshot, hash);
+  }
+
+  /** The next look must show what has happened up to now. */
+  public void forgetGlance() {
+    glanced = null;
+  }
+
+  /** Sets the one parameter of {@link #QUERY}. */
+  public void bind(PreparedStatement statement, int index) throws SQLException {
+    statement.setArray(index, link.jdbc().createArrayOf("text", typeNames));
+  }
+
+  /** Takes the results of {@link #QUERY} for the next look, starting with the current one. */
+  public void read(PreparedStatement statement) throws SQLException {
+    ResultSet first = rowOf(statement);
     Snapshot snapshot = Snapshot.parse(first.getString(1));
     micros = first.getLong(2);
     boolean isInDoubt =
         Stream.of((Long[]) first.getArray(3).getArray())
-            .anyMatch(
-                xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
-    glance.getMoreResults();
-    if (hasTripped(rowOf(glance)) || isInDoubt || !known.equals(current)) {
-      onFullLook.run();
-      String hash = known.look(link).hash();
-      current = hash.equals(known.hash()) ? known : null;
-      return new Fingerprint.Sighting(snapshot, hash);
+            .anyMatch(xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
+    statement.getMoreResults();
+    if (hasTripped(statement) || isInDoubt) {
+      current = null;
     }
-    return new Fingerprint.Sighting(snapshot, known.hash());
+    glanced = snapshot;
   }
 
   private static ResultSet rowOf(PreparedStatement statement) throws SQLException {
@@ -109,12 +145,16 @@ public final class Tripwires {
     return row;
   }
 
-  private boolean hasTripped(ResultSet row) throws SQLException {
+  private boolean hasTripped(PreparedStatement statement) throws SQLException {
+    ResultSet row = rowOf(statement);
     boolean relations = row.getLong(3) != row.getLong(1);
-    boolean routines = row.getLong(6) != row.getLong(4) || !row.getString(7).equals(analysed);
-    boolean others = !row.getBoolean(8) || !row.getString(9).equals(smallCatalogs);
-    analysed = row.getString(7);
-    smallCatalogs = row.getString(9);
+    boolean routines = row.getLong(6) != row.getLong(4);
+    boolean others = !row.getBoolean(7) || !row.getString(8).equals(smallCatalogs);
+    smallCatalogs = row.getString(8);
+    statement.getMoreResults();
+    String now = rowOf(statement).getString(1);
+    routines |= !now.equals(analysed);
+    analysed = now;
     stirs.addAll(relations ? List.of(Stir.RELATIONS) : List.of());
     stirs.addAll(routines ? List.of(Stir.ROUTINES) : List.of());
     return relations || routines || others;

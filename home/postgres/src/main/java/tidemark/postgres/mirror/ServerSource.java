@@ -37,12 +37,13 @@ final class ServerSource implements SealSource {
 
   private static final String HEARTBEAT =
       """
+      BEGIN;
       SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
-        pg_current_xact_id()::text::int8, pg_current_snapshot()::text,
-        (extract(epoch FROM clock_timestamp()) * 1e6)::int8
-      WHERE NOT %s
+        pg_current_xact_id()::text::int8, pg_current_snapshot()::text
+      WHERE NOT %s;
+      COMMIT; %s
       """
-          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT);
+          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, Tripwires.QUERY);
 
   private final Link link;
   private final Slot slot;
@@ -53,7 +54,6 @@ final class ServerSource implements SealSource {
   private final PreparedStatement heartbeat;
   private long mark = new SecureRandom().nextLong();
   private long watchedNanos;
-  private long beatMicros;
   private long latestCommitMicros;
 
   ServerSource(
@@ -74,14 +74,20 @@ final class ServerSource implements SealSource {
   @Override
   public @Nullable Heartbeat beat() throws SQLException {
     heartbeat.setLong(1, ++mark);
-    try (ResultSet row = heartbeat.executeQuery()) {
-      if (!row.next()) {
-        throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
-      }
-      beatMicros = row.getLong(4);
-      stream.onServer(row.getLong(1), Snapshot.parse(row.getString(3)));
-      return heartbeat.getWarnings() == null ? new Heartbeat((int) row.getLong(2), mark) : null;
+    tripwires.bind(heartbeat, 2);
+    heartbeat.execute();
+    boolean isConfirmed = heartbeat.getWarnings() == null;
+    heartbeat.getMoreResults();
+    ResultSet row = heartbeat.getResultSet();
+    if (!row.next()) {
+      throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
     }
+    stream.onServer(row.getLong(1), Snapshot.parse(row.getString(3)));
+    Heartbeat sent = new Heartbeat((int) row.getLong(2), mark);
+    heartbeat.getMoreResults();
+    heartbeat.getMoreResults();
+    tripwires.read(heartbeat);
+    return isConfirmed ? sent : null;
   }
 
   @Override
@@ -123,6 +129,7 @@ final class ServerSource implements SealSource {
 
   @Override
   public Snapshot snapshot() throws SQLException {
+    tripwires.forgetGlance();
     return Snapshot.read(link);
   }
 
@@ -138,7 +145,7 @@ final class ServerSource implements SealSource {
   long takeMicros() {
     long micros = latestCommitMicros + POSTGRES_EPOCH_MICROS;
     latestCommitMicros = 0;
-    return Math.min(micros, Math.max(beatMicros, tripwires.micros()));
+    return Math.min(micros, tripwires.micros());
   }
 
   Set<Tripwires.Stir> takeStirs() {

@@ -54,13 +54,6 @@ public final class Demands {
     reply.fail(refusal);
   }
 
-  /** Whether a seal came in time. */
-  public boolean awaitSeal() throws InterruptedException {
-    BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
-    add(/* isUrgent= */ true, Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
-    return outcome.take();
-  }
-
   /** Returns when somebody has asked urgently since the last {@link #take}, or the time is up. */
   synchronized void await(long nanos) throws InterruptedException {
     long untilNanos = System.nanoTime() + nanos;

@@ -27,6 +27,7 @@ public interface SealSource {
 
   Snapshot snapshot() throws SQLException;
 
+  /** It may date from just after the last heartbeat, unless a snapshot has been taken since. */
   Fingerprint.Sighting look(Fingerprint known) throws SQLException;
 
   /** Lets the server forget every commit before this one. Any thread may call it. */

@@ -28,6 +28,7 @@ import tidemark.postgres.stream.StreamedCommit;
 public final class Sealer {
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
+  private static final long MIN_REST_NANOS = Scheduler.MILLIS / 2;
   private static final long MAX_REST_NANOS = 200 * Scheduler.MILLIS;
 
   /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
@@ -59,9 +60,7 @@ public final class Sealer {
   private long walOffset;
   private int commits;
 
-  /** The last snapshot at which the catalog was known to be as {@link #target} has it. */
-  private @Nullable Snapshot checked;
-
+  private @Nullable Snapshot lastSnapshot;
   private boolean isServerQuiet;
   private long lookNanos;
   private long readNanos;
@@ -93,7 +92,9 @@ public final class Sealer {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       // However many ask, the catalog takes less than half of one of the server's cores.
-      LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
+      if (lookNanos + readNanos > MIN_REST_NANOS) {
+        LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
+      }
       readNanos = 0;
       if (sent.isEmpty()) {
         demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
@@ -111,13 +112,13 @@ public final class Sealer {
       Sent oldest = sent.remove();
       SealSource.Heartbeat heartbeat = oldest.heartbeat;
       // The stream is on its way meanwhile, and mostly this one look is enough.
-      Fingerprint.Sighting sighting = lookAfter(heartbeat);
+      Fingerprint.Sighting sighting = look();
+      isServerQuiet =
+          lastSnapshot != null && sighting.snapshot().addsOnly(heartbeat.xid(), lastSnapshot);
+      lastSnapshot = sighting.snapshot();
       StreamedCommit last = takeInUpTo(heartbeat, sighting.snapshot());
       sighting = awaitVisible(sighting);
-      if (sighting.hash().equals(target.fingerprint().hash())) {
-        checked = sighting.snapshot();
-      } else {
-        checked = null;
+      if (!sighting.hash().equals(target.fingerprint().hash())) {
         sent.clear();
         long startNanos = source.nanos();
         boolean isLast = attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS;
@@ -140,21 +141,6 @@ public final class Sealer {
     if (heartbeat != null) {
       sent.add(new Sent(heartbeat, taken, startNanos));
     }
-  }
-
-  /** The catalog cannot have changed if nothing but heartbeats has committed. */
-  private Fingerprint.Sighting lookAfter(SealSource.Heartbeat heartbeat) throws SQLException {
-    Snapshot earlier = checked;
-    lookNanos = 0;
-    if (earlier != null && isServerQuiet) {
-      Snapshot snapshot = source.snapshot();
-      if (snapshot.addsOnly(heartbeat.xid(), earlier)) {
-        return new Fingerprint.Sighting(snapshot, target.fingerprint().hash());
-      }
-    }
-    Fingerprint.Sighting sighting = look();
-    isServerQuiet = earlier != null && sighting.snapshot().addsOnly(heartbeat.xid(), earlier);
-    return sighting;
   }
 
   private Fingerprint.Sighting look() throws SQLException {
