@@ -1,11 +1,11 @@
 package tidemark.postgres.catalog;
 
-import java.util.Objects;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +28,11 @@ import tidemark.postgres.connect.Link;
  *       (plancache.c), which gives the literal {@code 'now'} a new value.
  * </ul>
  *
- * <p>The remaining catalogs are small, and are hashed each time. So are the types that share a name
- * with one that is known, since any other new type changes no answer that a site gives. A transaction sends its word after
- * it has become visible, but before it lets go of its locks, so a first statement looks for one
- * that is in between. It also looks for one that is altering a publication, which the stream obeys
- * before either.
+ * <p>The remaining catalogs are small, and are hashed each time. Of the types, that goes only for
+ * the newest, and those that share a name with one that is known and so could hide it. A
+ * transaction sends its word after it has become visible, but before it lets go of its locks, so a
+ * first statement looks for one that is in between. It also looks for one that is altering a
+ * publication, which the stream obeys before either.
  */
 public final class Tripwires {
   /** No document promises any of this, so it is trusted only as far as the tests have run. */
@@ -40,6 +40,19 @@ public final class Tripwires {
 
   /** In the place of the id of a transaction that holds the locks of a migration. */
   private static final long ALTERS_PUBLICATION = 0;
+
+  /**
+   * Three columns: two counts, which differ if a relation has changed since this connection last
+   * asked, and whether they can be trusted.
+   */
+  public static final String RELATION_WIRE =
+      """
+      pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
+      CASE WHEN pg_filenode_relation(0, 1) IS NULL
+        THEN pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass) END,
+      current_setting('track_counts')::bool AND current_setting('server_version_num')::int < %d
+      """
+          .formatted(FIRST_UNTRIED_VERSION);
 
   /** A glance. It may follow other statements in one round trip. */
   public static final String QUERY =
@@ -50,17 +63,15 @@ public final class Tripwires {
         FROM pg_lock_status()
         WHERE granted AND (locktype IN ('transactionid', 'object') OR mode = 'AccessExclusiveLock')
         GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
-      SELECT pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
-        pg_filenode_relation(0, 1),
-        pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
+      SELECT %s,
         pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
         to_regproc('tidemark_tripwire'),
         pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
-        current_setting('track_counts')::bool AND current_setting('server_version_num')::int < %d,
-        %s || ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]))::text;
+        concat(%s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
+          (SELECT max(oid) FROM pg_type));
       EXECUTE tidemark_analysed
       """
-          .formatted(FIRST_UNTRIED_VERSION, Fingerprint.SMALL_CATALOGS);
+          .formatted(RELATION_WIRE, Fingerprint.SMALL_CATALOGS);
 
   /** A kind of thing that may have come and gone. */
   public enum Stir {
@@ -86,7 +97,8 @@ public final class Tripwires {
 
   /** A link can have only one. */
   public Tripwires(Link link, Runnable onFullLook) throws SQLException {
-    link.execute("PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
+    link.execute(
+        "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
     this.link = link;
     this.onFullLook = onFullLook;
   }
@@ -131,7 +143,8 @@ public final class Tripwires {
     micros = first.getLong(2);
     boolean isInDoubt =
         Stream.of((Long[]) first.getArray(3).getArray())
-            .anyMatch(xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
+            .anyMatch(
+                xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
     statement.getMoreResults();
     if (hasTripped(statement) || isInDoubt) {
       current = null;
@@ -147,10 +160,10 @@ public final class Tripwires {
 
   private boolean hasTripped(PreparedStatement statement) throws SQLException {
     ResultSet row = rowOf(statement);
-    boolean relations = row.getLong(3) != row.getLong(1);
+    boolean relations = row.getLong(2) != row.getLong(1) || !row.getBoolean(3);
     boolean routines = row.getLong(6) != row.getLong(4);
-    boolean others = !row.getBoolean(7) || !row.getString(8).equals(smallCatalogs);
-    smallCatalogs = row.getString(8);
+    boolean others = !row.getString(7).equals(smallCatalogs);
+    smallCatalogs = row.getString(7);
     statement.getMoreResults();
     String now = rowOf(statement).getString(1);
     routines |= !now.equals(analysed);

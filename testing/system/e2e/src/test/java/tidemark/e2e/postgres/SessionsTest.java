@@ -221,7 +221,7 @@ class SessionsTest {
           reader.read(
               "SELECT current_setting('tidemark.source'), current_setting('tidemark.snapshot')"));
       assertEquals("seen", reader.read(NAME));
-      assertFails("22023", () -> reader.withToken(1L << 50).read(NAME));
+      assertFails("22023", () -> reader.withToken((1L << 61) - 1).read(NAME));
     }
   }
 
