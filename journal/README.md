@@ -21,6 +21,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
+- [Falling back without feeding on itself](falling-back.md)
 - [Watching logins](watching-logins.md)
 - [A token for applications that know of none](shared-token.md)
 - [What real applications showed](real-applications.md)

@@ -88,7 +88,10 @@ public record Definitions(
   public sealed interface Entry {}
 
   /** The reason finishes a sentence such as "It is passed through, as ...". */
-  public record PassedThrough(String reason) implements Entry {}
+  public record PassedThrough(String reason) implements Entry {
+    /** The reason for a table that the sites will soon have. */
+    public static final String FOR_NOW = "it has not been copied yet";
+  }
 
   /**
    * A table whose rows sites have.

@@ -79,8 +79,29 @@ public final class Gateway {
     return isReachable;
   }
 
-  /** Why a group should fail at once instead of opening a stream, or null if it may go. */
-  public @Nullable SqlException refusalOf(Note.Need need) {
+  /** Opens a session's stream. If a read cannot be served now, the stream's only reply says so. */
+  public Pipe open(
+      Executor loop,
+      long patienceNanos,
+      LoginShare session,
+      Note.Need need,
+      Pipe.Listener listener) {
+    SqlException refusal = refusalOf(session, need);
+    if (refusal == null) {
+      return open(loop, patienceNanos, listener);
+    }
+    session.stopFallingBack();
+    Pipe pipe = new Pipe(this, loop, listener);
+    pipe.refuse(refusal);
+    return pipe;
+  }
+
+  private @Nullable SqlException refusalOf(LoginShare session, Note.Need need) {
+    if (need == Note.Need.FALLBACK && !session.startFallingBack()) {
+      return new SqlException(
+          SqlState.OVERLOADED,
+          "the statement was not run: most of this login's connections wait for PostgreSQL");
+    }
     if (!rations.admit(need)) {
       return new SqlException(
           SqlState.OVERLOADED, "the statement was not run: PostgreSQL has no room for more reads");

@@ -2,16 +2,23 @@ package tidemark.frontend.gateway;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
-/** One session's share in a login that PostgreSQL has accepted. Safe for any thread. */
+/** One session's share in a login that PostgreSQL has accepted. It is for that session's loop. */
 public final class LoginShare {
+  /** So few reads that fall back are never refused for their number. */
+  private static final int FEW = 16;
+
   final Runnable onEnd;
   private final Admissions.Known known;
 
   private final SharedToken sharedToken;
+
+  private long answeredNanos = System.nanoTime() - Scheduler.SECONDS;
+  private boolean isFallingBack;
 
   LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd) {
     this.sharedToken = sharedToken;
@@ -35,6 +42,29 @@ public final class LoginShare {
   /** Why PostgreSQL no longer takes the login, or null while it does. */
   public @Nullable SqlException whyEnded() {
     return known.refusal;
+  }
+
+  /** The site has answered the session itself, at about this {@link System#nanoTime}. */
+  public void onAnswered(long nanos) {
+    answeredNanos = nanos;
+  }
+
+  /**
+   * A read that falls back holds its connection for a round trip. So that the application's pool
+   * stays free for the reads that the site can answer, a quarter of it is kept for those, if there
+   * are any.
+   */
+  boolean startFallingBack() {
+    isFallingBack = true;
+    return known.fallingBack.incrementAndGet() <= Math.max(FEW, known.sessions.size() * 3 / 4)
+        || System.nanoTime() - answeredNanos > Scheduler.SECONDS;
+  }
+
+  public void stopFallingBack() {
+    if (isFallingBack) {
+      isFallingBack = false;
+      known.fallingBack.decrementAndGet();
+    }
   }
 
   public void leave() {

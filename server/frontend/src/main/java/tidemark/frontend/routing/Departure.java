@@ -6,6 +6,7 @@ import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.Tallies;
+import tidemark.sql.catalog.Definitions;
 
 /**
  * Why and when a group was passed through.
@@ -26,6 +27,10 @@ record Departure(
   Departure(
       @Nullable SqlException cause, @Nullable Text culprit, boolean isReadable, long startNanos) {
     this(cause, culprit, isReadable, startNanos, System.nanoTime());
+  }
+
+  boolean awaitsCopy() {
+    return cause != null && cause.getMessage().contains(Definitions.PassedThrough.FOR_NOW);
   }
 
   /** Counts one of the group's statements, whose answer has just come. */

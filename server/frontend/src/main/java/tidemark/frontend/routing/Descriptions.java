@@ -106,6 +106,9 @@ final class Descriptions {
           new KeptAnswers.Answer(
               current.replies.toBytes(), 0, List.of(), sight.history(), sinceTs, sinceTs),
           sight);
+      routing.kept.flights.onAnswered(current.question);
+    } else if (asked == null) {
+      routing.kept.flights.onFailed(current.question, System.nanoTime());
     }
   }
 
@@ -125,7 +128,14 @@ final class Descriptions {
     KeptAnswers.Question question = question(parse.text(), known);
     KeptAnswers.Answer answer = routing.kept.get(question, sight);
     if (answer == null) {
-      throw missing();
+      // A transaction may hold a lock for which the other session's Parse waits.
+      if (passage.isOpen()
+          || !known.readsAsWeDo
+          || !routing.kept.flights.isWorthWaitingFor(question, System.nanoTime())) {
+        throw missing();
+      }
+      run.reads.awaitOthers();
+      return;
     }
     if (sight.closedTs() < sight.floorTs()) {
       run.reads.awaitLog(sight.floorTs(), parse);

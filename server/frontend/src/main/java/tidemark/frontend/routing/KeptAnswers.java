@@ -96,6 +96,7 @@ public final class KeptAnswers {
 
   final int maxAnswerBytes;
   final LongAdder hits;
+  final Flights flights = new Flights();
   private final Cache<Question, Answer> answers;
 
   public KeptAnswers(long budgetBytes, Metrics metrics) {

@@ -267,6 +267,14 @@ final class LocalReads {
     hasProvedCatalog = false;
   }
 
+  /** Has the run wait for another session's trip, and be tried again in a moment. */
+  void awaitOthers() {
+    if (impatience != null) {
+      throw impatience;
+    }
+    pending++;
+  }
+
   /** Has the run wait until the node's log has reached a timestamp. */
   void awaitLog(long ts, WaitingMessage request) {
     // The first place may hold the outcome of an earlier run's read.

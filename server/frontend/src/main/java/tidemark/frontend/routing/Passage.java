@@ -174,9 +174,10 @@ final class Passage implements Pipe.Listener {
     state.portals = null;
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
-      pipe = router.routing.gateway.open(router.routing.loop, patienceNanos, this);
-      Note.Need need =
-          !onlyReads(requests) ? Note.Need.WRITE : isFallback ? Note.Need.FALLBACK : Note.Need.READ;
+      Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
+      pipe =
+          router.routing.gateway.open(
+              router.routing.loop, patienceNanos, router.admission, need, this);
       outbound.note(
           new Note.Open(
               router.admission.login(),
@@ -250,11 +251,16 @@ final class Passage implements Pipe.Listener {
     hasChanged = false;
   }
 
-  private boolean onlyReads(List<WaitingMessage> requests) {
-    return router.state.status == 'I'
-        && requests.stream()
-            .map(outbound::textOf)
-            .allMatch(text -> text == null || text.traits().onlyReads);
+  /** A transaction that has fallen back has done nothing but read so far. */
+  private Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
+    List<Traits> all =
+        requests.stream().map(outbound::textOf).filter(Objects::nonNull).map(Text::traits).toList();
+    if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
+      return Note.Need.FALLBACK;
+    }
+    return router.state.status == 'I' && all.stream().allMatch(traits -> traits.onlyReads)
+        ? Note.Need.READ
+        : Note.Need.WRITE;
   }
 
   void cancel() {
@@ -268,6 +274,7 @@ final class Passage implements Pipe.Listener {
   void close() {
     if (pipe != null) {
       pipe.close();
+      router.admission.stopFallingBack();
       pipe = null;
       replies = newSplitter();
       reportedBytes = 0;

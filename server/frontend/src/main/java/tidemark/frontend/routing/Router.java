@@ -300,6 +300,7 @@ public final class Router {
       run.current.wasPassedThrough = false;
     }
     run.commit(startNanos);
+    admission.onAnswered(startNanos);
     state = run.state;
     steps = run.steps;
     unsentBytes = run.reads.bytes();

@@ -1,0 +1,78 @@
+# Falling back without feeding on itself
+
+## The problem
+
+A site with no fresh proof passes its reads through to PostgreSQL. They took the processor from its WAL sender, so no proof
+came, and every site went on passing everything through. A home node that was frozen for 3 s left 84% of reads unanswered a
+minute later. Moving only the sender to a free core ended such a collapse in 3 s.
+
+The pool did limit those reads, to an eighth of its size. But its size is half of `max_connections`, which says nothing of
+cores: at 1,000 connections, 62 reads ran beside the sender on two cores. The excess waited 3 s to be refused, and so held all
+the application's connections, also those that reads of other tables needed.
+
+## What to measure
+
+| signal | |
+|---|---|
+| The mirror's lag alone | A large transaction or a lost slot makes it lag with PostgreSQL idle. Reads would be refused just when they are needed. |
+| How long reads take, against their best | One read may cost a thousand times another, and one that waits for a lock costs nothing. |
+| The reads that `pg_stat_activity` shows as active | It does not say how many cores there are. |
+| **How much slower than at best `SELECT 1` is** | Built. It waits for a core as the application's writes do, whatever the cause. |
+
+The first three were reasoned about. The limit counts reads that run at once, and not reads a second, because that is what decides
+the sender's share of a core, however much each read costs. Every 10 ms it grows by a half or a sixteenth if it was reached and the probe
+was prompt, and loses a fifth if the probe was 1 ms late. The lag only halves that 1 ms, and puts the reads that only PostgreSQL
+can answer under the limit too. While the mirror keeps up those are the application's ordinary load, which we have no business refusing.
+
+## Refusing at the site
+
+Home's refusal takes a round trip, for which it holds one of the application's connections. So once home has shed a read, it
+divides the rate that it is getting through among the nodes, max-min fairly, and they refuse the rest. That reuses the
+[rations](home-budget.md) of the built-in database, and rides on the tunnel's pings. A window at each node that shrinks with each of home's
+refusals would need no messages, but it finds the limit only by having a tenth of what it sends refused late.
+
+Thirty-two waiting reads are always left their full 3 s, so a few clients are slowed and never refused.
+
+Room in PostgreSQL is not enough. At 250 ms a pool of 100 connections carries 400 reads a second, so one table that is being
+copied again took the whole pool. A node therefore lets reads that fall back hold three quarters of a login's connections. It refuses
+only on a connection that it has itself answered on in the last second, since otherwise there is nobody to keep it free for.
+
+## The simulation
+
+`FallingBackTest` runs the real queue, limit, rations and pings against a model of PostgreSQL whose cores are shared equally. With a
+limit that feels no delay, a stall of 3 s has not ended 30 s later. With the real one it has ended 5 s later, on 2 to 16 cores and with reads of 1
+to 20 ms. During a long stall, reads got this share of the processor time that the writes left:
+
+| the limit | 2 cores | 4 cores | 16 cores |
+|---|---|---|---|
+| Halves while the mirror lags, grows by a quarter | 68% | 62% | over 70% |
+| Loses a fifth, grows by a quarter | 69% | 78% | 96% |
+| **Loses a fifth, grows by a half** | 75% | 85% | 96% |
+
+Under 1% of the refusals came from home.
+
+## Long transfers
+
+Forty exports of 10 MB put 160 MB into a queue that holds 128. The tunnel took what was only queued for lost, and sent it again every
+0.7 s, so 4 GB crossed for 415 MB and clients heard nothing for 24 s.
+
+We considered deleting the tunnel in favour of QUIC's streams, and kept it. A session at home reaches the pool over TCP or within one
+process, a stream must outlive a QUIC connection without ever starting twice, and the simulated network has only messages. Each would need the
+tunnel's logic again. Instead the long transfers of a link take turns by the segment, within a second's worth of what it has
+lately carried. A segment is sent again only if a later one has arrived, or nothing has. Then 386 MB crossed for 384 MB of results.
+At first that rule covered only long transfers, and a simulated link of 4 MB/s still carried 20% too much: each stream's first 256 KB are
+sent at once, and those queued too.
+
+The exports also took every connection that reads may have, and another site's small reads failed. One site's reads may now hold five eighths of the pool.
+
+## One Parse in flight
+
+When 4,000 new connections each prepared the same 20 writes, every one that came before the first answer went home too: 81,216 trips.
+A session that finds another's trip under way now waits for it, for a second at most, and that start made 20 trips. Errors are not kept,
+so after one the sessions go by themselves. A session with a transaction in PostgreSQL never waits, since the other's `Parse` may be waiting for its lock.
+
+## The node's thread
+
+The thread that applies the log also carried every passed-through byte, served HTTP, and ran the queries of reads that had waited for a
+frame. The tunnel and HTTP now have a thread each, and QUIC's threads hand the tunnel's messages straight to it. A read that has waited goes back to its
+client's loop. Between a cache and a home node of the same site the bytes still cross the node's thread, which owns that socket.

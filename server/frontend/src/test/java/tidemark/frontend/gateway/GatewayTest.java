@@ -1,0 +1,131 @@
+package tidemark.frontend.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Reply;
+import tidemark.net.Ration;
+import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Note.Need;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
+
+/**
+ * Which reads a site refuses by itself, with a home that admits logins and answers nothing else.
+ */
+class GatewayTest {
+  private final World world = new World(1);
+  private final SimNode home = world.start("db-1", "home");
+  private final SimNode node = world.start("eu-1", "eu");
+  private final Gateway gateway =
+      new Gateway(
+          node,
+          node,
+          List.of(home.self()),
+          home::self,
+          () -> Gateway.Mode.POSTGRES,
+          new SharedTokens(node, node, List::of, () -> null),
+          world.newRandom());
+  private final List<LoginShare> sessions = new ArrayList<>();
+  private final List<String> refusals = new ArrayList<>();
+  private long grant = Ration.UNLIMITED;
+
+  private record Admitting(Stream stream) implements Stream.Listener {
+    @Override
+    public void onBytes(byte[] bytes) {
+      Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
+      stream.write(new Note.Admitted(profile, 0, false, 0, false).message().bytes());
+    }
+
+    @Override
+    public void onConsumed(long totalBytes) {}
+
+    @Override
+    public void onEnd() {}
+  }
+
+  @BeforeEach
+  void logInAHundred() {
+    world.links().setRoundTrip("eu", 80 * MILLIS);
+    var _ =
+        new HomeEnd(
+            home,
+            home,
+            world.newRandom(),
+            (_, wishes) -> Collections.nCopies(wishes.size(), grant),
+            (_, stream) -> new Admitting(stream));
+    PostgresLogin login = new PostgresLogin("app", "shop", "", Map.of());
+    for (int i = 0; i < 100; i++) {
+      gateway.logIn(login, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+    }
+    world.runFor(SECONDS);
+    assertEquals(100, sessions.size());
+  }
+
+  /** Gives the SQLSTATEs that come back within a millisecond. */
+  private List<String> open(List<LoginShare> some, Need need) {
+    refusals.clear();
+    Pipe.Listener listener =
+        new Pipe.Listener() {
+          @Override
+          public void onBytes(byte[] bytes) {
+            Note note = Note.read(new FramedMessage(Note.TYPE, bytes, true, true));
+            refusals.add(((Note.Refused) note).reason().state());
+          }
+
+          @Override
+          public void onEnd(boolean wasOpen) {}
+        };
+    some.forEach(session -> gateway.open(node, 4 * SECONDS, session, need, listener));
+    world.runFor(MILLIS);
+    return refusals;
+  }
+
+  @Test
+  void readsThatFallBackLeaveAQuarterOfTheConnectionsForOthers() {
+    sessions.forEach(session -> session.onAnswered(System.nanoTime() + 60 * SECONDS));
+    assertEquals(Collections.nCopies(25, "53000"), open(sessions, Need.FALLBACK));
+    assertEquals(List.of(), open(sessions.subList(75, 100), Need.READ));
+    sessions.subList(0, 10).forEach(LoginShare::stopFallingBack);
+    assertEquals(15, open(sessions.subList(75, 100), Need.FALLBACK).size());
+  }
+
+  @Test
+  void theyMayTakeAllIfTheSiteAnswersNothingOnThem() {
+    assertEquals(List.of(), open(sessions, Need.FALLBACK));
+  }
+
+  @Test
+  void aRationBindsReadsAndNoWritesUntilItIsLifted() {
+    grant = 100;
+    open(sessions, Need.READ);
+    world.runFor(300 * MILLIS);
+    assertEquals(90, open(sessions, Need.READ).size());
+    assertEquals(List.of(), open(sessions, Need.WRITE));
+    grant = Ration.UNLIMITED;
+    world.runFor(300 * MILLIS);
+    assertEquals(List.of(), open(sessions, Need.READ));
+  }
+
+  @Test
+  void fewReadsWaitForASilentHome() {
+    world.links().cutSite("eu");
+    world.runFor(2 * SECONDS);
+    assertEquals(List.of(), open(sessions.subList(0, 32), Need.READ));
+    world.runFor(200 * MILLIS);
+    assertEquals(List.of("72000"), open(sessions.subList(32, 33), Need.READ));
+    assertEquals(List.of(), open(sessions.subList(33, 34), Need.WRITE));
+  }
+}
