@@ -50,8 +50,12 @@ final class RecordCodec {
           bulk.statement().writeUnsigned(out);
         }
       }
-      case SchemaChange schema ->
-          out.int8(schema.isPatch() ? SCHEMA_PATCH : SCHEMA).bytes(schema.catalog());
+      case SchemaChange schema -> {
+        out.int8(schema.isPatch() ? SCHEMA_PATCH : SCHEMA).bytes(schema.catalog());
+        if (schema.isPatch()) {
+          out.list(schema.emptyIndexes(), (id, to) -> to.varLong(id));
+        }
+      }
       case Touch touch -> out.int8(TOUCH).varLong(touch.table());
       case Clock clock -> out.int8(CLOCK).int64(clock.micros());
     }
@@ -75,7 +79,9 @@ final class RecordCodec {
               in.list(KeyRange::readFrom),
               in.list(ByteReader::varInt),
               in.bool() ? Call.readUnsigned(in) : null);
-      case SCHEMA, SCHEMA_PATCH -> new SchemaChange(commitTs, in.bytes(), kind == SCHEMA_PATCH);
+      case SCHEMA -> new SchemaChange(commitTs, in.bytes());
+      case SCHEMA_PATCH ->
+          new SchemaChange(commitTs, in.bytes(), true, in.list(ByteReader::varInt));
       case TOUCH -> new Touch(commitTs, in.varInt());
       case CLOCK -> new Clock(commitTs, in.int64());
       default -> throw ByteReader.malformed();

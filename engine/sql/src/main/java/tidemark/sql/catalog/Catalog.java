@@ -1,5 +1,6 @@
 package tidemark.sql.catalog;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ public final class Catalog {
 
   public Catalog withVersion(long commitTs) {
     return new Catalog(commitTs, nextId, tables, origin);
+  }
+
+  /** Whether they differ in nothing but their versions. */
+  public boolean hasSameContents(Catalog other) {
+    return nextId == other.nextId
+        && tables.equals(other.tables)
+        && Arrays.equals(withVersion(other.version).encode(), other.encode());
   }
 
   /** The tables that an older catalog has just as they are here. */

@@ -4,6 +4,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
 import tidemark.core.Jsonb;
@@ -26,7 +27,7 @@ public final class ColumnTypes {
    * To be raised when a release stores any value differently, or cannot trust what the last one
    * stored. Every table is then copied again.
    */
-  static final int VERSION = 2;
+  public static final int VERSION = 2;
 
   /** Turns a value in PostgreSQL's binary form into ours, or throws {@code SqlException}. */
   public interface Decoder {
@@ -37,7 +38,9 @@ public final class ColumnTypes {
   }
 
   /** A column. If it {@code isOrdered}, its values can be part of an index's key. */
-  public record Carried(Column column, Decoder decoder, boolean isOrdered) {}
+  public record Carried(Column column, Decoder decoder, boolean isOrdered) {
+    static final Carried DROPPED = new Carried(hidden(SqlType.TEXT, false), Decoder.NOTHING, false);
+  }
 
   private ColumnTypes() {}
 
@@ -56,6 +59,29 @@ public final class ColumnTypes {
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
         decoder(type, own),
         type != SqlType.OPAQUE && type.isIndexable());
+  }
+
+  /** A column that no statement can name. */
+  static Column hidden(SqlType type, boolean notNull) {
+    return new Column("", DeclaredType.of(type), notNull, null, Column.Generation.NONE, 0, null);
+  }
+
+  static Imprint.Slot slot(ServerCatalog server, Attribute attribute, Carried carried) {
+    DataType type = base(server, attribute.type());
+    String storage =
+        switch (carried.column().type()) {
+          case SMALLINT, INTEGER, BIGINT -> "integer";
+          case TEXT, VARCHAR -> "text";
+          case SqlType other -> other.name() + " " + type.oid();
+        };
+    DataType scalar = innermost(server, type);
+    List<Imprint.Label> labels =
+        IntStream.range(0, scalar.labels().size())
+            .mapToObj(i -> new Imprint.Label(scalar.labels().get(i), scalar.labelVersions().get(i)))
+            .toList();
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCarried = carried.decoder() != Decoder.NOTHING;
+    return new Imprint.Slot(isCarried ? storage : "none", isCarried, labels);
   }
 
   static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {
@@ -173,6 +199,10 @@ public final class ColumnTypes {
   private static DataType base(ServerCatalog server, long oid) {
     DataType type = Objects.requireNonNull(server.types().get(oid));
     return type.base() == 0 ? type : base(server, type.base());
+  }
+
+  private static DataType innermost(ServerCatalog server, DataType type) {
+    return type.element() == 0 ? type : innermost(server, base(server, type.element()));
   }
 
   /** That of the innermost domain, if the column has one. */

@@ -1,12 +1,15 @@
 package tidemark.postgres.catalog;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import tidemark.core.SqlType;
+import tidemark.core.opaque.ServerType;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.Name;
@@ -19,6 +22,11 @@ import tidemark.sql.catalog.Definitions.PassedThrough;
 
 /** Takes from PostgreSQL's catalog what sites need to resolve names and check rights. */
 final class DefinitionsBuilder {
+  private static final ColumnSource DROPPED =
+      ColumnSource.computed(
+          new ServerType(
+              SqlType.TEXT.oid(), "text", -1, ServerType.Form.COMPUTED, List.of(), null));
+
   private final ServerCatalog server;
   private final Map<Name, Entry> entries = new HashMap<>();
 
@@ -75,15 +83,15 @@ final class DefinitionsBuilder {
       policies.add(new Definitions.Policy(policy.roles(), policy.isPermissive(), condition));
     }
     Set<Long> exempt = table.forcesRowSecurity() ? Set.of() : Set.of(table.owner());
-    List<Integer> numbers =
-        key.stream()
-            .filter(at -> at < table.columns().size())
-            .map(at -> table.columns().get(at).number())
-            .toList();
+    List<Integer> numbers = key.stream().map(slot -> slot + 1).toList();
+    List<ColumnSource> columns = new ArrayList<>(Collections.nCopies(table.width(), DROPPED));
+    for (Attribute column : table.columns()) {
+      columns.set(column.slot(), ColumnTypes.source(server, table.oid(), column));
+    }
     return new Definitions.Mirrored(
         Translation.name(table.name()),
         table.readers(),
-        sources(table.oid(), table.columns()),
+        columns,
         table.indexes().stream()
             .filter(Btree::isPrimary)
             .anyMatch(index -> numbers.containsAll(index.columns())),

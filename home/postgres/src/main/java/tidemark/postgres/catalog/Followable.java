@@ -9,16 +9,19 @@ import tidemark.postgres.catalog.ServerCatalog.Relation;
 /**
  * A table that can be mirrored.
  *
+ * @param columns one for each that it has ever had, so that stored rows outlive changes of them.
+ *     Positions below are in this list.
  * @param keys what identifies a row, and then the secondary indexes
  * @param leaves the tables that hold its rows: itself, or its partitions
- * @param shape stays the same for just as long as the stream keeps a copy of its rows current. Null
- *     until every leaf is published.
+ * @param shape stays the same for as long as its pages can be read by one plan. Null until every
+ *     leaf is published.
  */
 public record Followable(
     Relation table,
     List<Carried> columns,
     List<IndexKey> keys,
     List<Leaf> leaves,
+    Imprint imprint,
     @Nullable UUID shape)
     implements TableVerdict {
   /** Columns, by their positions. */
@@ -34,10 +37,6 @@ public record Followable(
    * @param needsWholeRow as its replica identity, before it can be published
    */
   public record Leaf(Relation table, List<Integer> positions, boolean needsWholeRow) {}
-
-  public Followable withKeys(List<IndexKey> others) {
-    return new Followable(table, columns, others, leaves, shape);
-  }
 
   /** Its key is then a column that the mirror adds after the others. */
   public boolean isKeyless() {

@@ -1,6 +1,5 @@
 package tidemark.postgres.catalog;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,16 +7,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.Followable.IndexKey;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
-import tidemark.postgres.catalog.ServerCatalog.DataType;
 import tidemark.postgres.catalog.ServerCatalog.Partition;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
@@ -67,27 +63,35 @@ final class Judge {
         require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
       }
       List<Leaf> leaves = new ArrayList<>();
-      List<Object> shape =
-          new ArrayList<>(List.of(ColumnTypes.VERSION, table.oid(), key.columns(), layout(table)));
-      shape.add(columns.stream().map(carried -> carried.column().type()).toList());
-      addLeaves(table, table, key, leaves, shape);
+      List<Imprint.Heap> heaps = new ArrayList<>();
+      addLeaves(table, table, key, "", leaves, heaps);
+      Imprint imprint = new Imprint(table.oid(), key.columns(), slots(table, columns), heaps);
       return new Followable(
-          table, columns, keys(table, key, columns), leaves, shapeIfPublished(leaves, shape));
+          table, columns, keys(table, key, columns), leaves, imprint, imprint.shape());
     } catch (Objection objection) {
       return new TableVerdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
     }
   }
 
   private List<Carried> columns(Relation table) throws Objection {
-    List<Carried> columns = new ArrayList<>();
+    List<Carried> columns = new ArrayList<>(Collections.nCopies(table.width(), Carried.DROPPED));
     for (Attribute attribute : table.columns()) {
       Carried column = ColumnTypes.of(server, attribute);
       if (column == null) {
         throw new Objection("sites cannot hold the type of its column " + attribute.name());
       }
-      columns.add(column);
+      columns.set(attribute.slot(), column);
     }
     return columns;
+  }
+
+  private List<Imprint.Slot> slots(Relation table, List<Carried> columns) {
+    List<Imprint.Slot> slots =
+        new ArrayList<>(Collections.nCopies(table.width(), Imprint.Slot.DROPPED));
+    for (Attribute column : table.columns()) {
+      slots.set(column.slot(), ColumnTypes.slot(server, column, columns.get(column.slot())));
+    }
+    return slots;
   }
 
   /** The replica identity's index, else the primary key, else a unique index without nulls. */
@@ -98,13 +102,13 @@ final class Judge {
           !table.isLarge(),
           String.format(
               Locale.ROOT, "it has over %,d rows, and %s", ServerCatalog.LARGE_ROWS, NO_KEY));
-      return new IndexKey(Followable.NO_INDEX, List.of(table.columns().size()));
+      return new IndexKey(Followable.NO_INDEX, List.of(table.width()));
     }
     Btree index =
         candidateKeys(table)
             .min(Comparator.comparingInt(key -> key.isIdentity() ? 0 : key.isPrimary() ? 1 : 2))
             .orElseThrow();
-    return new IndexKey(index.name(), positions(table, index.columns()));
+    return new IndexKey(index.name(), slotsOf(index));
   }
 
   private static boolean isWholeRow(IndexKey key) {
@@ -116,9 +120,8 @@ final class Judge {
         .filter(Btree::isUnique)
         .filter(
             index ->
-                positions(table, index.columns()).stream()
-                    .allMatch(
-                        position -> position >= 0 && table.columns().get(position).notNull()));
+                index.columns().stream()
+                    .allMatch(number -> number > 0 && table.column(number).notNull()));
   }
 
   /** Of each index, the leading columns that sites can order. A partial index is made whole. */
@@ -130,7 +133,7 @@ final class Judge {
                 index ->
                     new IndexKey(
                         index.name(),
-                        positions(table, index.columns()).stream()
+                        slotsOf(index).stream()
                             .takeWhile(at -> at >= 0 && columns.get(at).isOrdered())
                             .toList()))
             .sorted(Comparator.comparingInt(key -> -key.columns().size()))
@@ -145,7 +148,12 @@ final class Judge {
   }
 
   private void addLeaves(
-      Relation root, Relation table, IndexKey key, List<Leaf> leaves, List<Object> shape)
+      Relation root,
+      Relation table,
+      IndexKey key,
+      String attachment,
+      List<Leaf> leaves,
+      List<Imprint.Heap> heaps)
       throws Objection {
     for (Partition partition : table.partitions()) {
       Relation child = server.tables().get(partition.oid());
@@ -153,18 +161,53 @@ final class Judge {
         throw new Objection("it has a foreign partition");
       }
       require(!partition.isDetaching(), "a partition of it is being detached");
-      shape.add(partition.version());
-      addLeaves(root, child, key, leaves, shape);
+      addLeaves(root, child, key, attachment + "/" + partition.version(), leaves, heaps);
     }
     if (!table.isPartitioned()) {
       Leaf leaf = leaf(root, table, key);
       leaves.add(leaf);
-      shape.add(List.of(table.oid(), table.file(), layout(table), leaf.positions()));
-      if (table.identity() == FULL_IDENTITY) {
-        // Nothing else would show that its key was dropped for a while, and rows shared one.
-        shape.add(candidateKeys(table).map(Btree::oid).toList());
-      }
+      heaps.add(heap(leaf, attachment, indexesOn(key, root, table)));
     }
+  }
+
+  private Imprint.Heap heap(Leaf leaf, String attachment, List<Btree> keyIndexes) {
+    Relation table = leaf.table();
+    List<Imprint.Field> fields = new ArrayList<>();
+    for (Attribute column : table.columns()) {
+      int slot = leaf.positions().get(fields.size());
+      fields.add(
+          new Imprint.Field(
+              column.number(),
+              column.name(),
+              column.type(),
+              column.version(),
+              slot,
+              column.isGenerated()));
+    }
+    Publication publication = server.publication();
+    Published entry = server.published(table.oid());
+    boolean isPublished = entry != null && entry.isSound() && !leaf.needsWholeRow();
+    return new Imprint.Heap(
+        table.oid(),
+        table.file(),
+        attachment,
+        isPublished && publication != null && publication.isSound()
+            ? publication.version() + "/" + Objects.requireNonNull(entry).version()
+            : "",
+        keyIndexes.stream().map(Btree::oid).toList(),
+        table.width(),
+        fields);
+  }
+
+  private static List<Btree> indexesOn(IndexKey key, Relation root, Relation table) {
+    return candidateKeys(table)
+        .filter(
+            index ->
+                index.columns().stream()
+                    .map(number -> root.column(table.column(number).name()).slot())
+                    .collect(Collectors.toSet())
+                    .equals(Set.copyOf(key.columns())))
+        .toList();
   }
 
   private Leaf leaf(Relation root, Relation table, IndexKey key) throws Objection {
@@ -189,9 +232,8 @@ final class Judge {
     require(
         own.actsAs(table.owner()) || server.published(table.oid()) != null,
         it + " is not owned by Tidemark's role");
-    List<String> rootNames = root.columns().stream().map(Attribute::name).toList();
     List<Integer> inRoot =
-        table.columns().stream().map(column -> rootNames.indexOf(column.name())).toList();
+        table.columns().stream().map(column -> root.column(column.name()).slot()).toList();
     if (isWholeRow(key)) {
       require(
           table.identity() == FULL_IDENTITY || table.identity() == DEFAULT_IDENTITY,
@@ -200,15 +242,7 @@ final class Judge {
           ? new Leaf(table, inRoot, false)
           : widened(table, inRoot, it);
     }
-    List<Btree> matching =
-        candidateKeys(table)
-            .filter(
-                index ->
-                    positions(table, index.columns()).stream()
-                        .map(inRoot::get)
-                        .collect(Collectors.toSet())
-                        .equals(Set.copyOf(key.columns())))
-            .toList();
+    List<Btree> matching = indexesOn(key, root, table);
     require(!matching.isEmpty(), it + " has no index on the key");
     boolean isIdentified =
         switch (table.identity()) {
@@ -240,17 +274,6 @@ final class Judge {
     return new Leaf(table, inRoot, true);
   }
 
-  /**
-   * Names do not count, since the stream gives columns in order. An enum's labels are its values.
-   */
-  private List<String> layout(Relation table) {
-    return table.columns().stream()
-        .map(
-            column ->
-                column.number() + (column.isGenerated() ? "=" : ":") + typeVersion(column.type()))
-        .toList();
-  }
-
   private static Set<String> generated(Relation table) {
     return table.columns().stream()
         .filter(Attribute::isGenerated)
@@ -258,36 +281,9 @@ final class Judge {
         .collect(Collectors.toSet());
   }
 
-  private String typeVersion(long oid) {
-    DataType type = server.types().get(oid);
-    return type == null
-        ? ""
-        : oid
-            + type.labelVersions().toString()
-            + typeVersion(type.base())
-            + typeVersion(type.element());
-  }
-
-  private @Nullable UUID shapeIfPublished(List<Leaf> leaves, List<Object> shape) {
-    Publication publication = server.publication();
-    if (publication == null || !publication.isSound()) {
-      return null;
-    }
-    shape.add(publication.version());
-    for (Leaf leaf : leaves) {
-      Published entry = server.published(leaf.table().oid());
-      if (entry == null || !entry.isSound() || leaf.needsWholeRow()) {
-        return null;
-      }
-      shape.add(entry.version());
-    }
-    return UUID.nameUUIDFromBytes(shape.toString().getBytes(StandardCharsets.UTF_8));
-  }
-
   /** An expression's is -1. */
-  private static List<Integer> positions(Relation table, List<Integer> numbers) {
-    List<Integer> all = table.columns().stream().map(Attribute::number).toList();
-    return numbers.stream().map(all::indexOf).distinct().toList();
+  private static List<Integer> slotsOf(Btree index) {
+    return index.columns().stream().map(number -> number - 1).distinct().toList();
   }
 
   private static void require(boolean holds, String objection) throws Objection {

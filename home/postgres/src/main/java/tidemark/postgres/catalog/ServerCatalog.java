@@ -109,7 +109,18 @@ public record ServerCatalog(
       List<Btree> indexes,
       boolean isLarge,
       Set<Long> indexedOtherwise,
-      int width) {}
+      int width) {
+    Attribute column(int number) {
+      return columns.stream().filter(column -> column.number == number).findAny().orElseThrow();
+    }
+
+    Attribute column(String columnName) {
+      return columns.stream()
+          .filter(column -> column.name.equals(columnName))
+          .findAny()
+          .orElseThrow();
+    }
+  }
 
   /** A policy that limits what can be read. */
   public record Policy(long oid, Set<Long> roles, boolean isPermissive) {}
@@ -134,7 +145,12 @@ public record ServerCatalog(
       boolean isGenerated,
       long collation,
       int dimensions,
-      String version) {}
+      String version) {
+    /** Its place in the stored rows, if it is a mirrored table's own. */
+    int slot() {
+      return number - 1;
+    }
+  }
 
   /**
    * A valid B-tree index.

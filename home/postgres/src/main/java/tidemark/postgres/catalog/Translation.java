@@ -4,21 +4,22 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
-import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
 
-/** Makes the catalog that sites get. They drop their results whenever its bytes change. */
+/** Makes the catalog that sites get. */
 public final class Translation {
-  /** A table whose rows are in the store, under an id for each of its keys. */
-  public record Stored(Followable source, List<Integer> indexIds) {}
+  /** A table whose rows are in the store. */
+  public record Stored(Followable source, Table table) {}
 
   private Translation() {}
 
@@ -33,7 +34,7 @@ public final class Translation {
     return Catalog.mirroring(
         new Origin(server.database().name(), walOffset, DefinitionsBuilder.build(server, served)),
         nextId,
-        stored.stream().map(Translation::table).toList());
+        stored.stream().map(Stored::table).toList());
   }
 
   /** The first indexes of the tables to which names lead. */
@@ -62,23 +63,28 @@ public final class Translation {
   }
 
   /** Only the first index is unique, so a constraint that is dropped cannot mislead a plan. */
-  public static Table table(Stored stored) {
-    Followable source = stored.source;
-    List<Index> indexes = new ArrayList<>();
-    for (Followable.IndexKey key : source.keys()) {
-      boolean isFirst = indexes.isEmpty();
-      indexes.add(
-          new Index(
-              stored.indexIds.get(indexes.size()), key.name(), key.columns(), isFirst, isFirst));
-    }
+  public static Index index(int id, Followable.IndexKey key, boolean isFirst) {
+    return new Index(id, key.name(), key.columns(), isFirst, isFirst);
+  }
 
-    List<Column> columns = new ArrayList<>(source.columns().stream().map(Carried::column).toList());
+  /** The function gives, for a slot, its value in the rows that were stored before it was added. */
+  public static Table table(
+      Followable source, List<Index> indexes, IntFunction<@Nullable Object> missingValues) {
+    List<Column> columns = new ArrayList<>();
+    for (Carried carried : source.columns()) {
+      Column column = carried.column();
+      Object missing = column.isHidden() ? null : missingValues.apply(columns.size());
+      columns.add(missing == null ? column : column.withMissingValue(missing));
+    }
     if (source.isKeyless()) {
-      columns.add(
-          new Column(
-              "", DeclaredType.of(SqlType.UUID), true, null, Column.Generation.NONE, 0, null));
+      columns.add(ColumnTypes.hidden(SqlType.UUID, true));
     }
     return new Table(
         name(source.table().name()), List.copyOf(columns), List.copyOf(indexes), List.of());
+  }
+
+  /** The table as it is stored, under the name that it now has. */
+  public static Table renamed(Table table, Followable source) {
+    return new Table(name(source.table().name()), table.columns(), table.indexes(), List.of());
   }
 }

@@ -179,6 +179,10 @@ final class Comparison extends Reading {
     return correctedRows;
   }
 
+  synchronized void suspect(Set<RowKey> keys) {
+    suspects.addAll(keys);
+  }
+
   synchronized List<RowKey> suspects(int most) {
     return suspects.stream().limit(most).toList();
   }

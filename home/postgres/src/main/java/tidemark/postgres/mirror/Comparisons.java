@@ -46,8 +46,13 @@ final class Comparisons {
   /** Only just after a seal. While a table is not published, there is nothing to be proved. */
   void maybeRepair(MirroredTable table) {
     Doubt doubt = table.doubt();
-    if (doubt != null && table.comparison() == null && table.stored().source().shape() != null) {
-      copier.check(table, begin(table), /* isUrgent= */ true).startRepair(doubt.addedLeaves());
+    if (doubt != null
+        && table.comparison() == null
+        && table.isConfirmed()
+        && table.stored().source().shape() != null) {
+      Comparison comparison = begin(table);
+      comparison.suspect(doubt.suspects());
+      copier.check(table, comparison, /* isUrgent= */ true).startRepair(doubt.addedLeaves());
     }
   }
 

@@ -21,6 +21,8 @@ import tidemark.core.SqlState;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.seal.Demands;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Intake;
 
 /**
@@ -74,6 +76,13 @@ final class Copier implements AutoCloseable {
   synchronized TableCheck check(MirroredTable table, Comparison comparison, boolean isUrgent) {
     copies.add(comparison);
     return new TableCheck(this, table, intake, comparison, isUrgent);
+  }
+
+  synchronized IndexBuild build(Table table, Index index) {
+    IndexBuild build = new IndexBuild(this, intake, table, index);
+    copies.add(build);
+    build.start();
+    return build;
   }
 
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
@@ -155,7 +164,8 @@ final class Copier implements AutoCloseable {
 
   private synchronized void tidy() {
     copies.removeIf(
-        reading -> reading.isAbandoned() || (reading instanceof Merge && reading.isWhole()));
+        reading ->
+            reading.isAbandoned() || (!(reading instanceof Comparison) && reading.isWhole()));
     if (!wasUsed) {
       idle.forEach(Link::close);
       idle.clear();

@@ -3,43 +3,56 @@ package tidemark.postgres.mirror;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.store.intake.RowKey;
 
 /**
  * Why a stored table may differ from PostgreSQL's. It stays in the sites' catalog, so they keep its
  * rows and apply its log, but no name leads to it until a {@link Comparison} has put it right.
  *
  * @param addedLeaves if not null, it is right but for lacking the rows of these
+ * @param suspects and for the rows of these keys
  * @param wasWrong whether it differed while it was served
  * @param failures of comparisons since
  */
-record Doubt(String why, @Nullable Set<Long> addedLeaves, boolean wasWrong, int failures) {
+record Doubt(
+    String why,
+    @Nullable Set<Long> addedLeaves,
+    Set<RowKey> suspects,
+    boolean wasWrong,
+    int failures) {
   static Doubt lostTrack(String why) {
-    return new Doubt(why, null, false, 0);
+    return new Doubt(why, null, Set.of(), false, 0);
   }
 
   static Doubt added(Set<Long> leaves, String why) {
-    return new Doubt(why, leaves, false, 0);
+    return new Doubt(why, leaves, Set.of(), false, 0);
+  }
+
+  static Doubt suspected(Set<RowKey> keys, String why) {
+    return new Doubt(why, Set.of(), keys, false, 0);
   }
 
   static Doubt wrong() {
-    return new Doubt("it was found to differ from PostgreSQL", null, true, 0);
+    return new Doubt("it was found to differ from PostgreSQL", null, Set.of(), true, 0);
   }
 
   /** A comparison that is cut short forgets its suspects, so the next one must take in all. */
   Doubt widened() {
-    return new Doubt(why, null, wasWrong, failures);
+    return new Doubt(why, null, Set.of(), wasWrong, failures);
   }
 
   Doubt failed() {
-    return new Doubt(why, null, wasWrong, failures + 1);
+    return new Doubt(why, null, Set.of(), wasWrong, failures + 1);
   }
 
   Doubt and(Doubt later) {
     Set<Long> leaves = null;
+    Set<RowKey> keys = new HashSet<>(suspects);
+    keys.addAll(later.suspects);
     if (addedLeaves != null && later.addedLeaves != null) {
       leaves = new HashSet<>(addedLeaves);
       leaves.addAll(later.addedLeaves);
     }
-    return new Doubt(later.why, leaves, wasWrong || later.wasWrong, failures);
+    return new Doubt(later.why, leaves, keys, wasWrong || later.wasWrong, failures);
   }
 }

@@ -208,7 +208,8 @@ final class Following implements Upstream.Follower {
                 settings.limits(),
                 keeper::rest);
         Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
-      Tables current = new Tables(intake, copier, server, settings.limits().heldBytes(), counters);
+      Tables current =
+          new Tables(intake, link, copier, server, settings.limits().heldBytes(), counters);
       tables = current;
       ServerSource source =
           new ServerSource(link, slot, stream, settings.filter(), keeper, counters.fingerprints());

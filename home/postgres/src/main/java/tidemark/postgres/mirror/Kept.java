@@ -1,35 +1,29 @@
 package tidemark.postgres.mirror;
 
 import java.util.List;
-import java.util.UUID;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.ColumnTypes;
+import tidemark.postgres.catalog.Imprint;
 
-/** What is stored of a served table, so that a later leader can go on with its rows. */
-record Kept(UUID shape, List<Followable.IndexKey> keys, List<Integer> indexIds) {
+/** What is stored of a table in the catalog, so that a later leader can go on with its rows. */
+record Kept(int primaryIndexId, Imprint imprint) {
+  /** Earlier forms began with the number of tables, so they read this as none. */
+  private static final int LEAD = 0;
+
   static byte[] encode(List<Kept> tables) {
-    return new ByteWriter().list(tables, Kept::writeTo).toBytes();
+    return new ByteWriter()
+        .varLong(LEAD)
+        .varLong(ColumnTypes.VERSION)
+        .list(tables, (kept, out) -> kept.imprint.writeTo(out.varLong(kept.primaryIndexId)))
+        .toBytes();
   }
 
+  /** None if another release stored them in another way. */
   static List<Kept> decode(byte[] bytes) {
-    return new ByteReader(bytes)
-        .list(
-            in ->
-                new Kept(
-                    in.uuid(),
-                    in.list(
-                        key -> new Followable.IndexKey(key.string(), key.list(ByteReader::varInt))),
-                    in.list(ByteReader::varInt)));
-  }
-
-  private void writeTo(ByteWriter out) {
-    out.uuid(shape);
-    out.list(keys, (key, to) -> writeNumbers(key.columns(), to.string(key.name())));
-    writeNumbers(indexIds, out);
-  }
-
-  private static void writeNumbers(List<Integer> numbers, ByteWriter out) {
-    out.list(numbers, (number, to) -> to.varLong(number));
+    ByteReader in = new ByteReader(bytes);
+    return in.varLong() == LEAD && in.remaining() > 0 && in.varLong() == ColumnTypes.VERSION
+        ? in.list(from -> new Kept(from.varInt(), Imprint.readFrom(from)))
+        : List.of();
   }
 }

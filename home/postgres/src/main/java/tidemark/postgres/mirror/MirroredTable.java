@@ -1,30 +1,32 @@
 package tidemark.postgres.mirror;
 
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Followable.Leaf;
-import tidemark.postgres.catalog.ServerCatalog.Attribute;
+import tidemark.postgres.catalog.Imprint;
+import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Translation.Stored;
+import tidemark.postgres.connect.Link;
 import tidemark.postgres.stream.Change;
-import tidemark.postgres.stream.ColumnLayout;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -34,16 +36,15 @@ import tidemark.store.intake.RowKey;
 final class MirroredTable {
   private static final int MAX_ROW_BYTES = 8 << 20;
 
-  /** Where a leaf's columns go, for as long as the stream describes it in this way. */
-  private record Mapping(ColumnLayout layout, int[] positions) {}
-
   private final Intake intake;
-  private final UUID shape;
-  private final Table table;
-  private final List<Decoder> decoders;
-  private final Map<Long, Mapping> mappings = new HashMap<>();
-  private volatile Stored stored;
+  private final TableForm form;
+  private final Arrivals arrivals = new Arrivals();
   private Delta delta;
+
+  /** False while the catalog may be newer than the stream, which then has to wait. */
+  private volatile boolean isConfirmed = true;
+
+  private @Nullable IndexBuild build;
 
   /** Null once it has been copied. */
   private volatile @Nullable Merge merge;
@@ -59,55 +60,153 @@ final class MirroredTable {
 
   private volatile String progress = "about to start";
 
-  private MirroredTable(Intake intake, Stored stored) {
+  private MirroredTable(Intake intake, TableForm form) {
     this.intake = intake;
-    this.stored = stored;
-    shape = Objects.requireNonNull(stored.source().shape());
-    table = Translation.table(stored);
-    decoders = stored.source().columns().stream().map(Carried::decoder).toList();
-    delta = new Delta(table);
+    this.form = form;
+    delta = new Delta(form.stored().table());
   }
 
   static MirroredTable served(Intake intake, Followable source, Kept kept) {
-    return new MirroredTable(intake, new Stored(source.withKeys(kept.keys()), kept.indexIds()));
+    Table table = Objects.requireNonNull(intake.catalog().tableOfIndex(kept.primaryIndexId()));
+    return new MirroredTable(intake, new TableForm(source, table, kept.imprint()));
   }
 
   static MirroredTable toCopy(Intake intake, Followable source, long maxBytes) {
-    List<Integer> ids = source.keys().stream().map(_ -> intake.newIndexId()).toList();
-    MirroredTable table = new MirroredTable(intake, new Stored(source, ids));
+    Table empty = Translation.table(source, TableForm.newIndexes(source, intake), _ -> null);
+    MirroredTable table = new MirroredTable(intake, new TableForm(source, empty, source.imprint()));
     table.merge = new Merge(intake, maxBytes);
     table.postponed = source.isKeyless() ? new Postponed(maxBytes / 4) : null;
     return table;
   }
 
-  /** Takes up new names and rights. The shape is the same. */
-  void describeAs(Followable source) {
-    Followable old = stored.source();
-    if (!source.leaves().equals(old.leaves()) || !Objects.equals(source.shape(), old.shape())) {
+  /** Whether what is stored, or is being copied, is still of use for the table as it now is. */
+  boolean canBecome(Followable source) {
+    return isCopied()
+        ? form.successionTo(source).keepsRows()
+        : Objects.equals(source.shape(), stored().source().shape());
+  }
+
+  /** Takes a new reading of the catalog, and gives whether it differs in anything of this table. */
+  boolean describeAs(Followable source, Link link) throws SQLException {
+    Followable old = stored().source();
+    boolean differs =
+        !source.table().equals(old.table()) || !source.imprint().equals(old.imprint());
+    if (!Objects.equals(source.shape(), old.shape()) || !namesOf(source).equals(namesOf(old))) {
       endComparison();
     }
-    stored = new Stored(source.withKeys(stored.source().keys()), stored.indexIds());
+    form.expect(source, link);
+    return differs;
   }
 
-  boolean hasKeysOf(Followable source) {
-    Function<Followable, Set<List<Integer>>> columns =
-        each -> each.keys().stream().map(Followable.IndexKey::columns).collect(Collectors.toSet());
-    return columns.apply(source).equals(columns.apply(stored.source()));
+  private static List<Name> namesOf(Followable source) {
+    return source.leaves().stream().map(leaf -> leaf.table().name()).toList();
   }
 
-  /** Gives the memory that this adds. Throws {@code SqlException} if it cannot be followed. */
-  long apply(int xid, Change change) {
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  void setConfirmed(boolean value) {
+    isConfirmed = value;
+    if (!value) {
+      endComparison();
+    }
+  }
+
+  Arrivals arrivals() {
+    return arrivals;
+  }
+
+  /**
+   * Takes up the catalog and applies the stream, just before a seal. Throws {@code SqlException} if
+   * the table cannot be followed.
+   *
+   * @param roomBytes for its delta
+   * @param onDoubt hears what the stream could not tell
+   */
+  void settle(Link link, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
+    String loss = form.loss();
+    Succession succession = form.settle(/* mayDropIndexes= */ isCopied());
+    settleBuild();
+    discardDelta();
+    Set<Long> truncated = arrivals.takeTruncated();
+    if (isCopied() && truncated.containsAll(succession.followedHeaps()) && !truncated.isEmpty()) {
+      endComparison();
+      endBuild();
+      form.empty(intake);
+      discardDelta();
+      delta.startEmpty();
+    } else if (!truncated.isEmpty()) {
+      loss = "a partition has been truncated";
+    }
+    if (loss != null) {
+      giveUp(loss, onDoubt);
+      return;
+    }
+    if (succession.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
+      List<Imprint.Heap> added = succession.addedHeaps();
+      if (!added.isEmpty() && (doubt != null || !EmptyHeaps.areAll(link, added))) {
+        onDoubt.accept(
+            Doubt.added(
+                added.stream().map(Imprint.Heap::oid).collect(Collectors.toSet()),
+                "it has a new partition"));
+      }
+    }
+    Set<RowKey> suspects = new HashSet<>();
+    Arrivals.Decoding decoding =
+        arrivals.new Decoding(succession, catalogSnapshot, table(), decoders());
+    try {
+      for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
+        apply(change, suspects);
+        if (delta.bytes() > roomBytes) {
+          giveUp(Tables.TOO_MUCH, onDoubt);
+        }
+      }
+    } catch (SqlException e) {
+      if (!succession.isAlteration()) {
+        throw e;
+      }
+      giveUp(e.getMessage(), onDoubt);
+    }
+    if (!suspects.isEmpty()) {
+      onDoubt.accept(Doubt.suspected(suspects, "rows were written while its columns changed"));
+    }
+  }
+
+  boolean hasUnpublishedHeap() {
+    return stored().source().shape() == null;
+  }
+
+  private void giveUp(String why, Consumer<Doubt> onDoubt) {
+    arrivals.clear();
+    discardDelta();
+    onDoubt.accept(Doubt.lostTrack(why));
+  }
+
+  private void apply(Arrivals.Decoded change, Set<RowKey> suspects) {
+    Change.Images images = change.images();
+    @Nullable Object[] before = images.before();
+    @Nullable Object[] after = images.after();
+    if (!change.isExact() && isKeyless()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns are changing");
+    }
     Postponed later = postponed;
     if (later != null) {
-      later.add(xid, change);
-      return 0;
+      later.add(change);
+      return;
     }
-    return apply(change);
+    apply(images);
+    if (after != null
+        && (!change.isExact()
+            || (before != null && !suspects.isEmpty() && suspects.contains(key(before))))) {
+      suspects.add(key(after));
+    }
+    if (!change.isListed()) {
+      delta.countBulkRow();
+    }
   }
 
-  private long apply(Change change) {
-    long bytesBefore = delta.bytes();
-    Change.Images images = change.decode(positions(change.layout()), decoders);
+  private void apply(Change.Images images) {
     Merge copying = merge;
     if (isKeyless()) {
       applyToBag(images.before(), images.after());
@@ -118,7 +217,6 @@ final class MirroredTable {
         apply(images, copying);
       }
     }
-    return delta.bytes() - bytesBefore;
   }
 
   private void apply(Change.Images images, @Nullable Merge copying) {
@@ -199,11 +297,22 @@ final class MirroredTable {
 
   /** Whether a stored row has the values of one that was read. Any thread may call it. */
   boolean isSameRow(byte @Nullable [] kept, byte @Nullable [] read) {
-    return Arrays.equals(kept, read);
+    return Arrays.equals(kept, read)
+        || (kept != null && read != null && Arrays.equals(asReadNow(kept), asReadNow(read)));
+  }
+
+  /** A row may lack the columns that were added later, and have those that were dropped. */
+  private byte[] asReadNow(byte[] row) {
+    List<Column> columns = table().columns();
+    @Nullable Object[] values = table().decode(row, 0, row.length);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = columns.get(i).isHidden() ? null : values[i];
+    }
+    return Rows.encode(values);
   }
 
   byte @Nullable [] row(RowKey key) {
-    return delta.covers(key) ? delta.row(key) : intake.row(table, key);
+    return delta.covers(key) ? delta.row(key) : intake.row(table(), key);
   }
 
   private @Nullable Object @Nullable [] knownValues(RowKey key, @Nullable Merge copying) {
@@ -212,7 +321,7 @@ final class MirroredTable {
       return partial;
     }
     byte[] row = row(key);
-    return row == null ? null : Rows.decode(row);
+    return row == null ? null : table().decode(row, 0, row.length);
   }
 
   private void put(RowKey key, byte @Nullable [] row, @Nullable Merge copying) {
@@ -253,43 +362,57 @@ final class MirroredTable {
   }
 
   RowKey key(@Nullable Object[] values) {
-    return new RowKey(table.key(table.primaryKey(), values));
+    return new RowKey(table().key(table().primaryKey(), values));
   }
 
-  /** A schema change that is undone between two seals shows only here. */
-  @SuppressWarnings("ReferenceEquality")
-  private int[] positions(ColumnLayout layout) {
-    Mapping known = mappings.get(layout.table());
-    if (known != null && known.layout == layout) {
-      return known.positions;
+  /** Only just after a seal. */
+  void maybeBuildIndex(Copier copier) {
+    Followable.IndexKey key =
+        build == null && isCopied() && isConfirmed ? form.lackingIndex() : null;
+    if (key != null) {
+      build = copier.build(table(), Translation.index(intake.newIndexId(), key, false));
+      discardDelta();
     }
-    Followable source = stored.source();
-    Leaf leaf =
-        source.leaves().stream()
-            .filter(each -> each.table().oid() == layout.table())
-            .findAny()
-            .orElseThrow();
-    List<Attribute> columns = leaf.table().columns();
-    List<Integer> streamed =
-        IntStream.range(0, columns.size())
-            .filter(i -> !columns.get(i).isGenerated())
-            .boxed()
-            .toList();
-    List<Long> types = streamed.stream().map(i -> columns.get(i).type()).toList();
-    List<Integer> inRoot = streamed.stream().map(leaf.positions()::get).toList();
-    Set<Integer> key =
-        source.keyColumns().stream().map(inRoot::indexOf).collect(Collectors.toSet());
-    if (Collections.indexOfSubList(layout.types(), types) != 0
-        || (layout.identity() != null && !layout.identity().equals(key))) {
-      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns or its key are changing");
+  }
+
+  /** Whether the next seal has to settle it although the catalog has not been read again. */
+  boolean isAboutToChange() {
+    return arrivals.hasTruncation()
+        || (build != null && (build.isWhole() || build.failure() != null));
+  }
+
+  private void settleBuild() {
+    if (build == null) {
+      return;
     }
-    int[] positions = inRoot.stream().mapToInt(Integer::intValue).toArray();
-    mappings.put(layout.table(), new Mapping(layout, positions));
-    return positions;
+    SqlException failure = build.failure();
+    if (failure != null) {
+      throw failure;
+    }
+    if (build.isWhole()) {
+      form.addIndex(build.index());
+      endBuild();
+    } else if (!form.wants(build.index())) {
+      endBuild();
+    }
+  }
+
+  private void endBuild() {
+    if (build != null) {
+      build.abandon();
+      build = null;
+    }
+  }
+
+  /** With the one that is being built. */
+  List<Index> storedIndexes() {
+    return build == null
+        ? table().indexes()
+        : Stream.concat(table().indexes().stream(), Stream.of(build.index())).toList();
   }
 
   void discardDelta() {
-    delta = new Delta(table);
+    delta = new Delta(new Table(table().name(), table().columns(), storedIndexes(), List.of()));
   }
 
   void onSealed() {
@@ -314,7 +437,7 @@ final class MirroredTable {
   }
 
   boolean isKeyless() {
-    return stored.source().isKeyless();
+    return stored().source().isKeyless();
   }
 
   /** Only until it is served, and if it is keyless. */
@@ -359,6 +482,7 @@ final class MirroredTable {
 
   void abandon() {
     endComparison();
+    endBuild();
     Merge copying = merge;
     if (copying != null) {
       copying.abandon();
@@ -371,7 +495,7 @@ final class MirroredTable {
   }
 
   boolean isServed() {
-    return isCopied() && doubt == null;
+    return isCopied() && doubt == null && isConfirmed;
   }
 
   boolean isWhole() {
@@ -387,28 +511,28 @@ final class MirroredTable {
     return Objects.requireNonNull(merge);
   }
 
-  UUID shape() {
-    return shape;
+  long oid() {
+    return stored().source().table().oid();
   }
 
   Stored stored() {
-    return stored;
+    return form.stored();
   }
 
   Kept kept() {
-    return new Kept(shape, stored.source().keys(), stored.indexIds());
+    return form.kept();
   }
 
   String name() {
-    return stored.source().table().name().toString();
+    return stored().source().table().name().toString();
   }
 
   Table table() {
-    return table;
+    return stored().table();
   }
 
   List<Decoder> decoders() {
-    return decoders;
+    return form.decoders();
   }
 
   Delta delta() {

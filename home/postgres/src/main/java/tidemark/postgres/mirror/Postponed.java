@@ -15,10 +15,8 @@ import tidemark.postgres.stream.Change;
  * commits that this did not see.
  */
 final class Postponed {
-  private record Entry(int xid, Change change) {}
-
   private final long maxBytes;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Arrivals.Decoded> entries = new ArrayList<>();
   private long bytes;
   private volatile @Nullable Snapshot copied;
 
@@ -26,8 +24,8 @@ final class Postponed {
     this.maxBytes = maxBytes;
   }
 
-  void add(int xid, Change change) {
-    entries.add(new Entry(xid, change));
+  void add(Arrivals.Decoded change) {
+    entries.add(change);
     bytes += change.bytes();
     if (bytes > maxBytes) {
       throw new SqlException(SqlState.OVERLOADED, "it changes too fast to be copied");
@@ -39,8 +37,11 @@ final class Postponed {
     copied = snapshot;
   }
 
-  List<Change> notCopied() {
+  List<Change.Images> notCopied() {
     Snapshot snapshot = Objects.requireNonNull(copied);
-    return entries.stream().filter(entry -> !snapshot.sees(entry.xid)).map(Entry::change).toList();
+    return entries.stream()
+        .filter(entry -> !snapshot.sees(entry.xid()))
+        .map(Arrivals.Decoded::images)
+        .toList();
   }
 }

@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.function.LongConsumer;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Fingerprint;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Target;
@@ -22,11 +21,7 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
 
   @Override
   public void readCatalog(boolean isLast) throws SQLException {
-    ServerCatalog before = tables.server();
-    tables.adopt(source.readChangedCatalog());
-    if (isLast) {
-      tables.dropChangedSince(before);
-    }
+    tables.adopt(source.readChangedCatalog(), isLast);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,13 +22,16 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Translation;
+import tidemark.postgres.connect.Link;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Index;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
@@ -37,13 +41,16 @@ import tidemark.store.intake.Seal;
  * the sealer's thread, but for {@link #status}.
  *
  * <p>A table of which the stream has lost track is in {@link Doubt} until it has been compared with
- * PostgreSQL's. One that cannot be kept is dropped, and copied afresh under new index ids. One
- * whose indexes have changed stays served while its successor is copied.
+ * PostgreSQL's. One that cannot be kept is dropped, and copied afresh under new index ids.
  */
 final class Tables {
   private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
 
-  /** Each new catalog costs the sites their results, so finished copies join it in groups. */
+  static final String TOO_MUCH = "too much of it has changed since the last seal";
+
+  /**
+   * Each new catalog costs time in proportion to all tables, so finished copies join it in groups.
+   */
   private static final long JOIN_SPACING_NANOS = 500 * Scheduler.MILLIS;
 
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
@@ -53,17 +60,18 @@ final class Tables {
   record Batch(
       List<Delta> deltas, Seal.@Nullable Schema schema, @Nullable Set<Integer> keptIndexes) {}
 
-  private record Setback(String reason, long pauseNanos, long untilNanos) {}
+  private record Setback(@Nullable UUID shape, String reason, long pauseNanos, long untilNanos) {}
 
   private final Intake intake;
+  private final Link link;
   private final Copier copier;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
-  private final Map<Long, List<MirroredTable>> byLeaf = new HashMap<>();
+  private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
   private final Set<MirroredTable> changed = new LinkedHashSet<>();
 
-  /** By shape, so that a table that has been altered is tried again at once. */
-  private final Map<UUID, Setback> setbacks = new ConcurrentHashMap<>();
+  /** By table. One that has been altered is tried again at once. */
+  private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
 
   private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
   private final Comparisons comparisons;
@@ -71,26 +79,38 @@ final class Tables {
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
+
+  /** Whether the catalog was last read after the heartbeat of the coming seal. */
+  private boolean isCatalogAhead;
+
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long bytes;
 
   Tables(
-      Intake intake, Copier copier, ServerCatalog server, long maxBytes, Mirror.Counters counters) {
+      Intake intake,
+      Link link,
+      Copier copier,
+      ServerCatalog server,
+      long maxBytes,
+      Mirror.Counters counters)
+      throws SQLException {
     comparisons = new Comparisons(copier, bulkBudget, counters, maxBytes);
     selfCheck = new SelfCheck(copier, comparisons);
     this.intake = intake;
+    this.link = link;
     this.copier = copier;
     this.server = server;
     this.maxBytes = maxBytes;
     verdicts = TableVerdict.on(server);
-    Map<UUID, Followable> sources = followableByShape();
+    Map<Long, Followable> sources = followable();
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
-      Followable source = sources.get(kept.shape());
-      if (source != null) {
+      Followable source = sources.get(kept.imprint().table());
+      if (source != null && new Succession(kept.imprint(), source.imprint()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept);
+        table.describeAs(source, link);
         add(table);
-        if (!vouched.contains(kept.indexIds().getFirst())) {
+        if (!vouched.contains(kept.primaryIndexId())) {
           doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));
         }
       }
@@ -122,81 +142,111 @@ final class Tables {
     return server;
   }
 
-  void adopt(ServerCatalog newer) {
+  /** If it is ahead, no heartbeat follows it, so the tables that it changes miss the next seal. */
+  void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
     server = newer;
     verdicts = TableVerdict.on(newer);
     isRearranged = true;
-    Map<UUID, Followable> sources = followableByShape();
-    setbacks.keySet().retainAll(sources.keySet());
+    isCatalogAhead = isAhead;
+    Map<Long, Followable> sources = followable();
+    setbacks
+        .entrySet()
+        .removeIf(
+            each -> {
+              Followable source = sources.get(each.getKey());
+              return source == null || !Objects.equals(source.shape(), each.getValue().shape);
+            });
+    byLeaf.clear();
     for (MirroredTable table : all) {
-      Followable source = sources.get(table.shape());
-      if (source == null || !(table.isCopied() || table.hasKeysOf(source))) {
-        drop(table, "its definition, its file or its publication has changed");
-      } else {
-        table.describeAs(source);
+      Followable source = sources.get(table.oid());
+      if (source == null || !table.canBecome(source)) {
+        drop(table, "its key or the type of a column has changed, or it cannot be followed");
+        continue;
       }
-    }
-  }
-
-  /** Drops the tables of which the catalog may be newer than the rows. */
-  void dropChangedSince(ServerCatalog earlier) {
-    for (MirroredTable table : all) {
-      ServerCatalog.Relation now = table.stored().source().table();
-      if (!now.equals(earlier.tables().get(now.oid()))) {
+      boolean isChanging = table.describeAs(source, link) && isAhead;
+      if (isChanging && !table.isCopied()) {
         drop(table, "it keeps changing");
+      } else {
+        table.setConfirmed(!isChanging);
+        listen(table);
       }
     }
   }
 
   void apply(StreamedCommit commit) {
     for (long leaf : commit.spoiled()) {
-      for (MirroredTable table : holdersOf(leaf)) {
-        doubt(table, Doubt.lostTrack("one transaction has changed too much of it"));
+      MirroredTable table = byLeaf.get(leaf);
+      if (table != null) {
+        giveUpChanges(table, "one transaction has changed too much of it");
       }
     }
     boolean isListed = bulkBudget.admits(commit, System.nanoTime());
     for (Change change : commit.changes()) {
-      for (MirroredTable table : holdersOf(change.layout().table())) {
-        try {
-          changed.add(table);
-          bytes += table.apply(commit.xid(), change);
-          if (!isListed) {
-            table.delta().countBulkRow();
-          }
-        } catch (SqlException e) {
-          setBack(table, e);
-        }
+      MirroredTable table = byLeaf.get(change.layout().table());
+      if (table != null) {
+        changed.add(table);
+        bytes += table.arrivals().add(commit.xid(), change, isListed);
       }
       while (bytes > maxBytes) {
-        MirroredTable largest =
-            Collections.max(changed, Comparator.comparingLong(each -> each.delta().bytes()));
-        bytes -= largest.delta().bytes();
-        largest.discardDelta();
-        doubt(largest, Doubt.lostTrack("too much of it has changed since the last seal"));
+        giveUpChanges(
+            Collections.max(changed, Comparator.comparingLong(each -> each.arrivals().bytes())),
+            TOO_MUCH);
       }
     }
   }
 
+  private void giveUpChanges(MirroredTable table, String why) {
+    bytes -= table.arrivals().bytes();
+    table.arrivals().clear();
+    doubt(table, Doubt.lostTrack(why));
+  }
+
   Batch gather(long walOffset) {
+    settleChanges();
     settleCopies();
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
       return new Batch(deltas, null, null);
     }
     Set<Integer> kept = new HashSet<>();
-    all.forEach(table -> kept.addAll(table.stored().indexIds()));
+    all.forEach(table -> table.storedIndexes().forEach(index -> kept.add(index.id())));
     return new Batch(deltas, schemaIfChanged(walOffset), kept);
+  }
+
+  private void settleChanges() {
+    isRearranged |= all.stream().anyMatch(MirroredTable::isAboutToChange);
+    long roomBytes = maxBytes;
+    for (MirroredTable table : all) {
+      if (!isRearranged && !table.hasUnpublishedHeap() && !changed.contains(table)) {
+        continue;
+      }
+      if (!isCatalogAhead) {
+        table.setConfirmed(true);
+      }
+      try {
+        if (table.isConfirmed()) {
+          table.settle(link, server.snapshot(), roomBytes, doubt -> doubt(table, doubt));
+          roomBytes -= table.delta().bytes();
+        }
+      } catch (SqlException e) {
+        setBack(table, e);
+      }
+    }
   }
 
   /** The store has the last batch, and PostgreSQL shows every commit in it. */
   void onSealed() {
     changed.forEach(MirroredTable::onSealed);
-    changed.clear();
-    bytes = 0;
+    changed.removeIf(MirroredTable::isConfirmed);
+    countBytes();
+    if (isRearranged) {
+      all.forEach(table -> table.maybeBuildIndex(copier));
+    }
     if (isRearranged || !setbacks.isEmpty()) {
-      isRearranged = false;
       startCopies();
     }
+    isRearranged = isCatalogAhead;
+    isCatalogAhead = false;
     all.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all);
   }
@@ -243,9 +293,6 @@ final class Tables {
   }
 
   private void serve(MirroredTable table) {
-    all.stream()
-        .filter(other -> other.isCopied() && other.shape().equals(table.shape()))
-        .forEach(other -> drop(other, "a copy with its new indexes is ready"));
     try {
       table.serve();
       changed.add(table);
@@ -260,12 +307,13 @@ final class Tables {
     List<MirroredTable> copied =
         all.stream()
             .filter(MirroredTable::isCopied)
-            .sorted(Comparator.comparing(table -> table.stored().indexIds().getFirst()))
+            .sorted(Comparator.comparingInt(table -> table.table().primaryKey().id()))
             .toList();
     Catalog current = intake.catalog();
     int nextId =
         copied.stream()
-            .flatMap(table -> table.stored().indexIds().stream())
+            .flatMap(table -> table.table().indexes().stream())
+            .map(Index::id)
             .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
     Catalog catalog =
         Translation.catalog(
@@ -274,30 +322,26 @@ final class Tables {
             copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
             walOffset,
             nextId);
-    return Arrays.equals(catalog.withVersion(current.version()).encode(), current.encode())
+    byte[] kept = Kept.encode(copied.stream().map(MirroredTable::kept).toList());
+    return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
         ? null
-        : new Seal.Schema(catalog, Kept.encode(copied.stream().map(MirroredTable::kept).toList()));
+        : new Seal.Schema(catalog, kept);
   }
 
   private void startCopies() {
-    Map<UUID, Followable> wanted = followableByShape();
+    Map<Long, Followable> wanted = followable();
     long nowNanos = System.nanoTime();
     for (MirroredTable table : all) {
-      Followable source = wanted.get(table.shape());
-      if (source != null && table.hasKeysOf(source)) {
-        wanted.remove(table.shape());
-        Setback setback = setbacks.get(table.shape());
-        if (setback != null
-            && table.isCopied()
-            && nowNanos - setback.untilNanos > LAST_RETRY_NANOS) {
-          setbacks.remove(table.shape());
-        }
+      wanted.remove(table.oid());
+      Setback setback = setbacks.get(table.oid());
+      if (setback != null && table.isCopied() && nowNanos - setback.untilNanos > LAST_RETRY_NANOS) {
+        setbacks.remove(table.oid());
       }
     }
     wanted.forEach(
-        (shape, source) -> {
-          Setback setback = setbacks.get(shape);
-          if (setback == null || nowNanos - setback.untilNanos >= 0) {
+        (oid, source) -> {
+          Setback setback = setbacks.get(oid);
+          if (source.shape() != null && (setback == null || nowNanos - setback.untilNanos >= 0)) {
             MirroredTable table = MirroredTable.toCopy(intake, source, maxBytes);
             add(table);
             copier.copy(table);
@@ -305,34 +349,41 @@ final class Tables {
         });
   }
 
-  private Map<UUID, Followable> followableByShape() {
-    Map<UUID, Followable> sources = new LinkedHashMap<>();
+  private Map<Long, Followable> followable() {
+    Map<Long, Followable> sources = new LinkedHashMap<>();
     for (TableVerdict verdict : verdicts) {
-      if (verdict instanceof Followable source && source.shape() != null) {
-        sources.put(source.shape(), source);
+      if (verdict instanceof Followable source) {
+        sources.put(source.table().oid(), source);
       }
     }
     return sources;
   }
 
-  private List<MirroredTable> holdersOf(long leaf) {
-    return byLeaf.getOrDefault(leaf, List.of());
-  }
-
   private void add(MirroredTable table) {
     all.add(table);
-    for (Followable.Leaf leaf : table.stored().source().leaves()) {
-      byLeaf.computeIfAbsent(leaf.table().oid(), _ -> new CopyOnWriteArrayList<>()).add(table);
-    }
+    listen(table);
+  }
+
+  private void listen(MirroredTable table) {
+    table.stored().source().leaves().forEach(leaf -> byLeaf.put(leaf.table().oid(), table));
+  }
+
+  private void countBytes() {
+    bytes = changed.stream().mapToLong(each -> each.arrivals().bytes()).sum();
   }
 
   /** The cause may well be there still, so each further try waits twice as long. */
   private void setBack(MirroredTable table, SqlException cause) {
-    Setback last = setbacks.get(table.shape());
+    Setback last = setbacks.get(table.oid());
     long pauseNanos =
         last == null ? FIRST_RETRY_NANOS : Math.min(2 * last.pauseNanos, LAST_RETRY_NANOS);
     setbacks.put(
-        table.shape(), new Setback(cause.getMessage(), pauseNanos, System.nanoTime() + pauseNanos));
+        table.oid(),
+        new Setback(
+            table.stored().source().shape(),
+            cause.getMessage(),
+            pauseNanos,
+            System.nanoTime() + pauseNanos));
     drop(table, cause.getMessage());
   }
 
@@ -342,37 +393,32 @@ final class Tables {
     }
     table.abandon();
     all.remove(table);
-    for (Followable.Leaf leaf : table.stored().source().leaves()) {
-      byLeaf.computeIfPresent(
-          leaf.table().oid(),
-          (_, holders) -> holders.remove(table) && holders.isEmpty() ? null : holders);
-    }
+    table.stored().source().leaves().forEach(leaf -> byLeaf.remove(leaf.table().oid(), table));
     changed.remove(table);
-    bytes = changed.stream().mapToLong(each -> each.delta().bytes()).sum();
+    countBytes();
     isRearranged = true;
   }
 
   List<TableStatus> status() {
-    Map<UUID, MirroredTable> oldest = new HashMap<>();
-    all.forEach(table -> oldest.putIfAbsent(table.shape(), table));
+    Map<Long, MirroredTable> tables = new HashMap<>();
+    all.forEach(table -> tables.put(table.oid(), table));
     return verdicts.stream()
-        .map(verdict -> status(verdict, oldest))
+        .map(verdict -> status(verdict, tables))
         .sorted(Comparator.comparing(TableStatus::name))
         .toList();
   }
 
-  private TableStatus status(TableVerdict verdict, Map<UUID, MirroredTable> tables) {
+  private TableStatus status(TableVerdict verdict, Map<Long, MirroredTable> tables) {
     String name = verdict.table().name().toString();
     if (verdict instanceof TableVerdict.PassedThrough passed) {
       return new TableStatus(name, State.PASSED_THROUGH, passed.reason());
     }
-    UUID shape = ((Followable) verdict).shape();
-    if (shape == null) {
+    MirroredTable table = tables.get(verdict.table().oid());
+    if (((Followable) verdict).shape() == null && (table == null || !table.isServed())) {
       return new TableStatus(
           name, State.COPYING, "waiting to be published, or for a bulk change to end");
     }
-    MirroredTable table = tables.get(shape);
-    Setback setback = setbacks.get(shape);
+    Setback setback = setbacks.get(verdict.table().oid());
     if (table != null) {
       Doubt doubt = table.doubt();
       String cause = doubt == null ? "" : ", as " + doubt.why();

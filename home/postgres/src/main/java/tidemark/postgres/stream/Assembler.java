@@ -122,7 +122,7 @@ final class Assembler {
         int count = in.getInt();
         in.get();
         for (int i = 0; i < count; i++) {
-          transaction.spoil(oid(in));
+          transaction.add(subxid, Objects.requireNonNull(known.get(oid(in))), Change.TRUNCATION, 0);
         }
       }
       case 'M' -> {
@@ -181,17 +181,18 @@ final class Assembler {
     string(in);
     string(in);
     boolean isFull = in.get() == 'f';
+    List<String> names = new ArrayList<>();
     List<Long> types = new ArrayList<>();
     Set<Integer> identity = new HashSet<>();
     for (int i = 0, count = in.getShort(); i < count; i++) {
       if ((in.get() & 1) != 0) {
         identity.add(i);
       }
-      string(in);
+      names.add(string(in));
       types.add(oid(in));
       in.getInt();
     }
-    return new ColumnLayout(table, types, isFull ? null : identity);
+    return new ColumnLayout(table, names, types, isFull ? null : identity);
   }
 
   private static long oid(ByteBuffer in) {

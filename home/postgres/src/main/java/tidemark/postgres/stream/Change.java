@@ -8,11 +8,14 @@ import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes;
 
 /**
- * An insert, update or delete of one row. Its values are left as they came until they are wanted.
+ * An insert, update or delete of one row, or a truncation. Its values are left as they came until
+ * they are wanted.
  */
 public final class Change {
   /** Stands for a large value that an update left as it was, and that the stream leaves out. */
   public static final Object UNCHANGED = new Object();
+
+  static final byte[] TRUNCATION = {};
 
   private static final int OVERHEAD_BYTES = 56;
 
@@ -42,6 +45,10 @@ public final class Change {
     return layout;
   }
 
+  public boolean isTruncation() {
+    return message.length == 0;
+  }
+
   /** Counts up within its transaction. */
   int number() {
     return number;
@@ -57,7 +64,8 @@ public final class Change {
   }
 
   /**
-   * Column {@code i} goes to {@code positions[i]}, whose decoder reads it. Later ones are skipped.
+   * Column {@code i} goes to {@code positions[i]}, whose decoder reads it. A negative one is
+   * skipped.
    */
   public Images decode(int[] positions, List<ColumnTypes.Decoder> decoders) {
     ByteBuffer in = ByteBuffer.wrap(message, offset, message.length - offset);
@@ -81,7 +89,7 @@ public final class Change {
       byte form = in.get();
       int length = form == 'b' || form == 't' ? in.getInt() : 0;
       ColumnTypes.Decoder decoder =
-          i < positions.length ? decoders.get(positions[i]) : ColumnTypes.Decoder.NOTHING;
+          positions[i] >= 0 ? decoders.get(positions[i]) : ColumnTypes.Decoder.NOTHING;
       if (decoder != ColumnTypes.Decoder.NOTHING) {
         values[positions[i]] =
             switch (form) {

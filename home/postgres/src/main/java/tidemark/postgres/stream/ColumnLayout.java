@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param identity which of them are its replica identity; null if the whole row is
  */
-public record ColumnLayout(long table, List<Long> types, @Nullable Set<Integer> identity) {}
+public record ColumnLayout(
+    long table, List<String> names, List<Long> types, @Nullable Set<Integer> identity) {}

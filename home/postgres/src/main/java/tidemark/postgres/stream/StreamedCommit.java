@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param endPosition where its commit record ends in the WAL
  * @param mark what its heartbeat message held, or 0
- * @param spoiled the tables that it truncated, or changed too much for the changes to be kept
+ * @param spoiled the tables that it changed too much for the changes to be kept
  */
 public record StreamedCommit(
     Anchor anchor,

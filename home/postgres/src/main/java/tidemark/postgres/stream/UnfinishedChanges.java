@@ -31,7 +31,6 @@ final class UnfinishedChanges {
   private final Map<Long, Share> shares = new HashMap<>();
   private final Map<Integer, Integer> firstChangeOfSubtransaction = new HashMap<>();
   private final Set<Long> shed = new HashSet<>();
-  private final Set<Long> spoiled = new HashSet<>();
   private int nextNumber;
   private long bytes;
 
@@ -68,14 +67,9 @@ final class UnfinishedChanges {
     }
   }
 
-  void spoil(long table) {
-    spoiled.add(table);
-  }
-
   /** Keeps none of the table's changes, earlier or later. */
   void shed(long table) {
     shed.add(table);
-    spoil(table);
     changes.removeIf(change -> change.layout().table() == table);
     changes.trimToSize();
     bytes -= Objects.requireNonNull(shares.remove(table)).bytes;
@@ -115,6 +109,6 @@ final class UnfinishedChanges {
 
   StreamedCommit commit(long position, long endPosition, long micros) {
     return new StreamedCommit(
-        new Anchor(position, xid, micros), endPosition, mark, changes, spoiled, bytes);
+        new Anchor(position, xid, micros), endPosition, mark, changes, shed, bytes);
   }
 }

@@ -106,9 +106,9 @@ class SchemaChangesTest extends MirrorTest {
   void aRewriteJustBeforeTheCopyStartsItAgain() throws Exception {
     serveSmallTable();
     home.stop("db-1");
-    app.run("VACUUM FULL t");
+    app.run("ALTER TABLE t ALTER n TYPE numeric");
     Client open = connect("app");
-    open.run("BEGIN", "ALTER TABLE t ALTER n TYPE int USING -n");
+    open.run("BEGIN", "ALTER TABLE t ALTER n TYPE numeric USING -n");
     home.start("db-1");
     assertNull(home.select(ALL));
     open.run("COMMIT");

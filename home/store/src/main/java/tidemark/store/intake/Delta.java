@@ -16,6 +16,7 @@ public final class Delta {
   private final Map<RowKey, byte[]> rows = new LinkedHashMap<>();
   private long bytes;
   private int bulkRows;
+  private boolean startsEmpty;
 
   public Delta(Table table) {
     this.table = table;
@@ -34,6 +35,15 @@ public final class Delta {
     bulkRows++;
   }
 
+  /** The table's indexes are new, and enter the catalog with no rows but these. */
+  public void startEmpty() {
+    startsEmpty = true;
+  }
+
+  boolean startsEmpty() {
+    return startsEmpty;
+  }
+
   boolean isMostlyBulk() {
     return bulkRows >= MIN_OUTLINED_ROWS && bulkRows > rows.size() / 2;
   }
@@ -41,6 +51,13 @@ public final class Delta {
   /** Says nothing of the key any more. */
   public void forget(RowKey key) {
     rows.remove(key);
+  }
+
+  /** Takes from a later delta, if that is of the same table, the rows of the keys that it has. */
+  void refreshFrom(Delta later) {
+    if (later.primaryIndexId() == primaryIndexId()) {
+      rows.replaceAll(later.rows::getOrDefault);
+    }
   }
 
   /** Null if the row is deleted, or is not here. */

@@ -3,12 +3,14 @@ package tidemark.store.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -22,6 +24,8 @@ import tidemark.log.LogRecord;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogPatch;
+import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
@@ -55,6 +59,7 @@ public final class Intake {
   /** Copies leave room, since each seal waits for the batches ahead of it. */
   private static final int MAX_COPIES_IN_FLIGHT = 3;
 
+  private static final int INDEXED_BYTES_PER_BATCH = 512 << 10;
   private static final int STAGED_CHUNKS_PER_BATCH = 4;
   private static final long CLOCK_PERIOD_MICROS = 200_000;
   private static final byte[] NONE = {};
@@ -75,6 +80,10 @@ public final class Intake {
   // All guarded by this.
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Set<Integer> storedIndexes;
+
+  /** Each gets the deltas that are sent while some rows of an index are being read. */
+  private final IdentityHashMap<List<Delta>, Boolean> watchers = new IdentityHashMap<>();
+
   private View view;
   private Catalog catalog;
   private byte[] position;
@@ -187,6 +196,35 @@ public final class Intake {
   }
 
   /**
+   * Enters the next few rows in an index that no catalog names yet. Every seal that is not durable
+   * must have maintained it.
+   *
+   * @param after null to start with the first row
+   * @return the last key that it has reached, or null at the end
+   */
+  public @Nullable RowKey extendIndex(Table table, Index index, @Nullable RowKey after) {
+    List<Delta> later = new ArrayList<>();
+    synchronized (this) {
+      inFlight.forEach(sent -> later.addAll(sent.deltas));
+      watchers.put(later, true);
+    }
+    try (Head head = new Head()) {
+      Delta rows = new Delta(table);
+      RowKey last = head.readDurable(after, INDEXED_BYTES_PER_BATCH, rows);
+      synchronized (this) {
+        later.forEach(rows::refreshFrom);
+        storedIndexes.add(index.id());
+        send(unsealed(List.of(), IntakeWrites.ofIndexed(rows, index)), List.of(), _ -> {});
+      }
+      return last;
+    } finally {
+      synchronized (this) {
+        watchers.remove(later);
+      }
+    }
+  }
+
+  /**
    * Gives the head's timestamp once a new batch is durable, which shows that this replica leads.
    */
   public synchronized void confirm(LongConsumer onApplied) {
@@ -227,11 +265,16 @@ public final class Intake {
     Catalog before = catalog();
     Catalog after = schema == null ? before : schema.catalog().withVersion(commitTs);
     IntakeWrites writes = new IntakeWrites(commitTs);
-
+    List<Integer> emptyIndexes = new ArrayList<>();
     try (Head head = new Head()) {
       for (Delta delta : seal.deltas()) {
         int id = delta.primaryIndexId();
-        boolean isLogged = before.tableOfIndex(id) != null && after.tableOfIndex(id) != null;
+        boolean isLogged =
+            (delta.startsEmpty() || before.tableOfIndex(id) != null)
+                && after.tableOfIndex(id) != null;
+        if (isLogged && delta.startsEmpty()) {
+          delta.table().indexes().forEach(index -> emptyIndexes.add(index.id()));
+        }
         writes.add(delta, key -> head.row(id, key), isLogged);
       }
     }
@@ -245,7 +288,11 @@ public final class Intake {
       records.add(new Touch(commitTs, Touch.CATALOG));
     }
     if (schema != null) {
-      records.addFirst(new SchemaChange(commitTs, encodedCatalog));
+      byte[] patch = newHistory == null ? CatalogPatch.between(before, after) : null;
+      records.addFirst(
+          patch == null
+              ? new SchemaChange(commitTs, encodedCatalog)
+              : new SchemaChange(commitTs, patch, true, emptyIndexes));
     }
     if (seal.micros() != 0
         && (!records.isEmpty() || Math.abs(seal.micros() - loggedMicros) > CLOCK_PERIOD_MICROS)) {
@@ -339,6 +386,7 @@ public final class Intake {
     checkOpen();
     byte[] entry = batch.encode();
     inFlight.add(new Sent(deltas, entry.length, environment.nanos().getAsLong(), onApplied));
+    watchers.keySet().forEach(later -> later.addAll(deltas));
     bytesInFlight += entry.length;
     environment.sequencer().execute(() -> log.accept(entry));
   }
@@ -431,13 +479,33 @@ public final class Intake {
      */
     public boolean forEachDurableKey(
         Table table, @Nullable RowKey after, Predicate<RowKey> action) {
+      return forEachDurable(table, after, (key, _) -> action.test(key));
+    }
+
+    /** Gives the last key that it has read, or null if it has come to the end. */
+    @Nullable RowKey readDurable(@Nullable RowKey after, int maxBytes, Delta into) {
+      RowKey[] last = new RowKey[1];
+      boolean isEnd =
+          forEachDurable(
+              into.table(),
+              after,
+              (key, cursor) -> {
+                into.put(key, cursor.value());
+                last[0] = key;
+                return into.bytes() < maxBytes;
+              });
+      return isEnd ? null : last[0];
+    }
+
+    private boolean forEachDurable(
+        Table table, @Nullable RowKey after, BiPredicate<RowKey, Cursor> action) {
       KeyRange all = KeyRange.all(table.primaryKey().id());
       byte[] low =
           after == null ? all.low() : Arrays.copyOf(after.bytes(), after.bytes().length + 1);
       try (LayeredRows rows = new LayeredRows(durable.layers());
           Cursor keys = rows.entries(new KeyRange(all.indexId(), low, all.high()), false)) {
         while (keys.next()) {
-          if (!action.test(new RowKey(StorageKeys.indexKey(keys.key())))) {
+          if (!action.test(new RowKey(StorageKeys.indexKey(keys.key())), keys)) {
             return false;
           }
         }

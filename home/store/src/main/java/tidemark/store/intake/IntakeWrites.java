@@ -64,6 +64,19 @@ final class IntakeWrites {
     return out.toBytes();
   }
 
+  /** A {@link Chunk} of rows that the table has already, for one more of its indexes. */
+  static byte[] ofIndexed(Delta delta, Index index) {
+    ByteWriter out = new ByteWriter((int) delta.bytes());
+    for (RowKey key : delta.keys()) {
+      byte[] row = delta.row(key);
+      if (row != null) {
+        byte[] indexKey = delta.table().key(index, row, 0, row.length);
+        Chunk.append(out, StorageKeys.of(index.id(), indexKey), row);
+      }
+    }
+    return out.toBytes();
+  }
+
   /** Any thread may be asked for the old rows. */
   void add(Delta delta, Function<RowKey, byte @Nullable []> oldRows, boolean isLogged) {
     List<RowKey> keys = List.copyOf(delta.keys());

@@ -1,0 +1,97 @@
+package tidemark.postgres.catalog;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.Imprint.Field;
+import tidemark.postgres.catalog.Imprint.Heap;
+import tidemark.postgres.catalog.Imprint.Slot;
+
+/**
+ * What has happened to a table's rows between two imprints, apart from what the stream tells. Any
+ * number of statements may lie between them, so it rests only on what they cannot undo: a column's
+ * number is never used again, and neither a file nor a catalog row's version ever comes back.
+ */
+public record Succession(Imprint before, Imprint after) {
+  @SuppressWarnings("ReferenceEquality") // Between changes of the catalog they are one object.
+  public boolean isAlteration() {
+    return before != after && !before.equals(after);
+  }
+
+  /** Whether the stored rows can be kept at all, if only to be compared with PostgreSQL's. */
+  public boolean keepsRows() {
+    boolean isKeyless = before.key().getFirst() == before.slots().size();
+    return before.key().equals(after.key())
+        && before.slots().size() <= after.slots().size()
+        && (!isKeyless || before.slots().size() == after.slots().size())
+        && IntStream.range(0, before.slots().size())
+            .allMatch(
+                i ->
+                    before.slots().get(i).storage().equals(after.slots().get(i).storage())
+                        // The key of a row that has none is made from all its values.
+                        || (after.slots().get(i).isDropped() && !isKeyless));
+  }
+
+  /** Why rows may have changed unseen, other than by {@link #addedHeaps}; null if none has. */
+  public @Nullable String loss() {
+    for (int i = 0; i < before.slots().size(); i++) {
+      Slot now = after.slots().get(i);
+      if (now.isCarried()
+          && !Set.copyOf(now.labels()).containsAll(before.slots().get(i).labels())) {
+        return "a label of an enum has been renamed";
+      }
+    }
+    for (Heap old : before.heaps()) {
+      Heap now = after.heap(old.oid());
+      if (now == null || !now.attachment().equals(old.attachment())) {
+        return "a partition has been dropped or detached";
+      }
+      if (old.isPublished() && !old.publication().equals(now.publication())) {
+        return "it has not been published throughout";
+      }
+      if (isRewritten(old, now)) {
+        return "its rows have been rewritten";
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A new file alone changes no value: {@code VACUUM FULL} and the like keep them all, and the
+   * stream tells of a truncation. Values are computed anew only for a column that is added or
+   * altered.
+   */
+  private boolean isRewritten(Heap old, Heap now) {
+    return old.file() != now.file()
+        && now.fields().stream()
+            .anyMatch(field -> isCarried(field) && !field.equals(old.field(field.number())));
+  }
+
+  /** The partitions whose rows the stream has not given from the start. */
+  public List<Heap> addedHeaps() {
+    return after.heaps().stream().filter(heap -> !isFollowed(heap.oid())).toList();
+  }
+
+  public List<Long> followedHeaps() {
+    return after.heaps().stream().map(Heap::oid).filter(this::isFollowed).toList();
+  }
+
+  public boolean isFollowed(long heap) {
+    Heap old = before.heap(heap);
+    return old != null && old.isPublished() && after.heap(heap) != null;
+  }
+
+  /** Those of a heap that is followed, for which the stored rows have no values. */
+  public List<Field> addedFields(Heap now) {
+    int width = Objects.requireNonNull(before.heap(now.oid())).width();
+    return now.fields().stream()
+        .filter(field -> field.number() > width && isCarried(field))
+        .toList();
+  }
+
+  private boolean isCarried(Field field) {
+    return after.slots().get(field.slot()).isCarried();
+  }
+}

@@ -1,0 +1,215 @@
+package tidemark.postgres.mirror;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.postgres.catalog.ColumnTypes.Decoder;
+import tidemark.postgres.catalog.Imprint;
+import tidemark.postgres.catalog.Imprint.Heap;
+import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.catalog.Succession;
+import tidemark.postgres.stream.Change;
+import tidemark.postgres.stream.ColumnLayout;
+import tidemark.sql.catalog.Table;
+
+/**
+ * What the stream has done to one table since the last seal. Rows in a new layout arrive before the
+ * catalog has been read, so nothing is decoded until the seal knows what the table has become.
+ */
+final class Arrivals {
+  /**
+   * A change, in the table's present layout.
+   *
+   * @param isExact false if only its keys can be relied on
+   * @param isListed as {@link BulkBudget} has decided
+   */
+  record Decoded(int xid, Change.Images images, boolean isExact, boolean isListed, long bytes) {}
+
+  private record Entry(int xid, Change change, boolean isListed) {}
+
+  /** The slots of a layout's columns, and those that were added after it. */
+  private record Placing(StreamedColumns columns, List<Integer> absent) {}
+
+  /** The stream describes a table again after any change, so one description has one meaning. */
+  private record Known(ColumnLayout layout, StreamedColumns columns) {}
+
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final Map<Long, Known> known = new HashMap<>();
+  private Set<Long> truncated = new HashSet<>();
+  private long bytes;
+
+  /** Gives the memory that this adds. */
+  long add(int xid, Change change, boolean isListed) {
+    if (change.isTruncation()) {
+      long heap = change.layout().table();
+      truncated.add(heap);
+      entries.removeIf(entry -> entry.change.layout().table() == heap);
+      long before = bytes;
+      bytes = entries.stream().mapToLong(entry -> entry.change.bytes()).sum();
+      return bytes - before;
+    }
+    entries.add(new Entry(xid, change, isListed));
+    bytes += change.bytes();
+    return change.bytes();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean hasTruncation() {
+    return !truncated.isEmpty();
+  }
+
+  /** The partitions whose stored rows are gone. The changes that are left of them came later. */
+  Set<Long> takeTruncated() {
+    Set<Long> taken = truncated;
+    truncated = new HashSet<>();
+    return taken;
+  }
+
+  void clear() {
+    entries.clear();
+    bytes = 0;
+  }
+
+  /** Takes out the changes, in order. */
+  final class Decoding {
+    private final Succession succession;
+    private final Snapshot catalogSnapshot;
+    private final Table table;
+    private final List<Decoder> decoders;
+    private final boolean isAltered;
+    private final IdentityHashMap<ColumnLayout, Placing> placings = new IdentityHashMap<>();
+
+    /** For each slot whose enum has new labels, those that it had before. */
+    private final Map<Integer, Set<String>> oldLabels = new HashMap<>();
+
+    /** The snapshot is that of the later imprint, which must still hold after the last change. */
+    Decoding(Succession succession, Snapshot catalogSnapshot, Table table, List<Decoder> decoders) {
+      this.succession = succession;
+      this.catalogSnapshot = catalogSnapshot;
+      this.table = table;
+      this.decoders = decoders;
+      isAltered = succession.isAlteration();
+      if (isAltered) {
+        noteNewLabels();
+        entries.stream().filter(this::followsCatalog).forEach(this::placeAsNow);
+      }
+    }
+
+    private void noteNewLabels() {
+      List<Imprint.Slot> before = succession.before().slots();
+      List<Imprint.Slot> after = succession.after().slots();
+      for (int i = 0; i < after.size(); i++) {
+        List<Imprint.Label> old = i < before.size() ? before.get(i).labels() : List.of();
+        if (after.get(i).isCarried() && !after.get(i).labels().equals(old)) {
+          oldLabels.put(i, old.stream().map(Imprint.Label::name).collect(Collectors.toSet()));
+        }
+      }
+    }
+
+    private boolean followsCatalog(Entry entry) {
+      return !catalogSnapshot.sees(entry.xid);
+    }
+
+    /**
+     * A writer cannot overlap a change of the columns, so one that ended later also began later.
+     */
+    private void placeAsNow(Entry entry) {
+      ColumnLayout layout = entry.change.layout();
+      Heap now = succession.after().heap(layout.table());
+      if (now != null && !placings.containsKey(layout) && succession.isFollowed(now.oid())) {
+        StreamedColumns columns = StreamedColumns.of(layout, now, now, succession.after().key());
+        if (columns != null) {
+          placings.put(layout, new Placing(columns, List.of()));
+        }
+      }
+    }
+
+    /** Null at the end. Throws {@code SqlException} if a change cannot be followed. */
+    @Nullable Decoded next() {
+      for (Entry entry; (entry = entries.poll()) != null; ) {
+        bytes -= entry.change.bytes();
+        Placing placing = placing(entry.change.layout());
+        if (placing != null) {
+          return decode(entry, placing);
+        }
+      }
+      return null;
+    }
+
+    private Decoded decode(Entry entry, Placing placing) {
+      Change.Images images = entry.change.decode(placing.columns.slots(), decoders);
+      @Nullable Object[] after = images.after();
+      boolean isExact = placing.columns.isExact();
+      if (after != null) {
+        isExact &= oldLabels.isEmpty() || followsCatalog(entry) || hasOnlyOldLabels(after);
+        placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
+      }
+      return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes());
+    }
+
+    /** A new label may have been renamed since it was written. */
+    private boolean hasOnlyOldLabels(@Nullable Object[] row) {
+      return oldLabels.entrySet().stream()
+          .allMatch(
+              each -> {
+                Object value = row[each.getKey()];
+                return value == null
+                    || (value instanceof String label && each.getValue().contains(label));
+              });
+    }
+
+    /** Null if the partition is yet to be read, which will find what the change has done. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable Placing placing(ColumnLayout layout) {
+      Placing placing = placings.get(layout);
+      Known earlier = known.get(layout.table());
+      boolean isKnown = earlier != null && earlier.layout == layout;
+      if (placing == null) {
+        if (!isKnown && !succession.isFollowed(layout.table())) {
+          return null;
+        }
+        StreamedColumns columns = isKnown ? Objects.requireNonNull(earlier).columns : place(layout);
+        placing = new Placing(columns, isAltered ? absentFrom(columns) : List.of());
+        placings.put(layout, placing);
+      }
+      if (!isKnown && placing.columns.isExact()) {
+        known.put(layout.table(), new Known(layout, placing.columns));
+      }
+      return placing;
+    }
+
+    private StreamedColumns place(ColumnLayout layout) {
+      StreamedColumns columns =
+          StreamedColumns.of(
+              layout,
+              Objects.requireNonNull(succession.before().heap(layout.table())),
+              Objects.requireNonNull(succession.after().heap(layout.table())),
+              succession.after().key());
+      if (columns == null) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "its columns or its key are changing");
+      }
+      return columns;
+    }
+
+    private List<Integer> absentFrom(StreamedColumns columns) {
+      return IntStream.range(succession.before().slots().size(), decoders.size())
+          .filter(slot -> IntStream.of(columns.slots()).noneMatch(placed -> placed == slot))
+          .boxed()
+          .toList();
+    }
+  }
+}

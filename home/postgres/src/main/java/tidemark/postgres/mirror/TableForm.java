@@ -1,0 +1,168 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
+import tidemark.postgres.catalog.ColumnTypes.Decoder;
+import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Followable.IndexKey;
+import tidemark.postgres.catalog.Imprint;
+import tidemark.postgres.catalog.Succession;
+import tidemark.postgres.catalog.Translation;
+import tidemark.postgres.catalog.Translation.Stored;
+import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.Intake;
+
+/**
+ * The columns and indexes of one stored table, as they follow PostgreSQL's catalog. A reading of
+ * the catalog is only expected. It is settled at a seal, once the stream has passed it.
+ */
+final class TableForm {
+  private volatile Stored stored;
+  private volatile List<Decoder> decoders;
+
+  /** That of the last settlement. */
+  private Imprint imprint;
+
+  private MissingValues missing = MissingValues.NONE;
+  private @Nullable Imprint missingFor;
+  private boolean isSettled;
+
+  TableForm(Followable source, Table table, Imprint imprint) {
+    this.imprint = imprint;
+    stored = new Stored(source, table);
+    decoders = decodersOf(source);
+  }
+
+  Stored stored() {
+    return stored;
+  }
+
+  List<Decoder> decoders() {
+    return decoders;
+  }
+
+  Kept kept() {
+    return new Kept(stored.table().primaryKey().id(), imprint);
+  }
+
+  Succession successionTo(Followable source) {
+    return new Succession(imprint, source.imprint());
+  }
+
+  /** The stored rows must be of use for it. */
+  void expect(Followable source, Link link) throws SQLException {
+    if (!source.imprint().equals(missingFor)) {
+      Succession succession = successionTo(source);
+      missing =
+          succession.isAlteration()
+              ? MissingValues.read(link, succession, source)
+              : MissingValues.NONE;
+      missingFor = source.imprint();
+    }
+    stored = new Stored(source, Translation.renamed(stored.table(), source));
+    isSettled = false;
+  }
+
+  /** Why rows may have changed unseen since the last settlement, or null. */
+  @Nullable String loss() {
+    Succession succession = successionTo(stored.source());
+    if (!succession.isAlteration()) {
+      return null;
+    }
+    String loss = succession.loss();
+    return loss == null && !missing.holdsForAll() ? "its new columns' values are not known" : loss;
+  }
+
+  /** Takes up what is expected, and gives what that changes. */
+  Succession settle(boolean mayDropIndexes) {
+    Followable source = stored.source();
+    Succession succession = successionTo(source);
+    if (!isSettled) {
+      take(mayDropIndexes ? usefulIndexes(stored.table().indexes()) : stored.table().indexes());
+      decoders = decodersOf(source);
+      imprint = source.imprint();
+      missing = MissingValues.NONE;
+      isSettled = true;
+    }
+    return succession;
+  }
+
+  /** Only once it is settled. */
+  void addIndex(Index built) {
+    List<Index> indexes = new ArrayList<>(stored.table().indexes());
+    indexes.add(built);
+    take(usefulIndexes(indexes));
+  }
+
+  /** Only once it is settled. It then has no rows, and every index that it should. */
+  void empty(Intake intake) {
+    take(newIndexes(stored.source(), intake));
+  }
+
+  static List<Index> newIndexes(Followable source, Intake intake) {
+    List<Index> indexes = new ArrayList<>();
+    for (IndexKey key : source.keys()) {
+      indexes.add(Translation.index(intake.newIndexId(), key, indexes.isEmpty()));
+    }
+    return indexes;
+  }
+
+  /** One that PostgreSQL has and the store has not, or null. */
+  @Nullable IndexKey lackingIndex() {
+    List<IndexKey> lacking = lacking(stored.table().indexes());
+    return lacking.isEmpty() ? null : lacking.getFirst();
+  }
+
+  boolean wants(Index index) {
+    return keyOf(index) != null;
+  }
+
+  private void take(List<Index> indexes) {
+    List<Column> old = stored.table().columns();
+    Table table =
+        Translation.table(
+            stored.source(),
+            indexes,
+            slot -> slot < old.size() ? old.get(slot).missingValue() : missing.bySlot().get(slot));
+    stored = new Stored(stored.source(), table);
+  }
+
+  /** One that is no longer wanted stands in for a lacking one with the same first column. */
+  private List<Index> usefulIndexes(List<Index> indexes) {
+    List<Integer> lackingStarts =
+        lacking(indexes).stream().map(key -> key.columns().getFirst()).toList();
+    List<Index> useful = new ArrayList<>();
+    for (Index index : indexes) {
+      IndexKey key = keyOf(index);
+      if (key != null) {
+        useful.add(Translation.index(index.id(), key, useful.isEmpty()));
+      } else if (lackingStarts.contains(index.columns().getFirst())) {
+        useful.add(index);
+      }
+    }
+    return useful;
+  }
+
+  private List<IndexKey> lacking(List<Index> indexes) {
+    return stored.source().keys().stream()
+        .filter(key -> indexes.stream().noneMatch(index -> index.columns().equals(key.columns())))
+        .toList();
+  }
+
+  private @Nullable IndexKey keyOf(Index index) {
+    return stored.source().keys().stream()
+        .filter(key -> key.columns().equals(index.columns()))
+        .findAny()
+        .orElse(null);
+  }
+
+  private static List<Decoder> decodersOf(Followable source) {
+    return source.columns().stream().map(Carried::decoder).toList();
+  }
+}
