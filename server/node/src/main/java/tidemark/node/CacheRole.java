@@ -27,6 +27,7 @@ final class CacheRole implements Role {
   private static final long CLOSE_SECONDS = 4;
 
   private final Peer self;
+  private final List<Peer> replicas;
   private final SiteFeed feed;
   private final CacheNode cache;
   private final EventLoopScheduler scheduler;
@@ -36,6 +37,7 @@ final class CacheRole implements Role {
     this.threads = threads;
     scheduler = wiring.scheduler();
     self = wiring.settings().self();
+    replicas = wiring.settings().replicas();
     feed =
         new SiteFeed(
             wiring.scheduler(),
@@ -89,6 +91,11 @@ final class CacheRole implements Role {
   @Override
   public boolean hasDuty() {
     return feed.isRelay();
+  }
+
+  @Override
+  public List<Peer> replicas() {
+    return replicas;
   }
 
   @Override
