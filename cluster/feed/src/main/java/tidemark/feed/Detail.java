@@ -33,7 +33,10 @@ enum Detail {
     };
   }
 
-  /** Cuts records down, given the detail of each table that does not get {@link #ROWS}. */
+  /**
+   * Cuts records down, given the detail of each table that does not get {@link #ROWS}. A link that
+   * is too small for those has no room for the edits of bulk changes either.
+   */
   static List<LogRecord> reduce(List<LogRecord> records, Map<Integer, Detail> tables) {
     Map<Integer, Extent> extents = new HashMap<>();
     for (LogRecord record : records) {
@@ -44,7 +47,7 @@ enum Detail {
     List<LogRecord> reduced = new ArrayList<>();
     for (LogRecord record : records) {
       if (!(record instanceof RowChange change) || !tables.containsKey(change.table())) {
-        reduced.add(record);
+        reduced.add(record instanceof BulkChange bulk ? bulk.withoutEdits() : record);
         continue;
       }
       Extent extent = extents.get(change.table());

@@ -17,6 +17,9 @@ public final class BinaryFormat {
   private static final int NUMERIC_NEGATIVE = 0x4000;
   private static final int NUMERIC_NOT_FINITE = 0xC000;
 
+  /** In base 10,000. */
+  private static final int DIGITS_IN_LONG = 4;
+
   private BinaryFormat() {}
 
   public static Object parse(SqlType type, byte[] bytes, int offset, int length) {
@@ -121,13 +124,23 @@ public final class BinaryFormat {
     if (scale > Arithmetic.MAX_SCALE || 4 * count > NumberText.MAX_NUMERIC_CHARS) {
       throw ValueErrors.longNumeric();
     }
-    StringBuilder digits = new StringBuilder(sign == 0 ? "0" : "-0");
+    long small = 0;
+    StringBuilder digits = count > DIGITS_IN_LONG ? new StringBuilder() : null;
     for (int i = 0; i < count; i++) {
       int digit = in.getChar();
       require(digit < 10_000, SqlType.NUMERIC);
-      digits.append(Integer.toString(10_000 + digit), 1, 5);
+      if (digits == null) {
+        small = 10_000 * small + digit;
+      } else {
+        digits.append(Integer.toString(10_000 + digit), 1, 5);
+      }
     }
-    BigDecimal value = new BigDecimal(new BigInteger(digits.toString()), 4 * (count - 1 - weight));
+    int fraction = 4 * (count - 1 - weight);
+    BigDecimal size =
+        digits == null
+            ? BigDecimal.valueOf(small, fraction)
+            : new BigDecimal(new BigInteger(digits.toString()), fraction);
+    BigDecimal value = sign == 0 ? size : size.negate();
     return Arithmetic.checked(value).setScale(scale, RoundingMode.DOWN);
   }
 

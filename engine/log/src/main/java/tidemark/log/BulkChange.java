@@ -7,17 +7,33 @@ import tidemark.sql.Call;
 
 /**
  * What one commit did to one table, when that is too many rows to list. It belongs to every
- * partition, and its commit has no {@link RowChange} for the table.
+ * partition. Its commit has no {@link RowChange} for the table, unless it has edits: then the rows
+ * that those leave out follow it.
  *
  * @param ranges between them they hold every old and new key, in every index of the table
  * @param reorderedIndexes those in which a key appeared or moved, so that a cache must fetch again
  * @param statement if not null, its {@code RowRewrite} turns the table as it was just before this
  *     commit into the table just after
+ * @param edits if not null, {@link RowEdits} that do so
  */
 public record BulkChange(
     long commitTs,
     long changedColumns,
     List<KeyRange> ranges,
     List<Integer> reorderedIndexes,
-    @Nullable Call statement)
-    implements LogRecord {}
+    @Nullable Call statement,
+    byte @Nullable [] edits)
+    implements LogRecord {
+  public BulkChange(
+      long commitTs,
+      long changedColumns,
+      List<KeyRange> ranges,
+      List<Integer> reorderedIndexes,
+      @Nullable Call statement) {
+    this(commitTs, changedColumns, ranges, reorderedIndexes, statement, null);
+  }
+
+  public BulkChange withoutEdits() {
+    return new BulkChange(commitTs, changedColumns, ranges, reorderedIndexes, statement);
+  }
+}

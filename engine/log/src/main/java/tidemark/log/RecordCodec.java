@@ -17,6 +17,7 @@ final class RecordCodec {
   private static final int TOUCH = PATCH + 1;
   private static final int CLOCK = TOUCH + 1;
   private static final int SCHEMA_PATCH = CLOCK + 1;
+  private static final int BULK_EDITS = SCHEMA_PATCH + 1;
 
   private RecordCodec() {}
 
@@ -43,11 +44,15 @@ final class RecordCodec {
         writeOptional(change.newRow(), out);
       }
       case BulkChange bulk -> {
-        out.int8(BULK).varLong(bulk.changedColumns()).list(bulk.ranges(), KeyRange::writeTo);
+        out.int8(bulk.edits() == null ? BULK : BULK_EDITS);
+        out.varLong(bulk.changedColumns()).list(bulk.ranges(), KeyRange::writeTo);
         out.list(bulk.reorderedIndexes(), (id, to) -> to.varLong(id));
         out.bool(bulk.statement() != null);
         if (bulk.statement() != null) {
           bulk.statement().writeUnsigned(out);
+        }
+        if (bulk.edits() != null) {
+          out.bytes(bulk.edits());
         }
       }
       case SchemaChange schema -> {
@@ -72,13 +77,14 @@ final class RecordCodec {
         RowPatch patch = RowPatch.readFrom(in);
         yield readChange(commitTs, in.int8() % Frame.PARTITIONS, patch, in);
       }
-      case BULK ->
+      case BULK, BULK_EDITS ->
           new BulkChange(
               commitTs,
               in.varLong(),
               in.list(KeyRange::readFrom),
               in.list(ByteReader::varInt),
-              in.bool() ? Call.readUnsigned(in) : null);
+              in.bool() ? Call.readUnsigned(in) : null,
+              kind == BULK ? null : in.bytes());
       case SCHEMA -> new SchemaChange(commitTs, in.bytes());
       case SCHEMA_PATCH ->
           new SchemaChange(commitTs, in.bytes(), true, in.list(ByteReader::varInt));

@@ -1,5 +1,6 @@
 package tidemark.results;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RecentChanges;
 import tidemark.log.RowChange;
+import tidemark.log.RowEdits;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
@@ -21,6 +23,9 @@ import tidemark.sql.plan.Plans;
 public final class LogView {
   private final RecentChanges changes;
   private final LongSupplier clock;
+  private final ArrayDeque<RowEdits> keptEdits = new ArrayDeque<>();
+  private final long maxEditBytes;
+  private long editBytes;
   private QueryPlans plans;
   private volatile Frontier frontier;
 
@@ -28,6 +33,7 @@ public final class LogView {
     this.clock = clock;
     this.changes = new RecentChanges(startTs, budgetBytes);
     this.plans = new QueryPlans(catalog, clock);
+    this.maxEditBytes = budgetBytes / 2;
     this.frontier = new Frontier(changes.now(), plans);
   }
 
@@ -47,7 +53,7 @@ public final class LogView {
       }
       switch (next) {
         case RowChange change -> KeyChange.forEach(change, addToRun);
-        case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all));
+        case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all, this::keep));
         case Touch _, Clock _ -> changes.append(next);
         case SchemaChange schema -> {
           Plans earlier = plans.all;
@@ -66,6 +72,16 @@ public final class LogView {
     changes.close(frame.closedTs());
     frontier = new Frontier(changes.now(), plans);
     return isReplaced;
+  }
+
+  /** Pages catch up within seconds, so the oldest edits are seldom wanted again. */
+  private void keep(RowEdits edits) {
+    editBytes += edits.size();
+    while (editBytes > maxEditBytes && !keptEdits.isEmpty()) {
+      editBytes -= keptEdits.getFirst().size();
+      keptEdits.removeFirst().forget();
+    }
+    keptEdits.add(edits);
   }
 
   private void takeIn(List<KeyChange> run, Consumer<List<KeyChange>> onKeyChanges) {

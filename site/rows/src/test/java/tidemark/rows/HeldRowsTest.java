@@ -109,6 +109,7 @@ class HeldRowsTest {
     int first = random.nextInt(KEYS);
     List<KeyChange> changes = new ArrayList<>();
     for (int count = random.nextInt(20) == 0 ? 40 : 1; count > 0; count--) {
+      beginCommit();
       changes.add(changeRow((first + random.nextInt(30)) % KEYS));
     }
     log.appendAll(changes);
@@ -116,7 +117,6 @@ class HeldRowsTest {
   }
 
   private KeyChange changeRow(int id) {
-    beginCommit();
     byte[] key = key(id);
     byte[] before = table.getOrDefault(key, KeyChange.ABSENT);
     boolean deletes = table.containsKey(key) && random.nextInt(4) == 0;
@@ -182,6 +182,16 @@ class HeldRowsTest {
     log.append(
         new BulkChange(now(), -1, List.of(statement.range), List.of(), null),
         random.nextInt(3) == 0 ? null : () -> statement);
+    // A mirror lists the few rows that its edits cannot tell of in the same commit.
+    List<KeyChange> listed =
+        random
+            .ints(0, KEYS)
+            .distinct()
+            .limit(random.nextInt(30))
+            .mapToObj(this::changeRow)
+            .toList();
+    log.appendAll(listed);
+    held.apply(listed);
   }
 
   /** From a snapshot that may be well behind the log, or from a copy of what is held. */

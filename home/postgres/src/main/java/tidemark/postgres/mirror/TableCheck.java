@@ -3,10 +3,12 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class TableCheck {
   private static final int REST_PER_STEP = 9;
   private static final int KEYS_PER_SWEEP = 50_000;
 
+  /** The store's keys after one and up to another. Null is no bound. */
+  private record Stretch(@Nullable RowKey after, byte @Nullable [] last) {}
+
   private final Copier copier;
   private final MirroredTable mirrored;
   private final Intake intake;
@@ -42,8 +47,12 @@ final class TableCheck {
   private final ArrayDeque<Selection> unread = new ArrayDeque<>();
   private int ranges;
   private int busyLanes;
-  private @Nullable RowKey sweptKey;
-  private boolean isSwept;
+  private final ArrayDeque<Stretch> unswept = new ArrayDeque<>();
+
+  /** A key of each range of pages. They divide the store's keys about evenly. */
+  private final TreeSet<byte[]> landmarks = new TreeSet<>(Arrays::compareUnsigned);
+
+  private boolean mayHaveExtraRows = true;
 
   /** How long the current step has spent at home. At leisure there is one step at a time. */
   private volatile long homeNanos;
@@ -82,7 +91,7 @@ final class TableCheck {
             .filter(leaf -> addedLeaves == null || addedLeaves.contains(leaf.table().oid()))
             .toList();
     synchronized (this) {
-      isSwept = addedLeaves != null;
+      mayHaveExtraRows = addedLeaves == null;
     }
     awaitWriters(new EarlierWriters(wanted), wanted, 0);
   }
@@ -122,15 +131,34 @@ final class TableCheck {
     mirrored.setProgress(String.format(Locale.ROOT, "%d%% compared", percent));
     return link -> {
       try (Comparison.Window window = comparison.open()) {
-        compare(link, range, window, comparison.seen::add, /* reportsAll= */ false);
+        List<RowKey> first = new ArrayList<>();
+        Consumer<RowKey> onKey =
+            key -> {
+              comparison.seen.add(key);
+              if (first.isEmpty()) {
+                first.add(key);
+              }
+            };
+        compare(link, range, window, onKey, /* reportsAll= */ false);
+        synchronized (this) {
+          first.forEach(key -> landmarks.add(key.bytes()));
+        }
       }
     };
   }
 
   /** By now the rows that moved to other pages while those were read are durable. */
-  private void sweep() {
+  private synchronized void sweep() {
+    if (mayHaveExtraRows) {
+      RowKey after = null;
+      for (byte[] landmark : landmarks) {
+        unswept.add(new Stretch(after, landmark));
+        after = new RowKey(landmark);
+      }
+      unswept.add(new Stretch(after, null));
+    }
     runAll(
-        this::nextUnseen,
+        this::nextStretch,
         () ->
             afterSeal(
                 () -> {
@@ -139,40 +167,38 @@ final class TableCheck {
                 }));
   }
 
-  private synchronized Copier.@Nullable Step nextUnseen() {
-    if (isSwept) {
-      return null;
-    }
-    List<RowKey> unseen = new ArrayList<>();
-    boolean[] isTaken = {false};
-    return link -> {
-      // A step that finds its table locked is run again.
-      if (!isTaken[0]) {
-        takeUnseen(unseen);
-        isTaken[0] = true;
-      }
-      lookUp(link, unseen, /* reportsAll= */ false);
-    };
+  private synchronized Copier.@Nullable Step nextStretch() {
+    Stretch stretch = unswept.poll();
+    return stretch == null ? null : link -> sweep(link, stretch);
   }
 
-  private synchronized void takeUnseen(List<RowKey> unseen) {
+  private void sweep(Link link, Stretch stretch) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
+    List<RowKey> unseen = new ArrayList<>();
+    List<Stretch> rest = new ArrayList<>();
     int[] count = {0};
     try (Intake.Head head = intake.head()) {
-      isSwept =
-          isSwept
-              || head.forEachDurableKey(
-                  table,
-                  sweptKey,
-                  key -> {
-                    sweptKey = key;
-                    if (!comparison.seen.contains(key)) {
-                      unseen.add(key);
-                    }
-                    return ++count[0] < KEYS_PER_SWEEP && unseen.size() < Selection.MAX_KEYS;
-                  });
+      head.forEachDurableKey(
+          table,
+          stretch.after,
+          key -> {
+            if (stretch.last != null && Arrays.compareUnsigned(key.bytes(), stretch.last) > 0) {
+              return false;
+            }
+            if (!comparison.seen.contains(key)) {
+              unseen.add(key);
+            }
+            if (++count[0] == KEYS_PER_SWEEP || unseen.size() == Selection.MAX_KEYS) {
+              rest.add(new Stretch(key, stretch.last));
+            }
+            return rest.isEmpty();
+          });
     }
     homeNanos = System.nanoTime() - startNanos;
+    lookUp(link, unseen, /* reportsAll= */ false);
+    synchronized (this) {
+      unswept.addAll(rest);
+    }
   }
 
   /** It goes on until the table is served, since a suspect may still turn up. */
@@ -226,12 +252,16 @@ final class TableCheck {
               Delta differing = new Delta(table);
               try (Intake.Head head = intake.head()) {
                 for (Delta piece : pieces) {
-                  for (RowKey key : piece.keys()) {
-                    onKey.accept(key);
-                    if (reportsAll || !mirrored.isSameRow(head.row(table, key), piece.row(key))) {
-                      differing.put(key, piece.row(key));
-                    }
-                  }
+                  head.forEachRow(
+                      table,
+                      piece.keys(),
+                      (key, stored) -> {
+                        onKey.accept(key);
+                        byte[] read = piece.row(key);
+                        if (reportsAll || !mirrored.isSameRow(stored, read)) {
+                          differing.put(key, read);
+                        }
+                      });
                 }
               }
               homeNanos = System.nanoTime() - startNanos;

@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -10,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -26,7 +29,7 @@ import tidemark.postgres.stream.StreamLimits;
 /**
  * Measures one home node in front of a PostgreSQL on this machine.
  *
- * <pre>MirrorBenchmark URL copy|follow|cost|large [SIZE...]</pre>
+ * <pre>MirrorBenchmark URL copy|follow|cost|large|repair [SIZE...]</pre>
  *
  * <p>The database must be one that can be thrown away, and {@code pgbench} must be on the path.
  * Every run ends by comparing the mirror with PostgreSQL. Probes come 60 times a second, as from
@@ -62,6 +65,7 @@ public final class MirrorBenchmark {
       case "follow" -> benchmark.follow(sizes);
       case "cost" -> benchmark.cost(sizes[0]);
       case "large" -> benchmark.large(sizes);
+      case "repair" -> benchmark.repair(sizes[0]);
       default -> throw new IllegalArgumentException(args[1]);
     }
     System.exit(0);
@@ -143,13 +147,13 @@ public final class MirrorBenchmark {
                     "UPDATE nights SET price = price + 1 WHERE hotel < " + rows / 100);
                 double updateSeconds = (System.nanoTime() - startNanos) / 1e9;
                 home.prove();
-                boolean isKept = home.catalog().table("nights") != null;
+                boolean isKept = home.select("SELECT 1 FROM nights LIMIT 1") != null;
                 home.awaitServed("SELECT 1 FROM nights LIMIT 1");
                 System.out.printf(
                     "%,d rows: updated in %.1f s, %s after %.1f s; ",
                     rows,
                     updateSeconds,
-                    isKept ? "followed" : "copied again",
+                    isKept ? "followed" : "served again",
                     (System.nanoTime() - startNanos) / 1e9);
                 return null;
               });
@@ -170,6 +174,60 @@ public final class MirrorBenchmark {
           (cpuNanos(processes("WHERE application_name LIKE 'tidemark-%'")) - oursBefore) / 1e9);
     }
     checkAndStop();
+  }
+
+  private void repair(int rows) throws Exception {
+    load(rows, 1);
+    System.out.printf("copied in %.1f s%n", start());
+    long startNanos = System.nanoTime();
+    link.copying()
+        .copyOut("COPY nights TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream());
+    System.out.printf("PostgreSQL sends it in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    measureSelfCheck();
+    timeUntilServed(
+        "a lost slot",
+        """
+        SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)
+        FROM pg_replication_slots
+        """);
+    timeUntilServed("VACUUM FULL", "VACUUM FULL nights");
+    timeUntilServed("300,000 rows", "UPDATE nights SET price = price + 1 WHERE hotel < 3000");
+    timeUntilServed("3M rows", "UPDATE nights SET price = price + 1 WHERE hotel < 30000");
+    checkAndStop();
+  }
+
+  /** Only the connections that read tables end transactions with COMMIT. */
+  private void measureSelfCheck() throws Exception {
+    Wait.until("the check to begin", () -> home.count("postgres_compared_rows") > 100);
+    Map<Long, Long> nanosByProcess = new HashMap<>();
+    long rowsBefore = home.count("postgres_compared_rows");
+    Map<Long, Long> before = new HashMap<>();
+    processes("").forEach(each -> before.put(each.pid(), cpuNanos(List.of(each))));
+    for (int i = 0; i < SECONDS * 5; i++) {
+      Thread.sleep(200);
+      for (ProcessHandle each : processes("WHERE query = 'COMMIT'")) {
+        long nanos = cpuNanos(List.of(each)) - before.getOrDefault(each.pid(), 0L);
+        nanosByProcess.merge(each.pid(), nanos, Math::max);
+      }
+    }
+    System.out.printf(
+        "the self-check reads %,d rows a second, for %.2f%% of a core%n",
+        (home.count("postgres_compared_rows") - rowsBefore) / SECONDS,
+        nanosByProcess.values().stream().mapToLong(Long::longValue).sum() / 1e7 / SECONDS);
+  }
+
+  private void timeUntilServed(String event, String sql) throws SQLException {
+    long rowsBefore = home.count("postgres_repaired_rows");
+    long startNanos = System.nanoTime();
+    link.executePatiently(sql);
+    long doneNanos = System.nanoTime();
+    home.awaitServed("SELECT 1 FROM nights LIMIT 1");
+    System.out.printf(
+        "%s: took %.1f s, served %.1f s after that, %,d rows repaired%n",
+        event,
+        (doneNanos - startNanos) / 1e9,
+        (System.nanoTime() - doneNanos) / 1e9,
+        home.count("postgres_repaired_rows") - rowsBefore);
   }
 
   private void load(int rows, int smallTables) throws Exception {

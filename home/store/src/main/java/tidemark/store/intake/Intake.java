@@ -3,6 +3,7 @@ package tidemark.store.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -10,11 +11,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
@@ -76,6 +79,8 @@ public final class Intake {
 
   /** That of the last {@link Clock}. It belongs to the thread that seals. */
   private long loggedMicros;
+
+  private final Allowance editBudget = new Allowance(Outline.EDIT_BURST_SECONDS);
 
   // All guarded by this.
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -264,7 +269,7 @@ public final class Intake {
     Seal.Schema schema = seal.schema();
     Catalog before = catalog();
     Catalog after = schema == null ? before : schema.catalog().withVersion(commitTs);
-    IntakeWrites writes = new IntakeWrites(commitTs);
+    IntakeWrites writes = new IntakeWrites(commitTs, editBudget, environment.nanos().getAsLong());
     List<Integer> emptyIndexes = new ArrayList<>();
     try (Head head = new Head()) {
       for (Delta delta : seal.deltas()) {
@@ -468,6 +473,23 @@ public final class Intake {
 
     public byte @Nullable [] row(Table table, RowKey key) {
       return row(table.primaryKey().id(), key);
+    }
+
+    /** Gives each key with its row, or null. Keys that are close together cost less. */
+    public void forEachRow(
+        Table table, Collection<RowKey> keys, BiConsumer<RowKey, byte @Nullable []> action) {
+      int id = table.primaryKey().id();
+      List<Delta> unstored =
+          newestFirst.stream().filter(delta -> delta.primaryIndexId() == id).toList();
+      try (OrderedLookup walk = new OrderedLookup(durable.layers(), id)) {
+        for (RowKey key : OrderedLookup.sorted(keys)) {
+          boolean isWalked = walk.reach(key.bytes());
+          for (Delta delta : unstored) {
+            isWalked &= !delta.covers(key);
+          }
+          action.accept(key, isWalked ? walk.row(key.bytes()) : row(id, key));
+        }
+      }
     }
 
     /**

@@ -5,14 +5,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
 import tidemark.core.ByteWriter;
-import tidemark.core.KeyRange;
 import tidemark.core.Keys;
-import tidemark.log.BulkChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
@@ -20,7 +17,6 @@ import tidemark.log.Touch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
-import tidemark.store.rows.CoveringRanges;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
@@ -36,16 +32,18 @@ final class IntakeWrites {
 
   private record Write(byte[] key, byte[] row) {}
 
-  private record Outline(Table table, long changedColumns, List<Integer> reordered) {}
-
   private final long commitTs;
+  private final Allowance editBudget;
+  private final long nowNanos;
   private final List<Write> writes = new ArrayList<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Outline> outlines = new ArrayList<>();
   private long writtenBytes;
   private long listedBytes;
 
-  IntakeWrites(long commitTs) {
+  IntakeWrites(long commitTs, Allowance editBudget, long nowNanos) {
+    this.editBudget = editBudget;
+    this.nowNanos = nowNanos;
     this.commitTs = commitTs;
   }
 
@@ -99,7 +97,7 @@ final class IntakeWrites {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {
-      outlines.add(outline(delta.table(), changes));
+      outlines.add(new Outline(delta.table(), changes, editBudget, nowNanos));
     }
   }
 
@@ -127,16 +125,7 @@ final class IntakeWrites {
       packer.add(write.key, write.row);
     }
     SortedChunks run = packer.finish();
-    for (Outline outline : outlines) {
-      List<KeyRange> ranges = new ArrayList<>();
-      for (Index index : outline.table.indexes()) {
-        CoveringRanges covering = new CoveringRanges(index.id());
-        covering.cover(run.asOf(0));
-        covering.addTo(ranges);
-      }
-      records.add(
-          new BulkChange(commitTs, outline.changedColumns, ranges, outline.reordered, null));
-    }
+    outlines.forEach(outline -> outline.addTo(records, commitTs, run.asOf(0)));
     return run;
   }
 
@@ -179,20 +168,6 @@ final class IntakeWrites {
   private void write(byte[] key, byte[] row) {
     writes.add(new Write(key, row));
     writtenBytes += key.length + row.length;
-  }
-
-  private static Outline outline(Table table, List<RowChange> changes) {
-    long columns = 0;
-    Set<Integer> reordered = new TreeSet<>();
-    for (RowChange change : changes) {
-      columns |= change.changedColumns();
-      for (IndexKeys moved : change.keys()) {
-        if (moved.newKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
-          reordered.add(moved.indexId());
-        }
-      }
-    }
-    return new Outline(table, columns, List.copyOf(reordered));
   }
 
   private static int length(byte @Nullable [] bytes) {

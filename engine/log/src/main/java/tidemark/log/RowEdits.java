@@ -1,0 +1,272 @@
+package tidemark.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
+import tidemark.core.Rows;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.sql.RowRewrite;
+import tidemark.sql.catalog.Table;
+
+/**
+ * What a bulk change did to each row, where no statement is known that would repeat it: the primary
+ * key, and the values that changed. Any thread may use it.
+ *
+ * <p>Rows come in the order of their keys, in blocks that can be searched. A key leaves out what it
+ * shares with the one before, an edit that equals the one before is left out, and an integer may be
+ * given by how much it grew. So raising prices takes about three bytes a row.
+ */
+public final class RowEdits {
+  private static final int BLOCK_ROWS = 32;
+  private static final byte[] DELETION = {};
+
+  /** Takes rows in the order of their primary keys. */
+  public static final class Builder {
+    private final ByteWriter out = new ByteWriter();
+    private final ByteWriter block = new ByteWriter();
+    private final ByteWriter edit = new ByteWriter();
+    private byte[] lastKey = {};
+    private byte @Nullable [] lastEdit;
+    private byte @Nullable [] lastPlain;
+    private int rows;
+
+    /** False if it cannot be told in this way. A null row is a deletion. */
+    public boolean add(byte[] key, byte[] oldRow, byte @Nullable [] newRow) {
+      byte[] plain = newRow == null ? DELETION : between(oldRow, newRow, /* asGrowth= */ false);
+      if (plain == null) {
+        return false;
+      }
+      // Rows are mostly given one value, or moved by one amount. Small amounts also pack better.
+      byte[] next =
+          newRow == null || Arrays.equals(plain, lastPlain)
+              ? plain
+              : Objects.requireNonNull(between(oldRow, newRow, /* asGrowth= */ true));
+      lastPlain = plain;
+      boolean isFirst = rows++ % BLOCK_ROWS == 0;
+      if (isFirst) {
+        endBlock();
+      }
+      int shared = isFirst ? 0 : Arrays.mismatch(lastKey, key);
+      boolean isRepeat = !isFirst && Arrays.equals(next, lastEdit);
+      block.varLong((long) shared << 1 | (isRepeat ? 1 : 0));
+      block.varLong(key.length - shared).raw(key, shared, key.length - shared);
+      if (!isRepeat) {
+        block.bytes(next);
+      }
+      lastKey = key;
+      lastEdit = next;
+      return true;
+    }
+
+    /** For each value that differs, its column, whether it is a growth, and the value or that. */
+    private byte @Nullable [] between(byte[] oldRow, byte[] newRow, boolean asGrowth) {
+      edit.clear();
+      int oldAt = 0;
+      for (int column = 0, at = 0; at < newRow.length; column++) {
+        int end = Rows.skip(newRow, at);
+        int oldEnd = oldAt < oldRow.length ? Rows.skip(oldRow, oldAt) : oldAt;
+        if (!Arrays.equals(oldRow, oldAt, oldEnd, newRow, at, end)) {
+          if (asGrowth
+              && oldEnd > oldAt
+              && Rows.isInteger(oldRow, oldAt)
+              && Rows.isInteger(newRow, at)) {
+            edit.varLong((long) column << 1 | 1);
+            Rows.append(edit, Rows.integerAt(newRow, at) - Rows.integerAt(oldRow, oldAt));
+          } else {
+            edit.varLong((long) column << 1).raw(newRow, at, end - at);
+          }
+        }
+        at = end;
+        oldAt = oldEnd;
+      }
+      return oldAt < oldRow.length || edit.size() == 0 ? null : edit.toBytes();
+    }
+
+    private void endBlock() {
+      if (block.size() > 0) {
+        out.varLong(block.size()).raw(block.array(), 0, block.size());
+        block.clear();
+      }
+    }
+
+    public int size() {
+      return out.size() + block.size();
+    }
+
+    public byte[] build() {
+      endBlock();
+      return out.toBytes();
+    }
+  }
+
+  private record Blocks(byte[] bytes, int[] starts) {
+    ByteReader open(int block) {
+      ByteReader in = new ByteReader(bytes, starts[block], bytes.length - starts[block]);
+      int length = in.varInt();
+      return new ByteReader(bytes, in.position(), length);
+    }
+
+    /** The last block whose first key is no greater, or else the first. */
+    int find(byte[] key) {
+      int low = 0;
+      for (int high = starts.length - 1; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        ByteReader in = open(middle);
+        in.varInt();
+        int length = in.varInt();
+        int at = in.position();
+        if (Arrays.compareUnsigned(bytes, at, at + length, key, 0, key.length) <= 0) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return low;
+    }
+  }
+
+  private final Table table;
+  private final int size;
+  private final long keyMask;
+  private volatile @Nullable Blocks blocks;
+
+  /** The bytes are a {@link Builder}'s, and have at least one row. */
+  public RowEdits(Table table, byte[] bytes) {
+    this.table = table;
+    size = bytes.length;
+    keyMask =
+        table.primaryKey().columns().stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
+    List<Integer> starts = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; in.skip(in.varInt())) {
+      starts.add(in.position());
+    }
+    blocks = new Blocks(bytes, starts.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Frees its memory. Later rewrites fail, so that rows which have yet to get it are dropped. */
+  public void forget() {
+    blocks = null;
+  }
+
+  public RowRewrite newRewrite() {
+    return new Rewrite(blocks);
+  }
+
+  /** It walks forwards, since rows mostly come in the order of their keys. */
+  private final class Rewrite implements RowRewrite {
+    private final @Nullable Blocks source;
+    private final @Nullable Object[] values = new Object[table.columns().size()];
+    private ByteReader in = new ByteReader(DELETION);
+    private int block;
+    private byte @Nullable [] sought;
+
+    /** The first key at or after the one that was sought; null if there is none. */
+    private byte @Nullable [] key;
+
+    private int editStart;
+    private int editLength;
+
+    Rewrite(@Nullable Blocks source) {
+      this.source = source;
+    }
+
+    @Override
+    public boolean selects(byte[] row, int offset, int length) {
+      if (source == null) {
+        throw new SqlException(SqlState.INTERNAL_ERROR, "a bulk change has been forgotten");
+      }
+      Rows.decode(row, offset, length, keyMask, values, 0);
+      byte[] wanted = table.key(table.primaryKey(), values);
+      seek(source, wanted);
+      return Arrays.equals(key, wanted);
+    }
+
+    @Override
+    public boolean maySelect(KeyRange range) {
+      if (source == null || range.indexId() != table.primaryKey().id()) {
+        return true;
+      }
+      seek(source, range.low());
+      return key != null && Arrays.compareUnsigned(key, range.high()) < 0;
+    }
+
+    private void seek(Blocks all, byte[] wanted) {
+      boolean isAhead = sought != null && Arrays.compareUnsigned(sought, wanted) <= 0;
+      sought = wanted;
+      while (isAhead && isBefore(wanted) && in.remaining() > 0) {
+        step(all);
+      }
+      if (!isAhead || isBefore(wanted)) {
+        block = all.find(wanted);
+        in = all.open(block);
+        do {
+          step(all);
+        } while (isBefore(wanted));
+      }
+    }
+
+    private boolean isBefore(byte[] wanted) {
+      return key != null && Arrays.compareUnsigned(key, wanted) < 0;
+    }
+
+    private void step(Blocks all) {
+      if (in.remaining() == 0) {
+        if (block + 1 == all.starts.length) {
+          key = null;
+          return;
+        }
+        in = all.open(++block);
+      }
+      int header = in.varInt();
+      int shared = header >>> 1;
+      int rest = in.varInt();
+      key = Arrays.copyOf(key == null ? DELETION : key, shared + rest);
+      System.arraycopy(all.bytes, in.skip(rest), key, shared, rest);
+      if ((header & 1) == 0) {
+        editLength = in.varInt();
+        editStart = in.skip(editLength);
+      }
+    }
+
+    @Override
+    public byte @Nullable [] rewrite(byte[] row, int offset, int length) {
+      if (!selects(row, offset, length)) {
+        return Arrays.copyOfRange(row, offset, offset + length);
+      }
+      if (editLength == 0) {
+        return null;
+      }
+      ByteReader edit = new ByteReader(Objects.requireNonNull(source).bytes, editStart, editLength);
+      ByteWriter out = new ByteWriter(length + editLength);
+      int end = offset + length;
+      int at = offset;
+      for (int column = 0; edit.remaining() > 0; column++) {
+        int header = edit.varInt();
+        int from = at;
+        for (; column < header >>> 1; column++) {
+          at = Rows.skip(row, at);
+        }
+        out.raw(row, from, at - from);
+        int size = Rows.skip(edit.array(), edit.position()) - edit.position();
+        int valueAt = edit.skip(size);
+        if ((header & 1) == 0) {
+          out.raw(edit.array(), valueAt, size);
+        } else {
+          Rows.append(out, Rows.integerAt(row, at) + Rows.integerAt(edit.array(), valueAt));
+        }
+        at = at < end ? Rows.skip(row, at) : at;
+      }
+      return out.raw(row, at, end - at).toBytes();
+    }
+  }
+}
