@@ -71,6 +71,15 @@ When 4,000 new connections each prepared the same 20 writes, every one that came
 A session that finds another's trip under way now waits for it, for a second at most, and that start made 20 trips. Errors are not kept,
 so after one the sessions go by themselves. A session with a transaction in PostgreSQL never waits, since the other's `Parse` may be waiting for its lock.
 
+## Many roles, and other databases
+
+With 100 writing roles and 50 connections, half the writes need a new connection. The pool made those one at a time, and everyone waited
+behind them: about 110 writes a second. It now replaces eight at once, and meanwhile lends idle connections to whoever in the queue can use
+them. On a busy machine 200 clients then got 3,700 to 3,900 writes through in 8 s, with 1,800 to 2,100 new connections.
+
+Sessions of another database keep their connections, because what a statement does to a session is judged by the mirrored database's catalog.
+Eighty idle ones took the whole pool. Now 55 of them got a connection, 25 were refused, and writes to the mirrored database went on.
+
 ## The node's thread
 
 The thread that applies the log also carried every passed-through byte, served HTTP, and ran the queries of reads that had waited for a

@@ -6,10 +6,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,6 +188,9 @@ final class Pool {
   void borrow(Borrower borrower) {
     if (queue.size() >= MAX_WAITING) {
       shed(borrower);
+    } else if (!isMirrored(borrower.opening().login()) && !hasRoomForOtherDatabases()) {
+      shed.increment();
+      borrower.refuse(notSent("other databases have their whole share of the pool"));
     } else {
       queue.add(borrower, scheduler.nowNanos());
       scheduler.execute(this::serve);
@@ -237,6 +244,19 @@ final class Pool {
     if (isPinned) {
       pinned.add(connection);
     }
+  }
+
+  /** Their sessions keep their connections, and must leave half of the pool to the mirrored one. */
+  private boolean hasRoomForOtherDatabases() {
+    long taken =
+        Stream.of(
+                lent.keySet().stream().map(each -> each.login),
+                Stream.concat(dialling.keySet().stream(), queue.all().stream())
+                    .map(each -> each.opening().login()))
+            .flatMap(logins -> logins)
+            .filter(login -> !isMirrored(login))
+            .count();
+    return taken < roomForPinned + Math.max(1, size / 2);
   }
 
   private boolean hasRoom() {
@@ -308,17 +328,38 @@ final class Pool {
     for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
       if (free != null) {
-        idle.remove(free);
-        queue.remove(next);
-        lend(free, next);
+        lendIdle(free, next);
       } else if (canDial()) {
-        queue.remove(next);
-        dial(next);
-      } else {
-        makeRoom();
+        count++;
+        dial(next, Runnable::run);
+      } else if (!(queue.hasWaitedLong(next) && replaceOneFor(next))
+          && !serveOutOfTurn()
+          && !replaceOneFor(next)) {
         return;
       }
     }
+  }
+
+  /**
+   * With more logins than connections, each loan that needs no new one saves PostgreSQL a start.
+   */
+  private boolean serveOutOfTurn() {
+    if (idle.isEmpty()) {
+      return false;
+    }
+    Set<String> users = idle.stream().map(each -> each.login.user()).collect(Collectors.toSet());
+    Borrower lucky =
+        queue.any(each -> users.contains(each.opening().login().user()) && freeFor(each) != null);
+    if (lucky != null) {
+      lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
+    }
+    return lucky != null;
+  }
+
+  private void lendIdle(ServerConnection connection, Borrower borrower) {
+    idle.remove(connection);
+    queue.remove(borrower);
+    lend(connection, borrower);
   }
 
   private boolean canDial() {
@@ -352,16 +393,25 @@ final class Pool {
     return best;
   }
 
-  /**
-   * Closes a connection that is of no use to the next in line, unless room is already on its way.
-   */
-  private void makeRoom() {
-    if (count == idle.size() + lent.size() && (!hasRoom() || !mayDial())) {
-      idle.stream()
-          .filter(each -> each.reservedNanos <= scheduler.nowNanos())
-          .min(Comparator.comparing(ServerConnection::isPrivate))
-          .ifPresent(this::closeIdle);
+  /** Closes a connection that is of no use to a borrower, and says if it dials in its place. */
+  private boolean replaceOneFor(Borrower borrower) {
+    ServerConnection spare =
+        dialling.size() >= MAX_DIALLING
+            ? null
+            : idle.stream()
+                .filter(each -> each.reservedNanos <= scheduler.nowNanos())
+                .min(Comparator.comparing(ServerConnection::isPrivate))
+                .orElse(null);
+    if (spare != null && mayDial()) {
+      idle.remove(spare);
+      dial(borrower, spare::leave);
+      return true;
     }
+    // PostgreSQL is full. One connection at a time is given up, for the next try.
+    if (spare != null && count == idle.size() + lent.size()) {
+      closeIdle(spare);
+    }
+    return false;
   }
 
   private void lend(ServerConnection connection, Borrower borrower) {
@@ -371,8 +421,11 @@ final class Pool {
     borrower.onLent(connection);
   }
 
-  private void dial(Borrower borrower) {
-    count++;
+  /**
+   * @param whenThereIsRoom runs its task once the new connection will not be one too many
+   */
+  private void dial(Borrower borrower, Consumer<Runnable> whenThereIsRoom) {
+    queue.remove(borrower);
     dialling.put(borrower, start(Queue.Line.of(borrower)));
     scheduler.schedule(
         Queue.MAX_WAIT_NANOS,
@@ -381,6 +434,10 @@ final class Pool {
             borrower.refuse(notSent("PostgreSQL is slow to take a connection"));
           }
         });
+    whenThereIsRoom.accept(() -> connect(borrower));
+  }
+
+  private void connect(Borrower borrower) {
     dialler.dial(
         borrower.opening().login(),
         Reply.of(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -47,6 +48,8 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
 
   /** So many overdue reads may exceed the limit, because those within it may be asleep. */
   private static final int OVERDUE_BEYOND_LIMIT = 3;
+
+  private static final int NEAR_THE_FRONT = 256;
 
   /** Its need stays the same while it waits. */
   interface Waiter {
@@ -144,6 +147,21 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
       }
     }
     return best;
+  }
+
+  /** Anyone near the front who may start and passes a test, whoever's turn it is. */
+  @Nullable T any(Predicate<T> test) {
+    return lines.entrySet().stream()
+        .filter(line -> mayStart(line.getKey(), false))
+        .flatMap(line -> line.getValue().keySet().stream().limit(NEAR_THE_FRONT))
+        .filter(test)
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean hasWaitedLong(T waiter) {
+    Long sinceNanos = Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter);
+    return scheduler.nowNanos() - Objects.requireNonNull(sinceNanos) > SHORT_WAIT_NANOS;
   }
 
   /** Reads leave connections for writes, and one site's reads leave some for the others'. */

@@ -1,8 +1,10 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -12,6 +14,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Session;
@@ -19,12 +23,62 @@ import tidemark.harness.Session;
 class StampedeTest {
   private static final int CONNECTIONS = 40;
 
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 100, 4, "CREATE TABLE item (id int PRIMARY KEY, n bigint)");
+    fronted.awaitLocal("SELECT count(*) FROM item");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static Session logIn(String database, String role) throws SQLException {
+    return new Session(Fronted.connect(fronted.port(Fronted.FAR), database, role, "secret"));
+  }
+
   @Test
-  void connectionsThatPrepareOneStatementTogetherShareATrip(@TempDir Path dir) throws Exception {
-    try (Fronted fronted =
-            Fronted.start(dir, 100, 4, "CREATE TABLE item (id int PRIMARY KEY, n bigint)");
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      fronted.awaitLocal("SELECT count(*) FROM item");
+  void anotherDatabasesIdleSessionsLeaveRoomForWrites() throws Exception {
+    try (Session first = logIn("postgres", "app");
+        Session second = logIn("postgres", "app");
+        Session writer = fronted.far()) {
+      String sql = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
+      assertEquals("1", first.read(sql));
+      assertEquals("1", second.read(sql));
+      assertEquals(
+          "53000",
+          assertThrows(SQLException.class, () -> logIn("postgres", "app").read(sql)).getSQLState());
+      assertTrue(writer.write("INSERT INTO item VALUES (0, 0)") > 0);
+    }
+  }
+
+  @Test
+  void moreRolesThanConnectionsAllWriteAsThemselves() throws Exception {
+    List<Callable<Boolean>> writers = new ArrayList<>();
+    for (int i = 1; i <= 12; i++) {
+      String role = "writer" + i;
+      fronted.direct("CREATE ROLE %s LOGIN PASSWORD 'secret' IN ROLE app".formatted(role));
+      String sql = "INSERT INTO item VALUES (%d, 0) RETURNING current_user".formatted(i);
+      writers.add(
+          () -> {
+            try (Session session = logIn("shop", role)) {
+              return role.equals(session.read(sql));
+            }
+          });
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> wroteAsItself : threads.invokeAll(writers)) {
+        assertTrue(wroteAsItself.get());
+      }
+    }
+  }
+
+  @Test
+  void connectionsThatPrepareOneStatementTogetherShareATrip() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Callable<String>> good = new ArrayList<>();
       List<Callable<String>> bad = new ArrayList<>();
       for (int i = 0; i < CONNECTIONS; i++) {
