@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.disk.DiskTier;
 import tidemark.disk.ReadAhead;
@@ -11,8 +12,10 @@ import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.SchemaChange;
 import tidemark.net.Peer;
 import tidemark.origin.History;
+import tidemark.origin.Slice;
 import tidemark.results.LogView;
 import tidemark.results.ResultStore;
 import tidemark.rows.HeldRows;
@@ -137,14 +140,32 @@ public final class Holdings {
 
   public void apply(Frame frame) {
     long lastBulkTs = log.changes().lastBulkTs();
+    long catalogVersion = log.catalog().version();
     if (log.apply(frame, rows::apply)) {
       results.clear();
+    }
+    if (log.catalog().version() != catalogVersion && parts.settings().holdRows()) {
+      holdEmptyIndexes(frame);
     }
     if (parts.disk() != null) {
       parts.disk().onFrame(frame);
     }
     if (log.changes().lastBulkTs() != lastBulkTs) {
       fetchAhead.wake();
+    }
+  }
+
+  /** A table that has been truncated needs no fetch: the log has all its rows. */
+  private void holdEmptyIndexes(Frame frame) {
+    for (LogRecord record : frame.records()) {
+      if (record instanceof SchemaChange schema) {
+        for (int id : schema.emptyIndexes()) {
+          if (log.catalog().tableOfIndex(id) != null) {
+            Slice nothing = new Slice(KeyRange.all(id), schema.commitTs() - 1, new byte[0]);
+            rows.install(nothing, HeldRows.UNPLANNED);
+          }
+        }
+      }
     }
   }
 
