@@ -1,5 +1,7 @@
 package tidemark.sql.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -17,17 +19,30 @@ final class CatalogCodec {
     Origin origin = catalog.origin();
     if (origin != null) {
       origin.writeTo(out);
+      for (Table table : catalog.tables()) {
+        out.list(table.goneParts(), (number, to) -> to.varLong(number));
+      }
     }
     return out.toBytes();
   }
 
   static Catalog decode(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
-    return new Catalog(
-        in.varLong(),
-        in.varInt(),
-        in.list(CatalogCodec::readTable),
-        in.remaining() == 0 ? null : Origin.readFrom(in));
+    long version = in.varLong();
+    int nextId = in.varInt();
+    List<Table> tables = new ArrayList<>(in.list(CatalogCodec::readTable));
+    Origin origin = in.remaining() == 0 ? null : Origin.readFrom(in);
+    if (in.remaining() > 0) {
+      tables.replaceAll(
+          table ->
+              new Table(
+                  table.name(),
+                  table.columns(),
+                  table.indexes(),
+                  table.checks(),
+                  in.list(ByteReader::varLong)));
+    }
+    return new Catalog(version, nextId, tables, origin);
   }
 
   private static void writeTable(Table table, ByteWriter out) {

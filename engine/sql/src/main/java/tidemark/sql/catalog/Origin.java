@@ -12,6 +12,9 @@ import tidemark.core.ByteWriter;
  *     goes back in time, so that timestamps do not.
  */
 public record Origin(String database, long walOffset, Definitions definitions) {
+  /** To be raised when a release writes definitions differently. The first had none. */
+  private static final long FORM = 2;
+
   private static final Pattern POSITION = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
 
   /** Far beyond any server's WAL, and low enough for an offset to be added. */
@@ -37,10 +40,17 @@ public record Origin(String database, long walOffset, Definitions definitions) {
   }
 
   public void writeTo(ByteWriter out) {
-    DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset));
+    DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset).varLong(FORM));
   }
 
+  /** Definitions in another release's form are skipped, and the mirror reads them again. */
   public static Origin readFrom(ByteReader in) {
-    return new Origin(in.string(), in.varLong(), DefinitionsCodec.read(in));
+    String database = in.string();
+    long walOffset = in.varLong();
+    if (in.varLong() != FORM) {
+      in.skip(in.remaining());
+      return new Origin(database, walOffset, Definitions.NONE);
+    }
+    return new Origin(database, walOffset, DefinitionsCodec.read(in));
   }
 }

@@ -2,6 +2,7 @@ package tidemark.sql.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -14,8 +15,33 @@ import tidemark.core.Rows;
  * A table.
  *
  * @param indexes the primary key first
+ * @param goneParts in a mirror of a partitioned table, the numbers of the partitions whose rows are
+ *     still stored but no longer count, in ascending order
  */
-public record Table(String name, List<Column> columns, List<Index> indexes, List<Check> checks) {
+public record Table(
+    String name,
+    List<Column> columns,
+    List<Index> indexes,
+    List<Check> checks,
+    List<Long> goneParts) {
+  /** The hidden column in which such a table's rows have their partitions' numbers. */
+  public static final int PART = 0;
+
+  public Table(String name, List<Column> columns, List<Index> indexes, List<Check> checks) {
+    this(name, columns, indexes, checks, List.of());
+  }
+
+  /** Whether a stored row is one that no statement may see. */
+  public boolean isGone(byte[] row, int offset) {
+    return !goneParts.isEmpty()
+        && Rows.isInteger(row, offset)
+        && Collections.binarySearch(goneParts, Rows.integerAt(row, offset)) >= 0;
+  }
+
+  public Table withIndexes(List<Index> others) {
+    return new Table(name, columns, others, checks, goneParts);
+  }
+
   /** A {@code CHECK} constraint. */
   public record Check(String name, StoredExpression condition) {
     public String sql() {
@@ -94,9 +120,9 @@ public record Table(String name, List<Column> columns, List<Index> indexes, List
     return key.toBytes();
   }
 
-  /** The columns that differ, as {@link #bit}s. All of them if either row is null. */
+  /** The columns that differ, as {@link #bit}s. All of them if either row is null or gone. */
   public long changedColumns(byte @Nullable [] oldRow, byte @Nullable [] newRow) {
-    if (oldRow == null || newRow == null) {
+    if (oldRow == null || newRow == null || isGone(oldRow, 0)) {
       return -1L;
     }
     @Nullable Object[] before = decode(oldRow, 0, oldRow.length);

@@ -17,6 +17,7 @@ public final class TableScan implements RowProducer {
   private final Access access;
   private final boolean descending;
   private final boolean isLookUp;
+  private final boolean hasGoneRows;
   private final Expr[] conditions;
   private final RowLoader beforeConditions;
   private final RowLoader afterConditions;
@@ -43,6 +44,7 @@ public final class TableScan implements RowProducer {
     this.access = access;
     this.descending = descending;
     this.isLookUp = access.isLookUp();
+    this.hasGoneRows = !table.goneParts().isEmpty();
     this.conditions = conditions.toArray(Expr[]::new);
     BitSet tested = Expr.slotsOf(conditions);
     BitSet rest = (BitSet) needed.clone();
@@ -142,6 +144,9 @@ public final class TableScan implements RowProducer {
       byte[] row = rows.array();
       int offset = rows.offset();
       int length = rows.length();
+      if (hasGoneRows && table.isGone(row, offset)) {
+        continue;
+      }
       beforeConditions.load(row, offset, length, slots);
       if (Expr.allHold(conditions, run)) {
         afterConditions.load(row, offset, length, slots);

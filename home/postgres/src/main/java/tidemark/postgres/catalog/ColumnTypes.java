@@ -66,7 +66,7 @@ public final class ColumnTypes {
     return new Column("", DeclaredType.of(type), notNull, null, Column.Generation.NONE, 0, null);
   }
 
-  static Imprint.Slot slot(ServerCatalog server, Attribute attribute, Carried carried) {
+  static Footing.Slot slot(ServerCatalog server, Attribute attribute, Carried carried) {
     DataType type = base(server, attribute.type());
     String storage =
         switch (carried.column().type()) {
@@ -75,13 +75,13 @@ public final class ColumnTypes {
           case SqlType other -> other.name() + " " + type.oid();
         };
     DataType scalar = innermost(server, type);
-    List<Imprint.Label> labels =
+    List<Footing.Label> labels =
         IntStream.range(0, scalar.labels().size())
-            .mapToObj(i -> new Imprint.Label(scalar.labels().get(i), scalar.labelVersions().get(i)))
+            .mapToObj(i -> new Footing.Label(scalar.labels().get(i), scalar.labelVersions().get(i)))
             .toList();
     @SuppressWarnings("ReferenceEquality")
     boolean isCarried = carried.decoder() != Decoder.NOTHING;
-    return new Imprint.Slot(isCarried ? storage : "none", isCarried, labels);
+    return new Footing.Slot(isCarried ? storage : "none", isCarried, labels);
   }
 
   static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {

@@ -83,10 +83,15 @@ final class DefinitionsBuilder {
       policies.add(new Definitions.Policy(policy.roles(), policy.isPermissive(), condition));
     }
     Set<Long> exempt = table.forcesRowSecurity() ? Set.of() : Set.of(table.owner());
-    List<Integer> numbers = key.stream().map(slot -> slot + 1).toList();
-    List<ColumnSource> columns = new ArrayList<>(Collections.nCopies(table.width(), DROPPED));
+    List<Integer> numbers =
+        table.columns().stream()
+            .map(Attribute::number)
+            .filter(number -> key.contains(Slots.of(table, number)))
+            .toList();
+    List<ColumnSource> columns = new ArrayList<>(Collections.nCopies(Slots.count(table), DROPPED));
     for (Attribute column : table.columns()) {
-      columns.set(column.slot(), ColumnTypes.source(server, table.oid(), column));
+      columns.set(
+          Slots.of(table, column.number()), ColumnTypes.source(server, table.oid(), column));
     }
     return new Definitions.Mirrored(
         Translation.name(table.name()),

@@ -21,7 +21,7 @@ public record Followable(
     List<Carried> columns,
     List<IndexKey> keys,
     List<Leaf> leaves,
-    Imprint imprint,
+    Footing footing,
     @Nullable UUID shape)
     implements TableVerdict {
   /** Columns, by their positions. */
@@ -37,6 +37,11 @@ public record Followable(
    * @param needsWholeRow as its replica identity, before it can be published
    */
   public record Leaf(Relation table, List<Integer> positions, boolean needsWholeRow) {}
+
+  /** Whether an earlier reading of the catalog showed the same. */
+  public boolean isAsBefore(@Nullable Followable earlier) {
+    return earlier != null && table.equals(earlier.table) && footing.equals(earlier.footing);
+  }
 
   /** Its key is then a column that the mirror adds after the others. */
   public boolean isKeyless() {

@@ -63,33 +63,35 @@ final class Judge {
         require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
       }
       List<Leaf> leaves = new ArrayList<>();
-      List<Imprint.Heap> heaps = new ArrayList<>();
+      List<Footing.Heap> heaps = new ArrayList<>();
       addLeaves(table, table, key, "", leaves, heaps);
-      Imprint imprint = new Imprint(table.oid(), key.columns(), slots(table, columns), heaps);
+      Footing footing = new Footing(table.oid(), key.columns(), slots(table, columns), heaps);
       return new Followable(
-          table, columns, keys(table, key, columns), leaves, imprint, imprint.shape());
+          table, columns, keys(table, key, columns), leaves, footing, footing.shape());
     } catch (Objection objection) {
       return new TableVerdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
     }
   }
 
   private List<Carried> columns(Relation table) throws Objection {
-    List<Carried> columns = new ArrayList<>(Collections.nCopies(table.width(), Carried.DROPPED));
+    List<Carried> columns =
+        new ArrayList<>(Collections.nCopies(Slots.count(table), Carried.DROPPED));
     for (Attribute attribute : table.columns()) {
       Carried column = ColumnTypes.of(server, attribute);
       if (column == null) {
         throw new Objection("sites cannot hold the type of its column " + attribute.name());
       }
-      columns.set(attribute.slot(), column);
+      columns.set(Slots.of(table, attribute.number()), column);
     }
     return columns;
   }
 
-  private List<Imprint.Slot> slots(Relation table, List<Carried> columns) {
-    List<Imprint.Slot> slots =
-        new ArrayList<>(Collections.nCopies(table.width(), Imprint.Slot.DROPPED));
+  private List<Footing.Slot> slots(Relation table, List<Carried> columns) {
+    List<Footing.Slot> slots =
+        new ArrayList<>(Collections.nCopies(Slots.count(table), Footing.Slot.DROPPED));
     for (Attribute column : table.columns()) {
-      slots.set(column.slot(), ColumnTypes.slot(server, column, columns.get(column.slot())));
+      int slot = Slots.of(table, column.number());
+      slots.set(slot, ColumnTypes.slot(server, column, columns.get(slot)));
     }
     return slots;
   }
@@ -108,7 +110,7 @@ final class Judge {
         candidateKeys(table)
             .min(Comparator.comparingInt(key -> key.isIdentity() ? 0 : key.isPrimary() ? 1 : 2))
             .orElseThrow();
-    return new IndexKey(index.name(), slotsOf(index));
+    return new IndexKey(index.name(), slotsOf(table, index));
   }
 
   private static boolean isWholeRow(IndexKey key) {
@@ -133,7 +135,7 @@ final class Judge {
                 index ->
                     new IndexKey(
                         index.name(),
-                        slotsOf(index).stream()
+                        slotsOf(table, index).stream()
                             .takeWhile(at -> at >= 0 && columns.get(at).isOrdered())
                             .toList()))
             .sorted(Comparator.comparingInt(key -> -key.columns().size()))
@@ -153,14 +155,17 @@ final class Judge {
       IndexKey key,
       String attachment,
       List<Leaf> leaves,
-      List<Imprint.Heap> heaps)
+      List<Footing.Heap> heaps)
       throws Objection {
     for (Partition partition : table.partitions()) {
       Relation child = server.tables().get(partition.oid());
       if (child == null) {
         throw new Objection("it has a foreign partition");
       }
-      require(!partition.isDetaching(), "a partition of it is being detached");
+      if (partition.isDetaching()) {
+        // New queries leave it out already.
+        continue;
+      }
       addLeaves(root, child, key, attachment + "/" + partition.version(), leaves, heaps);
     }
     if (!table.isPartitioned()) {
@@ -170,13 +175,13 @@ final class Judge {
     }
   }
 
-  private Imprint.Heap heap(Leaf leaf, String attachment, List<Btree> keyIndexes) {
+  private Footing.Heap heap(Leaf leaf, String attachment, List<Btree> keyIndexes) {
     Relation table = leaf.table();
-    List<Imprint.Field> fields = new ArrayList<>();
+    List<Footing.Field> fields = new ArrayList<>();
     for (Attribute column : table.columns()) {
       int slot = leaf.positions().get(fields.size());
       fields.add(
-          new Imprint.Field(
+          new Footing.Field(
               column.number(),
               column.name(),
               column.type(),
@@ -187,7 +192,7 @@ final class Judge {
     Publication publication = server.publication();
     Published entry = server.published(table.oid());
     boolean isPublished = entry != null && entry.isSound() && !leaf.needsWholeRow();
-    return new Imprint.Heap(
+    return new Footing.Heap(
         table.oid(),
         table.file(),
         attachment,
@@ -204,7 +209,7 @@ final class Judge {
         .filter(
             index ->
                 index.columns().stream()
-                    .map(number -> root.column(table.column(number).name()).slot())
+                    .map(number -> inRoot(root, table.column(number)))
                     .collect(Collectors.toSet())
                     .equals(Set.copyOf(key.columns())))
         .toList();
@@ -232,8 +237,7 @@ final class Judge {
     require(
         own.actsAs(table.owner()) || server.published(table.oid()) != null,
         it + " is not owned by Tidemark's role");
-    List<Integer> inRoot =
-        table.columns().stream().map(column -> root.column(column.name()).slot()).toList();
+    List<Integer> inRoot = table.columns().stream().map(column -> inRoot(root, column)).toList();
     if (isWholeRow(key)) {
       require(
           table.identity() == FULL_IDENTITY || table.identity() == DEFAULT_IDENTITY,
@@ -281,9 +285,16 @@ final class Judge {
         .collect(Collectors.toSet());
   }
 
+  private static int inRoot(Relation root, Attribute column) {
+    return Slots.of(root, root.column(column.name()).number());
+  }
+
   /** An expression's is -1. */
-  private static List<Integer> slotsOf(Btree index) {
-    return index.columns().stream().map(number -> number - 1).distinct().toList();
+  private static List<Integer> slotsOf(Relation table, Btree index) {
+    return index.columns().stream()
+        .map(number -> number == 0 ? -1 : Slots.of(table, number))
+        .distinct()
+        .toList();
   }
 
   private static void require(boolean holds, String objection) throws Objection {

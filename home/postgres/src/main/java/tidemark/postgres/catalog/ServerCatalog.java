@@ -145,12 +145,7 @@ public record ServerCatalog(
       boolean isGenerated,
       long collation,
       int dimensions,
-      String version) {
-    /** Its place in the stored rows, if it is a mirrored table's own. */
-    int slot() {
-      return number - 1;
-    }
-  }
+      String version) {}
 
   /**
    * A valid B-tree index.

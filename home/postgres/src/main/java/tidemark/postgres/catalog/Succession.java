@@ -5,16 +5,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidemark.postgres.catalog.Imprint.Field;
-import tidemark.postgres.catalog.Imprint.Heap;
-import tidemark.postgres.catalog.Imprint.Slot;
+import tidemark.postgres.catalog.Footing.Field;
+import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.Footing.Slot;
 
 /**
- * What has happened to a table's rows between two imprints, apart from what the stream tells. Any
+ * What has happened to a table's rows between two footings, apart from what the stream tells. Any
  * number of statements may lie between them, so it rests only on what they cannot undo: a column's
  * number is never used again, and neither a file nor a catalog row's version ever comes back.
  */
-public record Succession(Imprint before, Imprint after) {
+public record Succession(Footing before, Footing after) {
   @SuppressWarnings("ReferenceEquality") // Between changes of the catalog they are one object.
   public boolean isAlteration() {
     return before != after && !before.equals(after);
@@ -34,7 +34,7 @@ public record Succession(Imprint before, Imprint after) {
                         || (after.slots().get(i).isDropped() && !isKeyless));
   }
 
-  /** Why rows may have changed unseen, other than by {@link #addedHeaps}; null if none has. */
+  /** Why rows may have changed unseen, other than as partitions came and went; null if none has. */
   public @Nullable String loss() {
     for (int i = 0; i < before.slots().size(); i++) {
       Slot now = after.slots().get(i);
@@ -45,8 +45,8 @@ public record Succession(Imprint before, Imprint after) {
     }
     for (Heap old : before.heaps()) {
       Heap now = after.heap(old.oid());
-      if (now == null || !now.attachment().equals(old.attachment())) {
-        return "a partition has been dropped or detached";
+      if (now == null || !isKept(old.oid())) {
+        continue;
       }
       if (old.isPublished() && !old.publication().equals(now.publication())) {
         return "it has not been published throughout";
@@ -78,9 +78,15 @@ public record Succession(Imprint before, Imprint after) {
     return after.heaps().stream().map(Heap::oid).filter(this::isFollowed).toList();
   }
 
-  public boolean isFollowed(long heap) {
+  /** Whether it has been a part of the table throughout. */
+  public boolean isKept(long heap) {
     Heap old = before.heap(heap);
-    return old != null && old.isPublished() && after.heap(heap) != null;
+    Heap now = after.heap(heap);
+    return old != null && now != null && old.attachment().equals(now.attachment());
+  }
+
+  public boolean isFollowed(long heap) {
+    return isKept(heap) && Objects.requireNonNull(before.heap(heap)).isPublished();
   }
 
   /** Those of a heap that is followed, for which the stored rows have no values. */

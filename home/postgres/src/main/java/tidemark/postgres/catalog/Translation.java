@@ -69,7 +69,10 @@ public final class Translation {
 
   /** The function gives, for a slot, its value in the rows that were stored before it was added. */
   public static Table table(
-      Followable source, List<Index> indexes, IntFunction<@Nullable Object> missingValues) {
+      Followable source,
+      List<Index> indexes,
+      IntFunction<@Nullable Object> missingValues,
+      List<Long> goneParts) {
     List<Column> columns = new ArrayList<>();
     for (Carried carried : source.columns()) {
       Column column = carried.column();
@@ -80,11 +83,20 @@ public final class Translation {
       columns.add(ColumnTypes.hidden(SqlType.UUID, true));
     }
     return new Table(
-        name(source.table().name()), List.copyOf(columns), List.copyOf(indexes), List.of());
+        name(source.table().name()),
+        List.copyOf(columns),
+        List.copyOf(indexes),
+        List.of(),
+        goneParts);
   }
 
   /** The table as it is stored, under the name that it now has. */
   public static Table renamed(Table table, Followable source) {
-    return new Table(name(source.table().name()), table.columns(), table.indexes(), List.of());
+    return new Table(
+        name(source.table().name()),
+        table.columns(),
+        table.indexes(),
+        List.of(),
+        table.goneParts());
   }
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
-import tidemark.postgres.catalog.Imprint;
-import tidemark.postgres.catalog.Imprint.Heap;
+import tidemark.postgres.catalog.Footing;
+import tidemark.postgres.catalog.Footing.Heap;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.stream.Change;
@@ -89,18 +89,20 @@ final class Arrivals {
     private final Snapshot catalogSnapshot;
     private final Table table;
     private final List<Decoder> decoders;
+    private final Parts parts;
     private final boolean isAltered;
     private final IdentityHashMap<ColumnLayout, Placing> placings = new IdentityHashMap<>();
 
     /** For each slot whose enum has new labels, those that it had before. */
     private final Map<Integer, Set<String>> oldLabels = new HashMap<>();
 
-    /** The snapshot is that of the later imprint, which must still hold after the last change. */
-    Decoding(Succession succession, Snapshot catalogSnapshot, Table table, List<Decoder> decoders) {
+    /** The snapshot is that of the later footing, which must still hold after the last change. */
+    Decoding(Succession succession, Snapshot catalogSnapshot, TableForm form) {
       this.succession = succession;
       this.catalogSnapshot = catalogSnapshot;
-      this.table = table;
-      this.decoders = decoders;
+      table = form.stored().table();
+      decoders = form.decoders();
+      parts = form.parts();
       isAltered = succession.isAlteration();
       if (isAltered) {
         noteNewLabels();
@@ -109,12 +111,12 @@ final class Arrivals {
     }
 
     private void noteNewLabels() {
-      List<Imprint.Slot> before = succession.before().slots();
-      List<Imprint.Slot> after = succession.after().slots();
+      List<Footing.Slot> before = succession.before().slots();
+      List<Footing.Slot> after = succession.after().slots();
       for (int i = 0; i < after.size(); i++) {
-        List<Imprint.Label> old = i < before.size() ? before.get(i).labels() : List.of();
+        List<Footing.Label> old = i < before.size() ? before.get(i).labels() : List.of();
         if (after.get(i).isCarried() && !after.get(i).labels().equals(old)) {
-          oldLabels.put(i, old.stream().map(Imprint.Label::name).collect(Collectors.toSet()));
+          oldLabels.put(i, old.stream().map(Footing.Label::name).collect(Collectors.toSet()));
         }
       }
     }
@@ -156,6 +158,7 @@ final class Arrivals {
       if (after != null) {
         isExact &= oldLabels.isEmpty() || followsCatalog(entry) || hasOnlyOldLabels(after);
         placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
+        parts.mark(after, entry.change.layout().table());
       }
       return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes());
     }
@@ -171,14 +174,14 @@ final class Arrivals {
               });
     }
 
-    /** Null if the partition is yet to be read, which will find what the change has done. */
+    /** Null if the partition has gone, or is yet to be read. */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable Placing placing(ColumnLayout layout) {
       Placing placing = placings.get(layout);
       Known earlier = known.get(layout.table());
       boolean isKnown = earlier != null && earlier.layout == layout;
       if (placing == null) {
-        if (!isKnown && !succession.isFollowed(layout.table())) {
+        if (!succession.isFollowed(layout.table())) {
           return null;
         }
         StreamedColumns columns = isKnown ? Objects.requireNonNull(earlier).columns : place(layout);

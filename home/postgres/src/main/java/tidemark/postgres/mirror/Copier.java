@@ -85,6 +85,13 @@ final class Copier implements AutoCloseable {
     return build;
   }
 
+  synchronized Purge purge(Table table) {
+    Purge purge = new Purge(this, intake, table);
+    copies.add(purge);
+    purge.start();
+    return purge;
+  }
+
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
   void awaitSeal(Reading reading, boolean isUrgent, boolean isLocked)
       throws SQLException, InterruptedException {

@@ -3,7 +3,7 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
-import tidemark.postgres.catalog.Imprint.Heap;
+import tidemark.postgres.catalog.Footing.Heap;
 import tidemark.postgres.connect.Link;
 
 /**

@@ -10,14 +10,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Imprint;
+import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.Succession;
@@ -39,12 +38,11 @@ final class MirroredTable {
   private final Intake intake;
   private final TableForm form;
   private final Arrivals arrivals = new Arrivals();
+  private final Upkeep upkeep;
   private Delta delta;
 
   /** False while the catalog may be newer than the stream, which then has to wait. */
   private volatile boolean isConfirmed = true;
-
-  private @Nullable IndexBuild build;
 
   /** Null once it has been copied. */
   private volatile @Nullable Merge merge;
@@ -63,17 +61,21 @@ final class MirroredTable {
   private MirroredTable(Intake intake, TableForm form) {
     this.intake = intake;
     this.form = form;
+    upkeep = new Upkeep(form);
     delta = new Delta(form.stored().table());
   }
 
   static MirroredTable served(Intake intake, Followable source, Kept kept) {
     Table table = Objects.requireNonNull(intake.catalog().tableOfIndex(kept.primaryIndexId()));
-    return new MirroredTable(intake, new TableForm(source, table, kept.imprint()));
+    return new MirroredTable(intake, new TableForm(source, table, kept.footing(), kept.parts()));
   }
 
   static MirroredTable toCopy(Intake intake, Followable source, long maxBytes) {
-    Table empty = Translation.table(source, TableForm.newIndexes(source, intake), _ -> null);
-    MirroredTable table = new MirroredTable(intake, new TableForm(source, empty, source.imprint()));
+    Table empty =
+        Translation.table(source, TableForm.newIndexes(source, intake), _ -> null, List.of());
+    Parts parts = Parts.NONE.next(source, _ -> false);
+    MirroredTable table =
+        new MirroredTable(intake, new TableForm(source, empty, source.footing(), parts));
     table.merge = new Merge(intake, maxBytes);
     table.postponed = source.isKeyless() ? new Postponed(maxBytes / 4) : null;
     return table;
@@ -86,16 +88,13 @@ final class MirroredTable {
         : Objects.equals(source.shape(), stored().source().shape());
   }
 
-  /** Takes a new reading of the catalog, and gives whether it differs in anything of this table. */
-  boolean describeAs(Followable source, Link link) throws SQLException {
+  /** Takes a new reading of the catalog. */
+  void describeAs(Followable source, Link link) throws SQLException {
     Followable old = stored().source();
-    boolean differs =
-        !source.table().equals(old.table()) || !source.imprint().equals(old.imprint());
     if (!Objects.equals(source.shape(), old.shape()) || !namesOf(source).equals(namesOf(old))) {
       endComparison();
     }
     form.expect(source, link);
-    return differs;
   }
 
   private static List<Name> namesOf(Followable source) {
@@ -126,35 +125,55 @@ final class MirroredTable {
    */
   void settle(Link link, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
     String loss = form.loss();
-    Succession succession = form.settle(/* mayDropIndexes= */ isCopied());
-    settleBuild();
-    discardDelta();
     Set<Long> truncated = arrivals.takeTruncated();
-    if (isCopied() && truncated.containsAll(succession.followedHeaps()) && !truncated.isEmpty()) {
-      endComparison();
-      endBuild();
-      form.empty(intake);
-      discardDelta();
-      delta.startEmpty();
-    } else if (!truncated.isEmpty()) {
-      loss = "a partition has been truncated";
+    Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
+    upkeep.settle();
+    discardDelta();
+    if (!truncated.isEmpty() && !isCopied()) {
+      loss = "it has been truncated";
+    } else if (!truncated.isEmpty() && truncated.containsAll(succession.followedHeaps())) {
+      startEmpty();
     }
     if (loss != null) {
       giveUp(loss, onDoubt);
       return;
     }
     if (succession.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
-      List<Imprint.Heap> added = succession.addedHeaps();
-      if (!added.isEmpty() && (doubt != null || !EmptyHeaps.areAll(link, added))) {
-        onDoubt.accept(
-            Doubt.added(
-                added.stream().map(Imprint.Heap::oid).collect(Collectors.toSet()),
-                "it has a new partition"));
+      admit(succession.addedHeaps(), link, onDoubt);
+    }
+    purge();
+    follow(succession, catalogSnapshot, roomBytes, onDoubt);
+  }
+
+  /** New indexes cost nothing to make, where deleting each row would. */
+  private void startEmpty() {
+    endComparison();
+    upkeep.end();
+    form.empty(intake);
+    discardDelta();
+    delta.startEmpty();
+  }
+
+  private void admit(List<Footing.Heap> added, Link link, Consumer<Doubt> onDoubt) {
+    if (!added.isEmpty() && (doubt != null || !EmptyHeaps.areAll(link, added))) {
+      Set<Long> ids = added.stream().map(Footing.Heap::oid).collect(Collectors.toSet());
+      onDoubt.accept(Doubt.added(ids, "it has a new partition"));
+    }
+  }
+
+  private void purge() {
+    for (RowKey key : upkeep.takeKeysToPurge()) {
+      byte[] row = intake.row(table(), key);
+      if (row != null && table().isGone(row, 0)) {
+        delta.put(key, null);
       }
     }
+  }
+
+  private void follow(
+      Succession succession, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
     Set<RowKey> suspects = new HashSet<>();
-    Arrivals.Decoding decoding =
-        arrivals.new Decoding(succession, catalogSnapshot, table(), decoders());
+    Arrivals.Decoding decoding = arrivals.new Decoding(succession, catalogSnapshot, form);
     try {
       for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
         apply(change, suspects);
@@ -179,6 +198,8 @@ final class MirroredTable {
 
   private void giveUp(String why, Consumer<Doubt> onDoubt) {
     arrivals.clear();
+    // The purge's last deletions go with the delta, so it has to start again.
+    upkeep.endPurge();
     discardDelta();
     onDoubt.accept(Doubt.lostTrack(why));
   }
@@ -297,6 +318,9 @@ final class MirroredTable {
 
   /** Whether a stored row has the values of one that was read. Any thread may call it. */
   boolean isSameRow(byte @Nullable [] kept, byte @Nullable [] read) {
+    if (kept != null && table().isGone(kept, 0)) {
+      return read == null;
+    }
     return Arrays.equals(kept, read)
         || (kept != null && read != null && Arrays.equals(asReadNow(kept), asReadNow(read)));
   }
@@ -305,14 +329,15 @@ final class MirroredTable {
   private byte[] asReadNow(byte[] row) {
     List<Column> columns = table().columns();
     @Nullable Object[] values = table().decode(row, 0, row.length);
-    for (int i = 0; i < values.length; i++) {
+    for (int i = parts().numbers().isEmpty() ? 0 : Table.PART + 1; i < values.length; i++) {
       values[i] = columns.get(i).isHidden() ? null : values[i];
     }
     return Rows.encode(values);
   }
 
   byte @Nullable [] row(RowKey key) {
-    return delta.covers(key) ? delta.row(key) : intake.row(table(), key);
+    byte[] row = delta.covers(key) ? delta.row(key) : intake.row(table(), key);
+    return row == null || table().isGone(row, 0) ? null : row;
   }
 
   private @Nullable Object @Nullable [] knownValues(RowKey key, @Nullable Merge copying) {
@@ -366,53 +391,29 @@ final class MirroredTable {
   }
 
   /** Only just after a seal. */
-  void maybeBuildIndex(Copier copier) {
-    Followable.IndexKey key =
-        build == null && isCopied() && isConfirmed ? form.lackingIndex() : null;
-    if (key != null) {
-      build = copier.build(table(), Translation.index(intake.newIndexId(), key, false));
+  void maybeStartUpkeep(Copier copier) {
+    if (isCopied() && isConfirmed) {
+      upkeep.maybeStart(copier, intake);
       discardDelta();
     }
   }
 
   /** Whether the next seal has to settle it although the catalog has not been read again. */
   boolean isAboutToChange() {
-    return arrivals.hasTruncation()
-        || (build != null && (build.isWhole() || build.failure() != null));
+    return arrivals.hasTruncation() || upkeep.hasEnded();
   }
 
-  private void settleBuild() {
-    if (build == null) {
-      return;
-    }
-    SqlException failure = build.failure();
-    if (failure != null) {
-      throw failure;
-    }
-    if (build.isWhole()) {
-      form.addIndex(build.index());
-      endBuild();
-    } else if (!form.wants(build.index())) {
-      endBuild();
-    }
-  }
-
-  private void endBuild() {
-    if (build != null) {
-      build.abandon();
-      build = null;
-    }
+  boolean hasRowsToPurge() {
+    return upkeep.hasKeysToPurge();
   }
 
   /** With the one that is being built. */
   List<Index> storedIndexes() {
-    return build == null
-        ? table().indexes()
-        : Stream.concat(table().indexes().stream(), Stream.of(build.index())).toList();
+    return upkeep.storedTable().indexes();
   }
 
   void discardDelta() {
-    delta = new Delta(new Table(table().name(), table().columns(), storedIndexes(), List.of()));
+    delta = new Delta(upkeep.storedTable());
   }
 
   void onSealed() {
@@ -482,7 +483,7 @@ final class MirroredTable {
 
   void abandon() {
     endComparison();
-    endBuild();
+    upkeep.end();
     Merge copying = merge;
     if (copying != null) {
       copying.abandon();
@@ -517,6 +518,10 @@ final class MirroredTable {
 
   Stored stored() {
     return form.stored();
+  }
+
+  Parts parts() {
+    return form.parts();
   }
 
   Kept kept() {

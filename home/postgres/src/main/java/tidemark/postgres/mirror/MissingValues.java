@@ -10,8 +10,8 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Imprint.Field;
-import tidemark.postgres.catalog.Imprint.Heap;
+import tidemark.postgres.catalog.Footing.Field;
+import tidemark.postgres.catalog.Footing.Heap;
 import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.connect.Link;
 

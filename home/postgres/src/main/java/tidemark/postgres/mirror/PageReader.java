@@ -33,11 +33,13 @@ final class PageReader {
 
   private final Table table;
   private final List<Decoder> decoders;
+  private final Parts parts;
   private final boolean isKeyless;
 
   PageReader(MirroredTable mirrored) {
     table = mirrored.table();
     decoders = mirrored.decoders();
+    parts = mirrored.parts();
     isKeyless = mirrored.isKeyless();
   }
 
@@ -52,6 +54,7 @@ final class PageReader {
     for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
       @Nullable Object[] values = decode(message, start);
       if (values != null) {
+        parts.mark(values, selection.leaf().table().oid());
         if (isKeyless) {
           values =
               Bag.keyed(values, equalRows.merge(key(Bag.keyed(values, 0)), 1, Integer::sum) - 1);

@@ -3,12 +3,13 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Followable.IndexKey;
-import tidemark.postgres.catalog.Imprint;
+import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Translation.Stored;
@@ -26,15 +27,18 @@ final class TableForm {
   private volatile Stored stored;
   private volatile List<Decoder> decoders;
 
+  private volatile Parts parts;
+
   /** That of the last settlement. */
-  private Imprint imprint;
+  private Footing footing;
 
   private MissingValues missing = MissingValues.NONE;
-  private @Nullable Imprint missingFor;
+  private @Nullable Footing missingFor;
   private boolean isSettled;
 
-  TableForm(Followable source, Table table, Imprint imprint) {
-    this.imprint = imprint;
+  TableForm(Followable source, Table table, Footing footing, Parts parts) {
+    this.footing = footing;
+    this.parts = parts;
     stored = new Stored(source, table);
     decoders = decodersOf(source);
   }
@@ -47,23 +51,27 @@ final class TableForm {
     return decoders;
   }
 
+  Parts parts() {
+    return parts;
+  }
+
   Kept kept() {
-    return new Kept(stored.table().primaryKey().id(), imprint);
+    return new Kept(stored.table().primaryKey().id(), footing, parts);
   }
 
   Succession successionTo(Followable source) {
-    return new Succession(imprint, source.imprint());
+    return new Succession(footing, source.footing());
   }
 
   /** The stored rows must be of use for it. */
   void expect(Followable source, Link link) throws SQLException {
-    if (!source.imprint().equals(missingFor)) {
+    if (!source.footing().equals(missingFor)) {
       Succession succession = successionTo(source);
       missing =
           succession.isAlteration()
               ? MissingValues.read(link, succession, source)
               : MissingValues.NONE;
-      missingFor = source.imprint();
+      missingFor = source.footing();
     }
     stored = new Stored(source, Translation.renamed(stored.table(), source));
     isSettled = false;
@@ -79,14 +87,17 @@ final class TableForm {
     return loss == null && !missing.holdsForAll() ? "its new columns' values are not known" : loss;
   }
 
-  /** Takes up what is expected, and gives what that changes. */
-  Succession settle(boolean mayDropIndexes) {
+  /** Takes up what is expected and the partitions' truncation, and gives what that changes. */
+  Succession settle(Set<Long> truncated, boolean mayDropIndexes) {
     Followable source = stored.source();
     Succession succession = successionTo(source);
-    if (!isSettled) {
+    if (!isSettled || !truncated.isEmpty()) {
+      if (succession.isAlteration() || !truncated.isEmpty()) {
+        parts = parts.next(source, heap -> succession.isKept(heap) && !truncated.contains(heap));
+      }
       take(mayDropIndexes ? usefulIndexes(stored.table().indexes()) : stored.table().indexes());
       decoders = decodersOf(source);
-      imprint = source.imprint();
+      footing = source.footing();
       missing = MissingValues.NONE;
       isSettled = true;
     }
@@ -102,7 +113,14 @@ final class TableForm {
 
   /** Only once it is settled. It then has no rows, and every index that it should. */
   void empty(Intake intake) {
+    parts = parts.without(parts.gone());
     take(newIndexes(stored.source(), intake));
+  }
+
+  /** Only once it is settled, and no row of those partitions is left. */
+  void forgetParts(List<Long> purged) {
+    parts = parts.without(purged);
+    take(stored.table().indexes());
   }
 
   static List<Index> newIndexes(Followable source, Intake intake) {
@@ -129,7 +147,8 @@ final class TableForm {
         Translation.table(
             stored.source(),
             indexes,
-            slot -> slot < old.size() ? old.get(slot).missingValue() : missing.bySlot().get(slot));
+            slot -> slot < old.size() ? old.get(slot).missingValue() : missing.bySlot().get(slot),
+            parts.gone());
     stored = new Stored(stored.source(), table);
   }
 

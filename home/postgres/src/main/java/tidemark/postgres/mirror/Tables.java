@@ -80,8 +80,8 @@ final class Tables {
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
 
-  /** Whether the catalog was last read after the heartbeat of the coming seal. */
-  private boolean isCatalogAhead;
+  /** The tables that the catalog may show as they were after the heartbeat of the coming seal. */
+  private final Set<Long> aheadOfStream = new HashSet<>();
 
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long bytes;
@@ -105,8 +105,8 @@ final class Tables {
     Map<Long, Followable> sources = followable();
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
-      Followable source = sources.get(kept.imprint().table());
-      if (source != null && new Succession(kept.imprint(), source.imprint()).keepsRows()) {
+      Followable source = sources.get(kept.footing().table());
+      if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept);
         table.describeAs(source, link);
         add(table);
@@ -144,11 +144,18 @@ final class Tables {
 
   /** If it is ahead, no heartbeat follows it, so the tables that it changes miss the next seal. */
   void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
+    Map<Long, Followable> earlier = isAhead ? followable() : Map.of();
     server = newer;
     verdicts = TableVerdict.on(newer);
     isRearranged = true;
-    isCatalogAhead = isAhead;
     Map<Long, Followable> sources = followable();
+    aheadOfStream.clear();
+    sources.forEach(
+        (oid, source) -> {
+          if (isAhead && !source.isAsBefore(earlier.get(oid))) {
+            aheadOfStream.add(oid);
+          }
+        });
     setbacks
         .entrySet()
         .removeIf(
@@ -163,7 +170,8 @@ final class Tables {
         drop(table, "its key or the type of a column has changed, or it cannot be followed");
         continue;
       }
-      boolean isChanging = table.describeAs(source, link) && isAhead;
+      table.describeAs(source, link);
+      boolean isChanging = aheadOfStream.contains(table.oid());
       if (isChanging && !table.isCopied()) {
         drop(table, "it keeps changing");
       } else {
@@ -217,12 +225,13 @@ final class Tables {
     isRearranged |= all.stream().anyMatch(MirroredTable::isAboutToChange);
     long roomBytes = maxBytes;
     for (MirroredTable table : all) {
+      if (table.hasRowsToPurge()) {
+        changed.add(table);
+      }
       if (!isRearranged && !table.hasUnpublishedHeap() && !changed.contains(table)) {
         continue;
       }
-      if (!isCatalogAhead) {
-        table.setConfirmed(true);
-      }
+      table.setConfirmed(!aheadOfStream.contains(table.oid()));
       try {
         if (table.isConfirmed()) {
           table.settle(link, server.snapshot(), roomBytes, doubt -> doubt(table, doubt));
@@ -240,13 +249,13 @@ final class Tables {
     changed.removeIf(MirroredTable::isConfirmed);
     countBytes();
     if (isRearranged) {
-      all.forEach(table -> table.maybeBuildIndex(copier));
+      all.forEach(table -> table.maybeStartUpkeep(copier));
     }
     if (isRearranged || !setbacks.isEmpty()) {
       startCopies();
     }
-    isRearranged = isCatalogAhead;
-    isCatalogAhead = false;
+    isRearranged = !aheadOfStream.isEmpty();
+    aheadOfStream.clear();
     all.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all);
   }
@@ -330,6 +339,7 @@ final class Tables {
 
   private void startCopies() {
     Map<Long, Followable> wanted = followable();
+    wanted.keySet().removeAll(aheadOfStream);
     long nowNanos = System.nanoTime();
     for (MirroredTable table : all) {
       wanted.remove(table.oid());

@@ -140,14 +140,31 @@ class AlterationsTest extends MirrorTest {
     Wait.until("the partition to be published", () -> published().contains("t1"));
     assertUnnoticed("UPDATE t SET n = 2");
     assertUnnoticed("INSERT INTO t VALUES (11, 11)");
-    for (String change :
-        List.of(
-            "CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t VALUES (21)",
-            "TRUNCATE t1",
-            "DROP TABLE t0")) {
-      app.run(change);
-      assertMirrored(ALL);
-    }
+    app.run(
+        "CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t VALUES (21)");
+    assertMirrored(ALL);
     assertEquals(index, indexOf("t"));
+  }
+
+  @Test
+  void aPartitionsRowsGoAtOnceAndAreDeletedLater() throws Exception {
+    app.run("CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)");
+    for (int i = 0; i < 4; i++) {
+      app.run(
+          "CREATE TABLE t%d PARTITION OF t FOR VALUES FROM (%d) TO (%d)"
+              .formatted(i, 1_000 * i, 1_000 * (i + 1)));
+    }
+    app.run("CREATE INDEX ON t (n)", "INSERT INTO t SELECT g, g FROM generate_series(0, 3999) g");
+    startHome();
+    assertMirrored(ALL);
+    int index = indexOf("t");
+    assertUnnoticed("UPDATE t SET n = 0 WHERE id = 5; DROP TABLE t0");
+    assertUnnoticed("TRUNCATE t1; INSERT INTO t VALUES (1999, 1999)");
+    app.run("ALTER TABLE t DETACH PARTITION t2 CONCURRENTLY");
+    assertStillMirrored(index, ALL);
+    whileStopped();
+    Wait.until("the purge", () -> home.catalog().requireTable("t").goneParts().isEmpty());
+    assertStillMirrored(index, ALL);
+    assertStillMirrored(index, "SELECT id FROM t WHERE n >= 0 ORDER BY n");
   }
 }

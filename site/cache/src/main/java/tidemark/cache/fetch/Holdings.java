@@ -21,6 +21,7 @@ import tidemark.results.ResultStore;
 import tidemark.rows.HeldRows;
 import tidemark.rows.StoredRows;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Table;
 
 /**
  * All that a node has learned since it last joined the log, and the upkeep of it. A rejoin replaces
@@ -160,7 +161,8 @@ public final class Holdings {
     for (LogRecord record : frame.records()) {
       if (record instanceof SchemaChange schema) {
         for (int id : schema.emptyIndexes()) {
-          if (log.catalog().tableOfIndex(id) != null) {
+          Table table = log.catalog().tableOfIndex(id);
+          if (table != null && !parts.settings().excludedTables().contains(table.name())) {
             Slice nothing = new Slice(KeyRange.all(id), schema.commitTs() - 1, new byte[0]);
             rows.install(nothing, HeldRows.UNPLANNED);
           }

@@ -7,13 +7,13 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
 /**
- * All of the catalog on which a table's stored rows rest. Two imprints of a table tell what has
+ * All of the catalog on which a table's stored rows rest. Two footings of a table tell what has
  * happened to its rows in between: see {@link Succession}.
  *
  * @param key the slots that identify a row
  * @param slots one for each column that the table has ever had, in the order of their numbers
  */
-public record Imprint(long table, List<Integer> key, List<Slot> slots, List<Heap> heaps) {
+public record Footing(long table, List<Integer> key, List<Slot> slots, List<Heap> heaps) {
   /**
    * A place in the stored rows.
    *
@@ -70,7 +70,7 @@ public record Imprint(long table, List<Integer> key, List<Slot> slots, List<Heap
   /** Null unless every heap is published. It leaves out what does not bear on reading them. */
   @Nullable UUID shape() {
     ByteWriter out = new ByteWriter().varLong(table).list(key, (slot, to) -> to.varLong(slot));
-    out.list(slots, Imprint::write);
+    out.list(slots, Footing::write);
     for (Heap heap : heaps) {
       if (!heap.isPublished()) {
         return null;
@@ -83,15 +83,15 @@ public record Imprint(long table, List<Integer> key, List<Slot> slots, List<Heap
 
   public void writeTo(ByteWriter out) {
     out.varLong(table).list(key, (slot, to) -> to.varLong(slot));
-    out.list(slots, Imprint::write).list(heaps, Imprint::write);
+    out.list(slots, Footing::write).list(heaps, Footing::write);
   }
 
-  public static Imprint readFrom(ByteReader in) {
-    return new Imprint(
+  public static Footing readFrom(ByteReader in) {
+    return new Footing(
         in.varLong(),
         in.list(ByteReader::varInt),
-        in.list(Imprint::readSlot),
-        in.list(Imprint::readHeap));
+        in.list(Footing::readSlot),
+        in.list(Footing::readHeap));
   }
 
   private static void write(Slot slot, ByteWriter out) {
@@ -107,7 +107,7 @@ public record Imprint(long table, List<Integer> key, List<Slot> slots, List<Heap
   private static void write(Heap heap, ByteWriter out) {
     out.varLong(heap.oid).varLong(heap.file).string(heap.attachment).string(heap.publication);
     out.list(heap.keyIndexes, (oid, to) -> to.varLong(oid)).varLong(heap.width);
-    out.list(heap.fields, Imprint::write);
+    out.list(heap.fields, Footing::write);
   }
 
   private static Heap readHeap(ByteReader in) {
@@ -118,7 +118,7 @@ public record Imprint(long table, List<Integer> key, List<Slot> slots, List<Heap
         in.string(),
         in.list(ByteReader::varLong),
         in.varInt(),
-        in.list(Imprint::readField));
+        in.list(Footing::readField));
   }
 
   private static void write(Field field, ByteWriter out) {
