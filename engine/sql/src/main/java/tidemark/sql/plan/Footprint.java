@@ -34,7 +34,10 @@ import tidemark.sql.syntax.Mentions.Name;
  * @param settings those that it reads by name
  */
 public record Footprint(String query, long token, List<Integer> tables, List<String> settings) {
-  /** Among the tables if one that is made in another schema could hide one of the query's. */
+  /**
+   * Among the tables if a change to any relation may matter: the query reads the catalog, or a table
+   * that is made in another schema could hide one of its own.
+   */
   public static final int NEW_RELATIONS = Integer.MAX_VALUE;
 
   /** Bounds the work on one query. */
@@ -55,6 +58,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     Proof.IMPLIED_OPERATORS.forEach(walk::call);
     Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
     walk.steadiness.require();
+    if (walk.readsCatalog) {
+      walk.tables.add(NEW_RELATIONS);
+    }
     return new Footprint(
         mentions.core, mentions.token, List.copyOf(walk.tables), List.copyOf(walk.settings));
   }
@@ -79,6 +85,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     private final Set<String> columns = new HashSet<>();
     private final Set<Name> seenRelations = new HashSet<>();
     private final Set<String> seenRoutines = new HashSet<>();
+    private boolean readsCatalog;
     private int chars;
     private int depth;
 
@@ -95,19 +102,25 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       }
       Mentions mentions = new Mentions(sql, form);
       settings.addAll(mentions.settings);
+      readsCatalog |= mentions.namesObjects;
       for (Name name : mentions.names) {
         boolean mustBeFound = mentions.relations.contains(name);
+        boolean isWatched = WatchedCatalog.hasRelation(name);
+        readsCatalog |= isWatched;
         if (mustBeFound
+            && !isWatched
             && (name.name().startsWith("pg_") || name.qualifier().equals("information_schema"))) {
-          throw Refusal.because("it reads PostgreSQL's catalog");
+          throw Refusal.because("sites do not hear of changes to PostgreSQL's " + name.name());
         }
-        if (!read(name, path) && mustBeFound) {
+        if (!read(name, path) && mustBeFound && !isWatched) {
           throw Refusal.because("the site knows of no " + name.name());
         }
       }
       mentions.possibleCalls.forEach(this::call);
       for (String name : mentions.calls) {
-        if (!call(name) && !SteadyFunctions.NAMES.contains(name)) {
+        boolean isWatched = WatchedCatalog.hasFunction(name);
+        readsCatalog |= isWatched;
+        if (!call(name) && !isWatched && !SteadyFunctions.NAMES.contains(name)) {
           throw unsteady(name);
         }
       }
@@ -116,6 +129,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         if (!call(name)
             && !columns.contains(name)
             && !name.matches(GIVEN_COLUMNS)
+            && !(readsCatalog && WatchedCatalog.mayHaveColumn(name))
             && !SteadyFunctions.NAMES.contains(name)
             && !definitions.schemas().containsKey(field.qualifier())) {
           throw Refusal.because("sites cannot tell whether " + name + " is a column or a call");

@@ -34,8 +34,9 @@ public final class Mentions {
       words("current_date current_time current_timestamp localtime localtimestamp");
   private static final Set<String> UNFOLLOWED =
       words(
-          "ctid xmin xmax cmin cmax tableoid tablesample system_user regclass regcollation"
-              + " regnamespace regoper regoperator regproc regprocedure regrole regtype");
+          "ctid xmin xmax cmin cmax tableoid tablesample system_user regcollation"
+              + " regoper regoperator regproc regprocedure regrole");
+  private static final Set<String> OBJECT_TYPES = words("regclass regnamespace regtype");
 
   /** In PL/pgSQL these run what no word names, or reach beyond the call. */
   private static final Set<String> NOT_IN_PROGRAMS =
@@ -114,6 +115,9 @@ public final class Mentions {
 
   /** Whether a name may stand for another column than a table's or a view's of that name. */
   public boolean renames;
+
+  /** Whether it has a type whose values are looked up in the catalog. */
+  public boolean namesObjects;
 
   boolean callsInFrom;
 
@@ -298,6 +302,7 @@ public final class Mentions {
     }
     boolean isClause = movesOn(i, level);
     allNames.add(token.text);
+    namesObjects |= OBJECT_TYPES.contains(token.text);
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
       (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);

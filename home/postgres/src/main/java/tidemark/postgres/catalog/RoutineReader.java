@@ -61,7 +61,8 @@ final class RoutineReader {
    * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
-   * {@code unaccent} is stable only for its dictionary's sake.
+   * {@code unaccent} is stable only for its dictionary's sake. PostgreSQL itself makes a range type's
+   * constructors, one of which is a cast.
    */
   private static final String QUERY =
       TYPES
@@ -98,6 +99,8 @@ final class RoutineReader {
           WHEN (provolatile = 'i' OR (provolatile = 's' AND proname = 'unaccent'))
             AND proname <> 'populate_record' AND (p.oid < 16384
               OR p.oid IN (SELECT oid FROM known WHERE class = 'pg_proc'::regclass)) THEN 'trusted'
+          WHEN lanname = 'internal' AND provolatile = 'i'
+            AND prosrc ~ '^(multi)?range_constructor[0-3]$' THEN 'trusted'
           WHEN prokind <> 'f' OR prosqlbody IS NOT NULL OR length(prosrc) > %2$d
             OR proargdefaults::text ~ '[{](?!CONST )' THEN 'opaque'
           WHEN types && ARRAY(SELECT type FROM marked WHERE mark <> 'dated') THEN 'opaque'

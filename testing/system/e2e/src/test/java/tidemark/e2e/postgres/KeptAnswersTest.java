@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -32,6 +33,7 @@ class KeptAnswersTest {
       CREATE TABLE other (id int PRIMARY KEY, n int);
       INSERT INTO other VALUES (1, 0);
       CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+      CREATE TYPE unused AS RANGE (subtype = float8);
       """;
 
   private static final FramedMessage SYNC = FramedMessage.SYNC;
@@ -72,6 +74,36 @@ class KeptAnswersTest {
         assertEquals("" + n, far.read(sql + " /* whatever the comment */"));
         assertEquals("node", far.source());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          count(*) FROM pg_catalog.pg_namespace n WHERE n.nspname = 'late' | CREATE SCHEMA late
+          count(*) FROM pg_type t WHERE t.typname = 'plain' | CREATE DOMAIN plain AS int
+          count(*) FROM pg_tables WHERE tablename = 'loose' | CREATE UNLOGGED TABLE loose (a int)
+          count(*) FROM pg_class WHERE relname = 'brief' | CREATE TEMP TABLE brief ()
+          reltuples FROM pg_class WHERE oid = 'other'::regclass | ANALYZE other
+          count(*) FROM pg_indexes WHERE tablename = 'other' | CREATE INDEX ON other (n)
+          count(pg_get_constraintdef(oid)) FROM pg_constraint | ALTER TABLE other ADD CHECK (id > 0)
+          max(c.column_default) FROM information_schema.columns c WHERE c.table_name = 'other' \
+            | ALTER TABLE other ALTER n SET DEFAULT 5
+          """)
+  void anAnswerAboutTheCatalogIsKeptUntilThatChanges(String query, String change) throws Exception {
+    String sql = "SELECT " + query;
+    fronted.awaitLocal(sql);
+    try (RawClient far = far();
+        RawClient direct = direct()) {
+      List<String> before = direct.run(sql);
+      assertEquals(before, far.run(sql));
+      direct.run(change);
+      catchUp(far);
+      assertNotEquals(before, direct.run(sql));
+      assertEquals(direct.run(sql), far.run(sql));
     }
   }
 
