@@ -1,7 +1,9 @@
 package tidemark.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tidemark.cache.rehearsal.RehearsalBackend;
 import tidemark.frontend.postgres.Understudy;
 
@@ -10,14 +12,24 @@ final class Rehearsal {
   /** The first compiler has taken every method on the way long before this many. */
   private static final int READS = 20_000;
 
+  private static final int READS_PER_CONNECTION = 200;
+
   private Rehearsal() {}
 
   /** A busy machine gets less of it, rather than a late start. */
   static void run(Duration limit, Consumer<byte[]> replies) {
     long startNanos = System.nanoTime();
-    Understudy client = new Understudy(new RehearsalBackend(), RehearsalBackend.QUERIES);
+    // A node learns only from home which kind of database it has.
+    List<Understudy> clients =
+        Stream.of(new RehearsalBackend(Understudy.ROLE), new RehearsalBackend(null))
+            .map(backend -> new Understudy(backend, RehearsalBackend.QUERIES))
+            .toList();
     for (int read = 0; read < READS && System.nanoTime() - startNanos < limit.toNanos(); read++) {
+      Understudy client = clients.get(read / READS_PER_CONNECTION % clients.size());
       replies.accept(client.ask(read, RehearsalBackend.argumentOf(read)));
+      if (read % READS_PER_CONNECTION == READS_PER_CONNECTION - 1) {
+        client.reconnect(RehearsalBackend.WRITE);
+      }
     }
   }
 }

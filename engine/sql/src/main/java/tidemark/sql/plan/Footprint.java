@@ -35,8 +35,8 @@ import tidemark.sql.syntax.Mentions.Name;
  */
 public record Footprint(String query, long token, List<Integer> tables, List<String> settings) {
   /**
-   * Among the tables if a change to any relation may matter: the query reads the catalog, or a table
-   * that is made in another schema could hide one of its own.
+   * Among the tables if a change to any relation may matter: the query reads the catalog, or a
+   * table that is made in another schema could hide one of its own.
    */
   public static final int NEW_RELATIONS = Integer.MAX_VALUE;
 

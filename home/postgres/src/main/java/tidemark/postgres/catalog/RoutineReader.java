@@ -61,8 +61,8 @@ final class RoutineReader {
    * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
-   * {@code unaccent} is stable only for its dictionary's sake. PostgreSQL itself makes a range type's
-   * constructors, one of which is a cast.
+   * {@code unaccent} is stable only for its dictionary's sake. PostgreSQL itself makes a range
+   * type's constructors, one of which is a cast.
    */
   private static final String QUERY =
       TYPES

@@ -82,6 +82,14 @@ final class Admissions {
     }
   }
 
+  /** Takes a login as accepted just now, without asking. */
+  void assume(PostgresLogin login, Profile profile) {
+    Known known = new Known(login);
+    known.profile = profile;
+    known.acceptedNanos = scheduler.nowNanos();
+    logins.put(login, known);
+  }
+
   private static Role roleOf(PostgresLogin login) {
     return new Role(login.user(), login.database());
   }

@@ -42,7 +42,7 @@ public final class Gateway {
 
   private final Supplier<Mode> knownMode;
   private final Rations rations;
-  private final Admissions admissions;
+  final Admissions admissions;
   private volatile int unopenedCount;
   private volatile Mode mode;
   private volatile boolean isReachable;

@@ -2,14 +2,26 @@ package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.queries.Tallies;
+import tidemark.frontend.routing.Audits;
+import tidemark.frontend.routing.KeptAnswers;
+import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.Routing;
 import tidemark.frontend.session.Identity;
-import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Sessions;
 import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
-import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 
 /**
@@ -17,32 +29,72 @@ import tidemark.origin.Backend;
  * a real one comes. A stand-in channel would do harm: the compiler remembers only the first two
  * classes that each of Netty's calls meets.
  */
-public final class Understudy {
+public final class Understudy implements Dialogue.Waker {
   private static final String USE_TOKEN = "SELECT tidemark.use_token($1)";
 
+  /** The one that a backend which plays a mirror has to let read. */
+  public static final String ROLE = Offstage.LOGIN.user();
+
+  private static final EventExecutor LOOP = ImmediateEventExecutor.INSTANCE;
+
   private final List<String> queries;
-  private final Session session;
-  private final Inbox inbox;
-  private final Conversation conversation;
-  private final Turn turn;
-  private final MessageDecoder decoder = new MessageDecoder();
-  private final Shortcut shortcut = new Shortcut();
+  private final SqlPort port;
+  private final Turn turn = new Turn(System::nanoTime);
   private final Output requests = new Output(1 << 10);
-  private final Output replies = new Output();
+  private Dialogue session;
 
   /** Each query takes one number, and the backend must answer at once. */
   public Understudy(Backend backend, List<String> queries) {
     this.queries = queries;
-    session = new Sessions(backend, System::nanoTime).open(new Identity("", false, 0), () -> {});
-    inbox = new Inbox(session::nowNanos);
-    turn = new Turn(session::nowNanos);
-    conversation = new Conversation(session, inbox, replies, new RowFormat.Recent());
+    Sessions sessions = new Sessions(backend, System::nanoTime);
+    port = new SqlPort(sessions, new Clients(1, Long.MAX_VALUE, Metrics.NONE), null);
+    if (Objects.requireNonNull(backend.catalogAt(0)).origin() != null) {
+      port.routeWith(
+          new Routing(
+              LOOP,
+              backend,
+              Offstage.gateway(),
+              Tallies.alone(),
+              Metrics.NONE,
+              new Audits(0, Metrics.NONE),
+              new KeptAnswers(0, Metrics.NONE)));
+    }
+    session = logIn();
+    prepare();
+  }
+
+  private Dialogue logIn() {
+    if (port.routing == null) {
+      return new BuiltInDialogue(port, LOOP, this, new Identity("", false, 0));
+    }
+    List<Router> opened = new ArrayList<>();
+    Reply<Router> reply = Reply.of(opened::add, _ -> {});
+    port.routing.open(ROLE, Offstage.LOGIN.database(), "", Map.of(), this::wake, reply);
+    return new RoutedDialogue(port, this, opened.getFirst());
+  }
+
+  private void prepare() {
+    session.greet(0, 0);
+    requests.begin('Q').string("SET application_name = 'understudy'").end();
     parse("token", USE_TOKEN);
     for (int query = 0; query < queries.size(); query++) {
       parse("q" + query, queries.get(query));
     }
     requests.signal('S');
     exchange();
+  }
+
+  /** Leaves and comes back. In front of PostgreSQL it first sends a write, which gets no answer. */
+  public void reconnect(String write) {
+    if (port.routing != null) {
+      parse("", write);
+      execute("", "1", true);
+      requests.signal('S');
+      exchange();
+    }
+    session.close();
+    session = logIn();
+    prepare();
   }
 
   /** Asks one of the queries in one of the ways that drivers do, and gives the whole reply. */
@@ -84,20 +136,32 @@ public final class Understudy {
 
   private byte[] exchange() {
     ByteBuf in = requests.drain(ByteBufAllocator.DEFAULT);
-    if (conversation.isAtRest()) {
-      shortcut.take(in, conversation, session.scope(), replies, turn);
+    if (session.isAtRest()) {
+      session.takeShortcut(in, turn);
     }
-    while (in.isReadable()) {
-      decoder.decode(in, inbox::add);
-    }
+    session.take(in);
     in.release();
+    // A turn that was put off, after a long one, is taken all the same.
+    var _ = session.beginTurn();
     boolean goesOn = true;
     while (goesOn) {
-      goesOn = conversation.step();
+      goesOn = session.step();
     }
+    session.endTurn();
     turn.end();
-    byte[] reply = replies.since(0);
-    replies.clear();
+    byte[] reply = port.output.since(0);
+    port.output.clear();
     return reply;
+  }
+
+  @Override
+  public void wake() {}
+
+  @Override
+  public void wakeAfter(long delayNanos) {}
+
+  @Override
+  public void closeAfter(Throwable bug) {
+    throw new IllegalStateException(bug);
   }
 }

@@ -3,6 +3,7 @@ package tidemark.cache.rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -15,6 +16,7 @@ import tidemark.origin.Slice;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
 import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.MemoryTables;
 
@@ -40,14 +42,18 @@ final class MadeUpRows {
   private long ts = 1;
   private int frames;
 
-  MadeUpRows() {
+  /**
+   * @param role who may read them, as a mirror of PostgreSQL; null for the built-in database
+   */
+  MadeUpRows(@Nullable String role) {
     MemoryTables tables = new MemoryTables();
     tables.execute("CREATE TABLE parents (grp int, id int, name text, PRIMARY KEY (grp, id))");
     tables.execute(
         "CREATE TABLE children (parent int, n int, amount bigint, note text, PRIMARY KEY (parent, n))");
     children = Objects.requireNonNull(tables.catalog().table("children"));
     bulkUpdate = tables.call("UPDATE children SET amount = amount + 1 WHERE n < $1", CHILDREN_EACH);
-    log = new LogView(ts, tables.catalog().withVersion(ts), LOG_BYTES, () -> 0);
+    Catalog catalog = role == null ? tables.catalog() : MadeUpMirror.of(tables.catalog(), role);
+    log = new LogView(ts, catalog.withVersion(ts), LOG_BYTES, () -> 0);
     held = new HeldRows(log.changes());
 
     ByteWriter parentEntries = new ByteWriter();
@@ -82,7 +88,7 @@ final class MadeUpRows {
   void applyNextFrame() {
     long afterTs = ts;
     List<LogRecord> records = new ArrayList<>();
-    if (++frames % FRAMES_PER_BULK == 0) {
+    if (++frames % FRAMES_PER_BULK == 0 && log.catalog().origin() == null) {
       records.add(raiseAll());
     } else {
       for (int i = 0; i < WRITES_PER_FRAME; i++) {

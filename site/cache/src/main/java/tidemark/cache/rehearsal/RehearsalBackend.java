@@ -45,14 +45,22 @@ public final class RehearsalBackend implements Backend {
           WHERE p.grp = $1 AND c.n >= 2 AND c.n < 5 AND c.amount > 0
           GROUP BY p.id, p.name ORDER BY total, p.id LIMIT 10""");
 
+  /** It takes one number too. */
+  public static final String WRITE = "UPDATE children SET amount = 0 WHERE parent = $1 AND n = 7";
+
   private static final int READS_PER_FRAME = 16;
   private static final int CHECK_STEPS = 256;
   private static final long RESULT_BYTES = 256 << 10;
   private static final UUID HISTORY = new UUID(0, 0);
 
-  private final MadeUpRows rows = new MadeUpRows();
+  private final MadeUpRows rows;
   private final ResultStore results = new ResultStore(RESULT_BYTES);
   private int reads;
+
+  /** As a mirror of PostgreSQL that a role may read, or given null as the built-in database. */
+  public RehearsalBackend(@Nullable String role) {
+    rows = new MadeUpRows(role);
+  }
 
   /** Half are of a few keys, whose results stay kept. */
   public static long argumentOf(int turn) {
