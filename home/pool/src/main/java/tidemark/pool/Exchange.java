@@ -49,6 +49,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final String site;
   private final Owner owner;
   private final Preparations preparations;
+  private final Clearances clearances;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -84,6 +85,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     this.site = site;
     this.owner = owner;
     preparations = new Preparations(pool, connection, state, this);
+    clearances = new Clearances(connection.reported, this);
     connection.handOver(this);
   }
 
@@ -156,7 +158,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       noteRun();
       transcript().add(message);
       preparations.hideShared(transcript(), true);
-      endGroup(message);
+      endGroup(clearances.inQuery(message));
     } else {
       dropsPieces = true;
       if (failedUnasked) {
@@ -175,7 +177,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (message.type() == 'B') {
       preparations.hideShared(transcript(), false);
     }
+    clearances.before(message);
     preparations.send(message);
+    clearances.after(message);
     // Planning can call routines too.
     if (message.type() == 'B' || message.type() == 'E') {
       noteRun();
@@ -238,7 +242,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private boolean heed(Note note) {
     switch (note) {
-      case Note.Prepare prepare -> preparations.prepare(prepare, transcript());
+      case Note.Prepare prepare -> preparations.prepare(clearances.in(prepare), transcript());
       case Note.Forget forget -> preparations.forget(forget.name());
       case Note.Foresee hint -> {
         nextCopies = hint.copies();
@@ -308,10 +312,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       onReady(message);
       return;
     }
-    if (sent.onAnswer != null && "123tTn".indexOf(type) >= 0) {
+    if (sent.onAnswer != null && "123tTnC".indexOf(type) >= 0) {
       sent.onAnswer.accept(message);
-    } else {
-      pass(message, sent);
+    } else if (!clearances.isOurs(message)) {
+      pass(clearances.restore(message), sent);
     }
     drains &= !awaited.isEmpty();
   }
@@ -416,6 +420,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     releaseCompletion();
     owner.tell(ready);
     preparations.endGroup();
+    clearances.endGroup();
     groups++;
     isAskedSoFar = false;
     groupHasEnded = false;

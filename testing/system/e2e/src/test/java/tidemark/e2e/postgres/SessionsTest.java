@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PSQLException;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
@@ -81,6 +85,53 @@ class SessionsTest {
   @AfterAll
   static void stop() throws IOException {
     fronted.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void whatAPublicationForbidsWorksThroughASite(String mode) throws Exception {
+    String url = "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=%s";
+    List<String> migrations =
+        new ArrayList<>(
+            List.of(
+                "ALTER TABLE m0 ADD note text; ALTER TABLE m0 DROP CONSTRAINT m0_pkey; UPDATE m0 SET id = 2",
+                "DO $$BEGIN IF true THEN ALTER TABLE m1 DROP id; END IF; DELETE FROM m1; END$$",
+                "ALTER TABLE IF EXISTS ONLY public.\"m2\" SET UNLOGGED"));
+    if (Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+        >= 18_0000) {
+      migrations.add(
+          "ALTER TABLE m3 ADD g int GENERATED ALWAYS AS (n); ALTER TABLE m3 ALTER g SET EXPRESSION AS (-n)");
+    }
+    try (Connection far =
+            DriverManager.getConnection(
+                url.formatted(fronted.port(Fronted.FAR), mode), "app", "secret");
+        Statement sql = far.createStatement()) {
+      for (int i = 0; i < 5; i++) {
+        sql.execute("CREATE TABLE m%d (id int PRIMARY KEY, n int)".formatted(i));
+        sql.execute("INSERT INTO m%d VALUES (1, 1)".formatted(i));
+      }
+      String published = "SELECT count(*) FROM pg_publication_tables WHERE tablename ~ '^m[0-4]'";
+      Eventually.expect("them to be published", () -> fronted.direct(published).equals("5"));
+      for (String migration : migrations) {
+        sql.execute(migration);
+        int results = 1;
+        while (sql.getMoreResults() || sql.getUpdateCount() != -1) {
+          results++;
+        }
+        assertEquals(migration.startsWith("DO") ? 1 : migration.split(";", -1).length, results);
+      }
+
+      String entry = "SELECT oid FROM pg_publication_rel WHERE prrelid = 'm4'::regclass";
+      String before = fronted.direct(entry);
+      sql.execute("ALTER TABLE m4 ADD CHECK (n > 0); ALTER TABLE m4 DROP CONSTRAINT m4_n_check");
+      assertEquals(before, fronted.direct(entry));
+      String faulty = "ALTER TABLE m4 DROP n; SELECT 'é', absent";
+      PSQLException error = assertThrows(PSQLException.class, () -> sql.execute(faulty));
+      int start = mode.equals("simple") ? 0 : faulty.indexOf(';') + 1;
+      assertEquals(
+          faulty.indexOf("absent") + 1 - start, error.getServerErrorMessage().getPosition());
+      sql.execute("DROP TABLE m0, m1, m2, m3, m4");
+    }
   }
 
   private static void assertFails(String state, Executable action) {

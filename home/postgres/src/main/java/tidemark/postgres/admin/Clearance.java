@@ -1,0 +1,186 @@
+package tidemark.postgres.admin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tidemark.core.SqlException;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * Statements that take a table out of the publication just where a migration would trip over it.
+ * They must run in the migration's own transaction, whose locks would keep the {@link Keeper} out,
+ * and are undone with it. The words only say where to look: the catalog decides, and a role that
+ * does not own the publication changes nothing.
+ *
+ * @param insertions in the order of the text
+ * @param blocks for each {@code DO} that PostgreSQL will report, whether it is one of ours
+ */
+public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
+  public static final Clearance NONE = new Clearance(List.of(), List.of());
+
+  /** Where a statement of ours goes, relative to the user's. */
+  public enum Place {
+    BEFORE,
+    AFTER
+  }
+
+  /**
+   * One of our statements.
+   *
+   * @param isNested whether it goes into the body of a {@code DO}
+   */
+  public record Insertion(int offset, Place place, boolean isNested, String sql) {
+    public String text() {
+      return place == Place.BEFORE ? sql + ";" : ";" + sql;
+    }
+  }
+
+  private static final Pattern WORTH_READING = Pattern.compile("(?i)alter|drop");
+  private static final Set<String> MAY_TAKE_KEY = Set.of("drop", "generated", "identity");
+  private static final Set<String> HOLDS_KEYS = Set.of("index", "type", "domain", "function");
+  private static final Set<String> LEADS_STATEMENT = Set.of(";", "begin", "then", "else", "loop");
+
+  private static final String UNPUBLISH =
+      """
+      DECLARE t pg_catalog.regclass; BEGIN FOR t IN
+        SELECT prrelid FROM pg_catalog.pg_publication_rel
+        JOIN pg_catalog.pg_publication p ON p.oid = prpubid JOIN pg_catalog.pg_class c ON c.oid = prrelid
+        WHERE pubname = '%1$s' AND pg_catalog.pg_has_role(pubowner, 'USAGE')
+          AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s
+      LOOP BEGIN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
+      EXCEPTION WHEN undefined_object THEN END; END LOOP; END
+      """;
+
+  /** Those that this transaction has altered, and whose updates PostgreSQL would now refuse. */
+  private static final String UNIDENTIFIED =
+      """
+      prrelid IN (SELECT relation FROM pg_catalog.pg_locks
+        WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'AccessExclusiveLock')
+      AND CASE relreplident WHEN 'f'
+        THEN pg_catalog.current_setting('server_version_num')::int >= 180000 AND EXISTS (
+          SELECT FROM pg_catalog.pg_attribute
+          WHERE attrelid = prrelid AND attgenerated <> '' AND NOT attisdropped)
+        ELSE NOT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = prrelid AND indimmediate
+          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END) END
+      """;
+
+  private static final String NAMED =
+      """
+      prrelid IN (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
+        SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
+      """;
+
+  private record Token(Lexer.Kind kind, String source, int start, int end) {
+    String word() {
+      return source.toLowerCase(Locale.ROOT);
+    }
+
+    boolean isName() {
+      return kind == Lexer.Kind.WORD || kind == Lexer.Kind.QUOTED_NAME;
+    }
+  }
+
+  /** For a text in which strings conform to the standard. */
+  public static Clearance of(String sql) {
+    if (!WORTH_READING.matcher(sql).find()) {
+      return NONE;
+    }
+    Clearance found = new Clearance(new ArrayList<>(), new ArrayList<>());
+    found.search(sql, 0, false);
+    return found.insertions.isEmpty() ? NONE : found;
+  }
+
+  private void search(String sql, int offset, boolean isNested) {
+    List<Token> statement = new ArrayList<>();
+    try {
+      Lexer lexer = new Lexer(sql);
+      for (Lexer.Kind kind = lexer.next(); kind != Lexer.Kind.END; kind = lexer.next()) {
+        Token token = new Token(kind, lexer.source(), offset + lexer.start(), offset + lexer.end());
+        if (lexer.isSymbol(';')) {
+          judge(statement, isNested);
+          statement.clear();
+        } else if (isNested && LEADS_STATEMENT.contains(token.word()) && !isDdl(statement)) {
+          statement.clear();
+        } else {
+          statement.add(token);
+        }
+      }
+      judge(statement, isNested);
+    } catch (SqlException _) {
+      // The rest goes as it is.
+    }
+  }
+
+  private static boolean isDdl(List<Token> statement) {
+    return !statement.isEmpty() && statement.getFirst().word().matches("alter|drop|create|grant");
+  }
+
+  private void judge(List<Token> statement, boolean isNested) {
+    List<String> words = statement.stream().map(Token::word).toList();
+    if (words.size() < 2 || words.contains("concurrently")) {
+      return;
+    }
+    if (words.getFirst().equals("do") && !isNested) {
+      blocks.add(false);
+      searchBody(statement, words);
+      return;
+    }
+    boolean altersTable = words.subList(0, 2).equals(List.of("alter", "table"));
+    if (altersTable && (sets(words, "unlogged") || sets(words, "expression"))) {
+      String condition = NAMED.formatted(Link.literal(tableName(statement, words)));
+      add(statement.getFirst().start, Place.BEFORE, isNested, condition);
+    }
+    if (altersTable
+        ? words.stream().anyMatch(MAY_TAKE_KEY::contains)
+        : words.getFirst().equals("drop") && HOLDS_KEYS.contains(words.get(1))) {
+      add(statement.getLast().end, Place.AFTER, isNested, UNIDENTIFIED);
+    }
+  }
+
+  private static boolean sets(List<String> words, String what) {
+    return Collections.indexOfSubList(words, List.of("set", what)) > 2;
+  }
+
+  private void searchBody(List<Token> statement, List<String> words) {
+    if (words.contains("language") && !words.contains("plpgsql")) {
+      return;
+    }
+    for (Token token : statement) {
+      if (token.kind == Lexer.Kind.STRING && token.source.startsWith("$")) {
+        int quote = token.source.indexOf('$', 1) + 1;
+        search(
+            token.source.substring(quote, token.source.length() - quote),
+            token.start + quote,
+            true);
+      }
+    }
+  }
+
+  /** One that is not plainly written names no table. */
+  private static String tableName(List<Token> statement, List<String> words) {
+    int at = words.subList(2, 4).equals(List.of("if", "exists")) ? 4 : 2;
+    at += words.get(at).equals("only") ? 1 : 0;
+    Token first = statement.get(at);
+    boolean isQualified = at + 2 < words.size() && words.get(at + 1).equals(".");
+    Token last = isQualified ? statement.get(at + 2) : first;
+    if (!first.isName() || !last.isName()) {
+      return "pg_catalog.pg_class";
+    }
+    return isQualified ? first.source + "." + last.source : first.source;
+  }
+
+  /** On one line, and with no dollar signs, so that it disturbs nothing around it. */
+  private void add(int offset, Place place, boolean isNested, String condition) {
+    String body = UNPUBLISH.formatted(ServerCatalog.PUBLICATION, condition).replace('\n', ' ');
+    String sql = "DO " + Link.literal(body).replace("$", "\\044");
+    insertions.add(new Insertion(offset, place, isNested, sql));
+    if (!isNested) {
+      blocks.add(true);
+    }
+  }
+}
