@@ -139,7 +139,9 @@ final class Clearances {
     }
     List<String> fields = new ArrayList<>();
     ByteBuffer body = error.body();
-    for (String field; !(field = FramedMessage.string(body)).isEmpty(); ) {
+    for (String field = FramedMessage.string(body);
+        !field.isEmpty();
+        field = FramedMessage.string(body)) {
       fields.add(field.charAt(0) == 'P' ? "P" + position : field);
     }
     return FramedMessage.of(

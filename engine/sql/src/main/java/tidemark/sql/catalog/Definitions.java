@@ -18,6 +18,7 @@ import tidemark.sql.ColumnSource;
  * @param hasOwnCasts whether users have made casts between types on which sites compute
  * @param routines the functions and operators that users have made, in any schema
  * @param plainTypes the names, by id, of the types whose input is known to depend on its text alone
+ * @param serverStart when PostgreSQL started, in seconds since 1970; empty if that is not known
  */
 public record Definitions(
     int serverVersion,
@@ -27,14 +28,27 @@ public record Definitions(
     boolean hasOwnCasts,
     Map<String, Routine> routines,
     Map<Long, String> plainTypes,
-    DifferingZones zones) {
+    DifferingZones zones,
+    String serverStart) {
   public static final Definitions NONE =
       new Definitions(
-          0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), DifferingZones.NONE);
+          0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), DifferingZones.NONE, "");
   public static final long DEFAULT_COLLATION = 100;
 
   /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
+
+  public Definitions(
+      int serverVersion,
+      Map<String, Role> roles,
+      Map<String, Schema> schemas,
+      Map<Long, Collation> collations,
+      boolean hasOwnCasts,
+      Map<String, Routine> routines,
+      Map<Long, String> plainTypes,
+      DifferingZones zones) {
+    this(serverVersion, roles, schemas, collations, hasOwnCasts, routines, plainTypes, zones, "");
+  }
 
   Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
     return new Definitions(
@@ -45,7 +59,8 @@ public record Definitions(
         hasOwnCasts,
         routines,
         plainTypes,
-        zones);
+        zones,
+        serverStart);
   }
 
   /**

@@ -49,6 +49,7 @@ final class DefinitionsCodec {
         new TreeMap<>(definitions.plainTypes()).entrySet(),
         (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
     definitions.zones().writeTo(out);
+    out.string(definitions.serverStart());
   }
 
   static Definitions read(ByteReader in) {
@@ -73,7 +74,8 @@ final class DefinitionsCodec {
                 new Routine(
                     from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))),
         readMap(in, ByteReader::varLong, ByteReader::string),
-        DifferingZones.readFrom(in));
+        DifferingZones.readFrom(in),
+        in.remaining() == 0 ? "" : in.string());
   }
 
   private static void writeRole(Role role, ByteWriter out) {

@@ -1,6 +1,8 @@
 package tidemark.sql.syntax;
 
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -10,9 +12,17 @@ import tidemark.sql.catalog.Origin;
  * A token as a client hands it in: a timestamp or, in front of PostgreSQL, a WAL position. Which
  * timestamp a position stands for depends on the catalog, so until then it travels as a number far
  * above any that is issued.
+ *
+ * <p>A server that has been restored or promoted uses old positions again. So a position may name
+ * its server by the time at which that started, as in {@code 16/B374D848@1767225600.123456}.
  */
 public final class GivenToken {
   private static final long POSITION = 1L << 62;
+
+  /** Positions lie below this bit. There is no room for the name, which stays in the text. */
+  private static final long NAMES_SERVER = 1L << 60;
+
+  private static final Pattern SERVER = Pattern.compile("@\\d{1,12}\\.\\d{6}$");
 
   private GivenToken() {}
 
@@ -26,11 +36,13 @@ public final class GivenToken {
     } catch (NumberFormatException tooLarge) {
       throw malformed(text);
     }
-    long position = Origin.parsePosition(text);
-    if (position < 0) {
+    Matcher server = SERVER.matcher(text);
+    boolean namesServer = server.find();
+    long position = Origin.parsePosition(namesServer ? text.substring(0, server.start()) : text);
+    if (position < 0 || position >= NAMES_SERVER) {
       throw malformed(text);
     }
-    return POSITION | position;
+    return POSITION | (namesServer ? NAMES_SERVER : 0) | position;
   }
 
   private static boolean isDigits(String text) {
@@ -45,11 +57,31 @@ public final class GivenToken {
     return given >>> 61 == POSITION >>> 61;
   }
 
-  /** One that covers both. A timestamp that is read as a position only comes out higher. */
+  /** One that covers both. Tokens of two kinds cannot be compared, and count as an unknown one. */
   public static long higher(long one, long other) {
-    return isPosition(one) || isPosition(other)
-        ? POSITION | Math.max(one & ~POSITION, other & ~POSITION)
-        : Math.max(one, other);
+    boolean areAlike = isPosition(one) == isPosition(other) && !namesServer(Math.max(one, other));
+    return areAlike || one == 0 || other == 0 ? Math.max(one, other) : POSITION | NAMES_SERVER;
+  }
+
+  private static boolean namesServer(long given) {
+    return isPosition(given) && (given & NAMES_SERVER) != 0;
+  }
+
+  /** Whether it cannot be placed on the server that the catalog describes. */
+  public static boolean isOfUnknownServer(
+      long given, String text, Supplier<@Nullable Origin> origins) {
+    if (!namesServer(given)) {
+      return false;
+    }
+    Origin origin = origins.get();
+    return origin == null
+        || !text.contains(
+            Origin.formatPosition(positionOf(given)) + "@" + origin.definitions().serverStart())
+        || origin.definitions().serverStart().isEmpty();
+  }
+
+  private static long positionOf(long given) {
+    return given & (NAMES_SERVER - 1);
   }
 
   /** Its timestamp in front of PostgreSQL. A node has no origin until it has joined the log. */
@@ -62,13 +94,13 @@ public final class GivenToken {
       throw new SqlException(
           SqlState.READ_REFUSED, "a position is no token until the node has joined the log");
     }
-    return origin.token(given - POSITION);
+    return origin.token(positionOf(given));
   }
 
   /** Its timestamp in the built-in database, which has no WAL. */
   public static long requireTimestamp(long given) {
     if (isPosition(given)) {
-      throw malformed(Origin.formatPosition(given - POSITION));
+      throw malformed(Origin.formatPosition(positionOf(given)));
     }
     return given;
   }

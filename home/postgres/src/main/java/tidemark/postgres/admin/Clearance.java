@@ -45,17 +45,6 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   private static final Set<String> HOLDS_KEYS = Set.of("index", "type", "domain", "function");
   private static final Set<String> LEADS_STATEMENT = Set.of(";", "begin", "then", "else", "loop");
 
-  private static final String UNPUBLISH =
-      """
-      DECLARE t pg_catalog.regclass; BEGIN FOR t IN
-        SELECT prrelid FROM pg_catalog.pg_publication_rel
-        JOIN pg_catalog.pg_publication p ON p.oid = prpubid JOIN pg_catalog.pg_class c ON c.oid = prrelid
-        WHERE pubname = '%1$s' AND pg_catalog.pg_has_role(pubowner, 'USAGE')
-          AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s
-      LOOP BEGIN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
-      EXCEPTION WHEN undefined_object THEN END; END LOOP; END
-      """;
-
   /** Those that this transaction has altered, and whose updates PostgreSQL would now refuse. */
   private static final String UNIDENTIFIED =
       """
@@ -67,12 +56,6 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
           WHERE attrelid = prrelid AND attgenerated <> '' AND NOT attisdropped)
         ELSE NOT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = prrelid AND indimmediate
           AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END) END
-      """;
-
-  private static final String NAMED =
-      """
-      prrelid IN (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
-        SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
       """;
 
   private record Token(Lexer.Kind kind, String source, int start, int end) {
@@ -132,7 +115,12 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     }
     boolean altersTable = words.subList(0, 2).equals(List.of("alter", "table"));
     if (altersTable && (sets(words, "unlogged") || sets(words, "expression"))) {
-      String condition = NAMED.formatted(Link.literal(tableName(statement, words)));
+      String condition =
+          """
+      prrelid IN (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
+        SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
+      """
+              .formatted(Link.literal(tableName(statement, words)));
       add(statement.getFirst().start, Place.BEFORE, isNested, condition);
     }
     if (altersTable
@@ -176,7 +164,18 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
 
   /** On one line, and with no dollar signs, so that it disturbs nothing around it. */
   private void add(int offset, Place place, boolean isNested, String condition) {
-    String body = UNPUBLISH.formatted(ServerCatalog.PUBLICATION, condition).replace('\n', ' ');
+    String body =
+        """
+      DECLARE t pg_catalog.regclass; BEGIN FOR t IN
+        SELECT prrelid FROM pg_catalog.pg_publication_rel
+        JOIN pg_catalog.pg_publication p ON p.oid = prpubid JOIN pg_catalog.pg_class c ON c.oid = prrelid
+        WHERE pubname = '%1$s' AND pg_catalog.pg_has_role(pubowner, 'USAGE')
+          AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s
+      LOOP BEGIN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
+      EXCEPTION WHEN undefined_object THEN END; END LOOP; END
+      """
+            .formatted(ServerCatalog.PUBLICATION, condition)
+            .replace('\n', ' ');
     String sql = "DO " + Link.literal(body).replace("$", "\\044");
     insertions.add(new Insertion(offset, place, isNested, sql));
     if (!isNested) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
@@ -41,6 +42,9 @@ import tidemark.sql.syntax.Statement;
  * to wait is dropped, and made again when the session is woken.
  */
 final class LocalRun {
+  private static final Pattern MAY_MAKE_NAN =
+      Pattern.compile("(?i)[-/^]|(?<!selec)[\\w')\\]]\\s*[*+]|\\b(sum|avg)\\b");
+
   private static final int LONG_VALUES_BYTES = 16 << 10;
 
   /** These bound what one run asks of the event loop. A text counts for more than its length. */
@@ -638,10 +642,15 @@ final class LocalRun {
     steps.add(SIGNALS.get(2));
   }
 
+  /** Takes the token in the comments of the statement that has been admitted last. */
+  void takeToken(long given) {
+    state.takeToken(routing.resolve(given, current == null ? "" : current.sql, state));
+  }
+
   /** Gives the rows if it has read them from tables. */
   private @Nullable ResultRows run(
       Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
-    state.takeToken(routing.resolve(planned.parsed.token()));
+    takeToken(planned.parsed.token());
     state.statementsRun++;
     Statement statement = planned.parsed.statement();
     if (planned.phrase != null) {
@@ -804,7 +813,7 @@ final class LocalRun {
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
-    if (format.hasBinaryNan(rows)) {
+    if (format.hasBinaryNan(rows) && current != null && MAY_MAKE_NAN.matcher(current.sql).find()) {
       throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
     }
     reportLabels();

@@ -118,8 +118,8 @@ final class LocalTransaction {
     }
     state.savepoint = found;
     state.portals = before.portals;
-    state.staleness = before.staleness;
-    state.stalenessAfterCommit = before.stalenessAfterCommit;
+    state.setStaleness(before.stalenessAfterCommit, false);
+    state.setStaleness(before.staleness, true);
     state.deferred = before.deferred;
     defer(making(name));
   }

@@ -114,7 +114,7 @@ final class Recall {
       @Nullable RoutedStatement statement,
       @Nullable WaitingMessage bind,
       WaitingMessage request) {
-    state.takeToken(routing.resolve(footprint.token()));
+    run.takeToken(footprint.token());
     if (part.hasRows()) {
       run.requireSnapshotFor(footprint.tables());
       run.reads.shareToken(footprint.tables(), request.fetch(1));

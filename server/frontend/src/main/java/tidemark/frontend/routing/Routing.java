@@ -157,8 +157,8 @@ public final class Routing {
   }
 
   /** A decimal timestamp or a position of PostgreSQL's log. Throws 22023 if it is neither. */
-  long parseToken(String text) {
-    return resolve(GivenToken.parse(text));
+  long parseToken(String text, State session) {
+    return resolve(GivenToken.parse(text), text, session);
   }
 
   /** What is added to a WAL position to make it a token, as far as the node knows. */
@@ -167,7 +167,17 @@ public final class Routing {
     return origin == null ? 0 : origin.token(0);
   }
 
-  long resolve(long givenToken) {
+  /**
+   * A position on a server that the site does not know of tells it nothing. But the write was
+   * confirmed before now, so any later proof covers it.
+   *
+   * @param text in which the token was given
+   */
+  long resolve(long givenToken, String text, State session) {
+    if (GivenToken.isOfUnknownServer(givenToken, text, this::origin)) {
+      session.demandProofFromNow();
+      return Math.max(session.token, 1);
+    }
     return GivenToken.resolve(givenToken, this::origin);
   }
 

@@ -75,7 +75,7 @@ final class SessionStatements implements SessionFunctions {
         new State(
             PostgresSettings.atLogin(admission.profile(), changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness));
-    state.token = token == null ? 0 : routing.parseToken(token);
+    state.token = token == null ? 0 : routing.parseToken(token, state);
     state.sharesToken = token == null;
     return state;
   }
@@ -187,7 +187,7 @@ final class SessionStatements implements SessionFunctions {
   private void setOwn(String name, @Nullable String value, boolean isLocal) {
     if (name.equals(Parameters.TOKEN)) {
       state.sharesToken = false;
-      state.token = value == null ? 0 : Math.max(state.token, routing.parseToken(value));
+      state.token = value == null ? 0 : Math.max(state.token, routing.parseToken(value, state));
     } else if (name.equals(STALENESS)) {
       state.setStaleness(value == null ? initial.staleness : State.Staleness.of(value), isLocal);
     } else if (state.own(name) != null) {

@@ -16,14 +16,26 @@ final class State {
   /** Fails a transaction in PostgreSQL, and says why in its log. */
   private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
 
-  /** {@code tidemark.max_staleness} as {@code SHOW} gives it. It follows its transaction. */
-  record Staleness(String text, long nanos) {
+  /**
+   * {@code tidemark.max_staleness} as {@code SHOW} gives it. It follows its transaction.
+   *
+   * @param sinceNanos if not 0, no proof from before this time counts
+   */
+  record Staleness(String text, long limitNanos, long sinceNanos) {
     static final Staleness DEFAULT = of("2s");
 
     /** Throws 22023 if it is no duration, or is too long. */
     static Staleness of(String value) {
       String text = Setting.MAX_STALENESS.accept(value);
-      return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS);
+      return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS, 0);
+    }
+
+    long nanos() {
+      return sinceNanos == 0 ? limitNanos : Math.min(limitNanos, System.nanoTime() - sinceNanos);
+    }
+
+    Staleness since(long nanos) {
+      return nanos == sinceNanos ? this : new Staleness(text, limitNanos, nanos);
     }
   }
 
@@ -127,8 +139,16 @@ final class State {
   }
 
   void setStaleness(Staleness value, boolean isLocal) {
-    staleness = value;
-    stalenessAfterCommit = isLocal ? stalenessAfterCommit : value;
+    staleness = value.since(staleness.sinceNanos);
+    stalenessAfterCommit = isLocal ? stalenessAfterCommit : staleness;
+  }
+
+  /** Like a token, this outlasts a rollback. */
+  void demandProofFromNow() {
+    long nowNanos = System.nanoTime();
+    staleness = staleness.since(nowNanos);
+    stalenessAfterCommit = stalenessAfterCommit.since(nowNanos);
+    stalenessAfterRollback = stalenessAfterRollback.since(nowNanos);
   }
 
   /** Leaves a transaction failed, as PostgreSQL does after an error. */

@@ -90,7 +90,9 @@ class SessionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"simple", "extended"})
   void whatAPublicationForbidsWorksThroughASite(String mode) throws Exception {
-    String url = "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=%s";
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=%s"
+            .formatted(fronted.port(Fronted.FAR), mode);
     List<String> migrations =
         new ArrayList<>(
             List.of(
@@ -102,9 +104,7 @@ class SessionsTest {
       migrations.add(
           "ALTER TABLE m3 ADD g int GENERATED ALWAYS AS (n); ALTER TABLE m3 ALTER g SET EXPRESSION AS (-n)");
     }
-    try (Connection far =
-            DriverManager.getConnection(
-                url.formatted(fronted.port(Fronted.FAR), mode), "app", "secret");
+    try (Connection far = DriverManager.getConnection(url, "app", "secret");
         Statement sql = far.createStatement()) {
       for (int i = 0; i < 5; i++) {
         sql.execute("CREATE TABLE m%d (id int PRIMARY KEY, n int)".formatted(i));
