@@ -27,6 +27,12 @@ public interface RowSource {
   default void prefetch(List<KeyRange> ranges) {}
 
   /**
+   * While this is set the statement can do without what it reads. A source that lacks the rows
+   * then throws, and stays fit for use.
+   */
+  default void setTentative(boolean isTentative) {}
+
+  /**
    * Called after every few thousand rows of a statement's work, joins in memory included. It may
    * throw to end the statement.
    */

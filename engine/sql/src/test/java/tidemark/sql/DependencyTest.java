@@ -102,7 +102,7 @@ class DependencyTest {
   void rangesBeyondTheLimitAreMergedAndStillCoverWhatWasRead() {
     int lookUps = Limits.RANGES_PER_SCAN + 500;
     String query =
-        "SELECT count(*) FROM generate_series(1, %d) g LEFT JOIN hotels ON id = g"
+        "SELECT count(city) FROM generate_series(1, %d) g LEFT JOIN hotels ON id = g"
             .formatted(lookUps);
     assertEquals(Limits.RANGES_PER_SCAN + 1, Observed.of(hotels, query).scanned().size());
     assertTrue(hits(query, "INSERT INTO hotels VALUES (%d, 1)".formatted(lookUps)));

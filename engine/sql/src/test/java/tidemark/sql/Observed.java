@@ -16,7 +16,10 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
 
   static Observed of(Hotels database, String sql) {
     Call call = database.call(sql);
-    Query query = (Query) database.tables.plan(call.shape());
+    return of(database, call, (Query) database.tables.plan(call.shape()));
+}
+
+static Observed of(Hotels database, Call call, Query query) {
     List<Scanned> scanned = new ArrayList<>();
     return new Observed(
         call, query.execute(call, database.tables, scanned), scanned, query.filters(call));

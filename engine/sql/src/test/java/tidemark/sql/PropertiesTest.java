@@ -1,5 +1,7 @@
 package tidemark.sql;
 
+import tidemark.sql.catalog.TableStatistics;
+import tidemark.sql.plan.Informed;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -109,6 +111,38 @@ class PropertiesTest {
   @MethodSource("seeds")
   void indexesAndLiftedLiteralsChangeNoResult(long seed) {
     plansAgree(seed, random -> random.query(true), query -> query);
+  }
+
+  /** The statistics are made up, so that every kind of plan is chosen now and then. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPlanThatStatisticsAllowGivesTheSameRowsAndKnowsWhatChangesThem(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels indexed = filled(seed, true);
+    Hotels plain = filled(seed, false);
+    int rivals = 0;
+    for (int i = 0; i < 45; i++) {
+      String sql =
+          i % 3 == 0 ? random.query(true) : i % 3 == 1 ? random.composedQuery() : random.search();
+      Call call = indexed.call(sql);
+      TableStatistics ofA = random.statistics();
+      TableStatistics ofB = random.statistics();
+      List<Query> plans =
+          new Informed(indexed.tables, table -> table.name().equals("a") ? ofA : ofB)
+              .allPlans(call.shape());
+      rivals += plans.size() - 1;
+      for (Query plan : plans) {
+        Observed before = Observed.of(indexed, call, plan);
+        for (int j = 0; j < 5; j++) {
+          String write = random.smallWrite();
+          boolean hit = before.isHitBy(indexed, write);
+          plain.run(RandomStatements.unlessPresent(write));
+          before = hit ? Observed.of(indexed, call, plan) : before;
+          assertEquals(plain.tables.execute(plain.call(sql)).decode(), before.rows().decode(), sql);
+        }
+      }
+    }
+    assertTrue(rivals > 3, rivals + " rivals");
   }
 
   /** An {@code OFFSET} keeps the conditions around a subquery out of it. */

@@ -100,26 +100,10 @@ class WorkTest {
   /** Work is counted in ranges opened and rows read. */
   private void assertWork(String rows, long most, String sql) {
     assertEquals(rows, database.run(sql));
-    long[] work = {0};
-    RowSource counting =
-        (range, descending) -> {
-          work[0]++;
-          Map<byte[], byte[]> entries =
-              descending
-                  ? database.tables.entries(range).descendingMap()
-                  : database.tables.entries(range);
-          Iterator<byte[]> rest = entries.values().iterator();
-          return new WholeRowCursor() {
-            @Override
-            protected byte[] nextRow() {
-              work[0] += rest.hasNext() ? 1 : 0;
-              return rest.hasNext() ? rest.next() : null;
-            }
-          };
-        };
+    Counting counting = new Counting(database.tables);
     Call call = database.call(sql);
     ((Query) database.tables.plan(call.shape())).execute(call, counting, new ArrayList<>());
-    assertTrue(work[0] <= most, work[0] + " rows and ranges");
+    assertTrue(counting.work <= most, counting.work + " rows and ranges");
   }
 
   private static String list(int count, int step) {

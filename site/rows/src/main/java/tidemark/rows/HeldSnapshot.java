@@ -67,6 +67,7 @@ public final class HeldSnapshot implements RowSource {
   private boolean hasPlace;
   private boolean complete = true;
   private boolean hopeless;
+ private boolean isTentative;
   private boolean interrupted;
   private int pulses;
   private long changedTs;
@@ -249,9 +250,14 @@ public final class HeldSnapshot implements RowSource {
     return stop();
   }
 
+  @Override
+  public void setTentative(boolean value) {
+    isTentative = value;
+  }
+
   SqlException giveUp() {
-    complete = false;
-    hopeless = true;
+    complete &= isTentative;
+    hopeless |= !isTentative;
     return stop();
   }
 
@@ -261,8 +267,8 @@ public final class HeldSnapshot implements RowSource {
   }
 
   /** Notes a gap, and gives false, which ends the scan. */
-  boolean missing(KeyRange range, boolean descending) {
-    if (complete) {
+  boolean missing(KeyRange range, boolean descending) { if (isTentative) { throw stop(); }
+ if (complete) {
       if (!wantsGaps.getAsBoolean()) {
         throw giveUp();
       }

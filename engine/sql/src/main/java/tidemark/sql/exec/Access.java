@@ -19,11 +19,11 @@ import tidemark.sql.exec.Restriction.Kind;
  * A way into a table: an index, values for its leading columns, and bounds on the one after them.
  */
 public final class Access {
-  /** There are no statistics, since every node must choose alike, so these stand for all tables. */
-  static final double TABLE_ROWS = 1e6;
+  /** These stand for every table that has no statistics. */
+ private static final double TABLE_ROWS = 1e6;
 
   private static final double ROWS_PER_VALUE = 100;
-  private static final double VALUES_PER_LIST = 5;
+  private static final double OF_COMMON_VALUE = 5;
   private static final double KEPT_BY_FURTHER_COLUMN = 0.2;
   private static final double KEPT_BY_BOUND = 0.3;
   private static final byte PAST_ALL = (byte) 0xFF;
@@ -71,8 +71,9 @@ public final class Access {
     secondList = lists.length > 1 ? lists[1] : Integer.MAX_VALUE;
     int next = fixed.length < keyColumns.size() ? keyColumns.get(fixed.length) : -1;
     lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
-    upper = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
-    prefix = lower == null && upper == null ? find(restrictions, next, Kind.PREFIX) : null;
+    Restriction below = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
+    prefix = lower == null && below == null ? find(restrictions, next, Kind.PREFIX) : null;
+    upper = lower == null && below == null && prefix == null ? find(restrictions, next, Kind.NOT_NULL) : below;
   }
 
   public Index index() {
@@ -100,46 +101,54 @@ public final class Access {
     return fixed.length == keyColumns.size() && index.equals(table.primaryKey());
   }
 
-  /** A guess at how many rows it reads. */
-  public double rows() {
-    double ranges = 1;
+  /** A guess at the rows in each range, for a table that has no statistics. */
+  public double guessRowsPerRange() {
+    double factor = 1;
     boolean unique = index.unique() && fixed.length >= index.columns().size();
     for (Restriction each : fixed) {
-      ranges *= each.kind() == Kind.IN ? VALUES_PER_LIST : 1;
       unique &= each.kind() != Kind.IS_NULL;
       if (each.kind() == Kind.IS_NULL || each.value().type() == SqlType.BOOLEAN) {
-        ranges *= VALUES_PER_LIST;
+        factor *= OF_COMMON_VALUE;
       }
     }
     if (unique) {
-      return ranges;
+      return factor;
     }
     double rows =
         fixed.length == 0
             ? TABLE_ROWS
             : ROWS_PER_VALUE * Math.pow(KEPT_BY_FURTHER_COLUMN, fixed.length - 1);
-    int bounds = prefix != null ? 2 : (lower != null ? 1 : 0) + (upper != null ? 1 : 0);
-    return ranges * (1 + rows * Math.pow(KEPT_BY_BOUND, bounds));
+    int bounds = prefix != null ? 2 : (lower != null ? 1 : 0) + (hasUpperValue() ? 1 : 0);
+    return factor * (1 + rows * Math.pow(KEPT_BY_BOUND, bounds));
   }
 
-  /** Whether reading it forwards, or backwards, gives rows in this order of columns. */
-  public boolean gives(List<ColumnOrder> order, boolean descending) {
+  private boolean hasUpperValue() {
+    return upper != null && upper.kind() != Kind.NOT_NULL;
+  }
+
+  /** By how many leading terms of an order its rows come sorted, read forwards or backwards. */
+  public int gives(List<ColumnOrder> order, boolean descending) {
     int next = 0;
+    int given = 0;
+    boolean isBounded = lower != null || upper != null || prefix != null;
     for (ColumnOrder term : order) {
       while (next < fixed.length && fixed[next].kind() != Kind.IN) {
         next++;
       }
       int position = keyColumns.indexOf(term.column());
-      if (position >= 0 && position < fixed.length && fixed[position].kind() != Kind.IN) {
-        continue;
-      }
+      boolean isFixed = position >= 0 && position < fixed.length;
       boolean nullsAgree =
-          term.nullsFirst() == descending || table.columns().get(term.column()).notNull();
-      if (position != next++ || term.descending() != descending || !nullsAgree) {
-        return false;
+          term.nullsFirst() == descending
+              || table.columns().get(term.column()).notNull()
+              || isFixed
+              || (isBounded && position == fixed.length);
+      if (!(isFixed && fixed[position].kind() != Kind.IN)
+          && (position != next++ || term.descending() != descending || !nullsAgree)) {
+        break;
       }
+      given++;
     }
-    return true;
+    return given;
   }
 
   /** A term of {@code ORDER BY} that is a column of the table. */
@@ -241,7 +250,7 @@ public final class Access {
     Object high = upper == null ? null : upper.value().eval(run);
     Object pattern = prefix == null ? null : prefix.value().eval(run);
     if ((lower != null && low == null)
-        || (upper != null && high == null)
+        || (hasUpperValue() && high == null)
         || (prefix != null && pattern == null)) {
       return null;
     }

@@ -64,6 +64,46 @@ public final class Grouping {
     };
   }
 
+  /** Groups rows that come sorted by the keys. It holds one group at a time, and can stop early. */
+  public static RowProducer sorted(
+      RowProducer rows, List<Expr> by, List<Aggregate> aggregates, SavedSlots carried) {
+    Expr[] keys = by.toArray(Expr[]::new);
+    return (run, sink) -> {
+      Run.Memory memory = run.memory();
+      Accumulator[] accumulators = Aggregate.start(aggregates);
+      var group =
+          new RowProducer.Sink() {
+            @Nullable Object key;
+            @Nullable Object[] firstRow = {};
+
+            @Override
+            public boolean accept() {
+              Object next = HashKeys.of(keys, run);
+              if (!next.equals(key)) {
+                @Nullable Object[] row = carried.save(run);
+                if (!end()) {
+                  return false;
+                }
+                carried.restore(row, run);
+                key = next;
+                firstRow = row;
+              }
+              return add(accumulators, run, memory);
+            }
+
+            boolean end() {
+              if (key == null) {
+                return true;
+              }
+              carried.restore(firstRow, run);
+              memory.release();
+              return finish(accumulators, run, sink);
+            }
+          };
+      return rows.forEach(run, group) && group.end();
+    };
+  }
+
   /**
    * One group for each row of the table that drives a join. It needs no hash table and no copies,
    * and can stop early.

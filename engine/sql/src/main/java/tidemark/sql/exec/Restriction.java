@@ -29,7 +29,16 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
     AT_MOST,
     BELOW,
     /** The value is a {@link Like}. */
-    PREFIX
+    PREFIX,
+    NOT_NULL
+  }
+
+  public boolean isList() {
+    return kind == Kind.IN;
+  }
+
+  public boolean isOneValue() {
+    return kind == Kind.EQUAL || kind == Kind.IS_NULL;
   }
 
   /** The restrictions that a condition puts on a relation, whatever else their values use. */
@@ -45,6 +54,8 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
       case Condition.Match(Expr text, Expr pattern) -> finder.add(text, Kind.PREFIX, pattern);
       case Condition.Is(Expr operand, Boolean value) ->
           finder.add(operand, value == null ? Kind.IS_NULL : Kind.EQUAL, truth(value));
+      case Condition.Not(Condition.Is(Expr.Slot column, Boolean value)) when value == null ->
+          finder.add(column, Kind.NOT_NULL, truth(null));
       case Expr.Slot flag -> finder.add(flag, Kind.EQUAL, truth(true));
       case Condition.Not(Expr.Slot flag) -> finder.add(flag, Kind.EQUAL, truth(false));
       case Condition.Junction either when !either.and() -> finder.alternatives(either.operands());
@@ -107,6 +118,9 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
         return;
       }
       int column = slot - relation.firstSlot();
+      if (kind == Kind.NOT_NULL && relation.requireTable().columns().get(column).notNull()) {
+        return;
+      }
       if (SqlType.areAlike(type, side.type()) || kind == Kind.IS_NULL) {
         found.add(new Restriction(condition, column, kind, value, kind != Kind.PREFIX));
         return;

@@ -54,6 +54,31 @@ public interface RowProducer {
     };
   }
 
+  /** The rows of the first source whose gate does not hold. The last has no gate. */
+  static RowProducer gated(List<Expr> gates, List<RowProducer> sources) {
+    return (run, sink) -> {
+      int chosen = 0;
+      while (chosen < gates.size() && gates.get(chosen).holds(run)) {
+        chosen++;
+      }
+      return sources.get(chosen).forEach(run, sink);
+    };
+  }
+
+  /** The first of these rows. */
+  default RowProducer first() {
+    return (run, sink) -> {
+      boolean[] wantsMore = {true};
+      forEach(
+          run,
+          () -> {
+            wantsMore[0] = sink.accept();
+            return false;
+          });
+      return wantsMore[0];
+    };
+  }
+
   /** These rows, counted from 1 in a slot. */
   default RowProducer numbered(int slot) {
     return (run, sink) -> {

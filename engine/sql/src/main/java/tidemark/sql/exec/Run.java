@@ -1,5 +1,6 @@
 package tidemark.sql.exec;
 
+import java.util.function.LongUnaryOperator;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -69,6 +70,8 @@ public final class Run {
   private long reportedBytes;
   private long rowsVisited;
   private long spentBytes;
+ private long watchedRows = Long.MAX_VALUE;
+ private LongUnaryOperator watcher = LongUnaryOperator.identity();
   private @Nullable LargeValues largeValues;
 
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
@@ -118,12 +121,21 @@ public final class Run {
     return session;
   }
 
+  /** Once it has visited about so many rows it tells the watcher, which says when to tell next. */
+  public void watch(long rows, LongUnaryOperator given) {
+    watchedRows = rows;
+    watcher = given;
+  }
+
   /** Counts a row against the limit on work, and lets the source end a long statement. */
   void visitRow() {
     if (++rowsVisited % ROWS_PER_PULSE != 0) {
       return;
     }
     source.pulse();
+    if (rowsVisited >= watchedRows) {
+      watchedRows = watcher.applyAsLong(rowsVisited);
+    }
     if (rowsVisited % ROWS_PER_CHECKPOINT == 0) {
       source.checkpoint();
       if (rowsVisited > Limits.ROWS_VISITED) {

@@ -31,7 +31,8 @@ public final class Selection {
   private final Expr[] values;
   private final boolean distinct;
   private final SortKey[] sortKeys;
-  private final Expr limit;
+  private final int presorted;
+private final Expr limit;
   private final Expr offset;
 
   /** The positions of the values that decide whether a row is wanted, and those of the others. */
@@ -44,16 +45,14 @@ public final class Selection {
    *
    * @param values those of the columns, then any that are only sorted by
    * @param sortKeys none if the source's order will do
+   * @param presorted by how many of them the source's rows come sorted
    */
   public Selection(
       List<ResultColumn> columns,
       RowProducer source,
       List<Expr> values,
       boolean distinct,
-      List<SortKey> sortKeys,
-      Expr limit,
-      Expr offset) {
-    this(columns, source, values, distinct, sortKeys, limit, offset, _ -> true);
+      List<SortKey> sortKeys, int presorted, Expr limit, Expr offset) { this(columns, source, values, distinct, sortKeys, presorted, limit, offset, _ -> true);
   }
 
   private Selection(
@@ -61,16 +60,14 @@ public final class Selection {
       RowProducer source,
       List<Expr> values,
       boolean distinct,
-      List<SortKey> sortKeys,
-      Expr limit,
-      Expr offset,
-      Predicate<Expr> mayDefer) {
+      List<SortKey> sortKeys, int presorted, Expr limit, Expr offset, Predicate<Expr> mayDefer) {
     this.columns = List.copyOf(columns);
     this.source = source;
     this.values = values.toArray(Expr[]::new);
     this.distinct = distinct;
     this.sortKeys = sortKeys.toArray(SortKey[]::new);
-    this.limit = limit;
+    this.presorted = presorted;
+this.limit = limit;
     this.offset = offset;
     BitSet sorted = new BitSet();
     sortKeys.forEach(key -> sorted.set(key.position()));
@@ -99,8 +96,7 @@ public final class Selection {
         source,
         keyed,
         distinct,
-        List.of(sortKeys),
-        limit,
+        List.of(sortKeys), presorted, limit,
         offset,
         value -> value instanceof Expr.Slot || value instanceof DrivingKey);
   }
@@ -137,7 +133,7 @@ public final class Selection {
   public Selection forExistence() {
     return distinct && !isAbsent(offset)
         ? this
-        : new Selection(List.of(), source, List.of(), false, List.of(), limit, offset);
+        : new Selection(List.of(), source, List.of(), false, List.of(), 0, limit, offset);
   }
 
   /** Whether it is just one row of expressions, so that {@link #loneRow} will do. */
@@ -175,7 +171,7 @@ public final class Selection {
     Run.Memory memory = run.memory();
     Set<Object> seen = distinct ? new HashSet<>() : null;
     boolean wasSorting = run.isSorting;
-    run.isSorting = sortKeys.length > 0;
+    run.isSorting = sortKeys.length > 0 && presorted == 0;
     if (sortKeys.length == 0) {
       source.forEach(run, () -> !isNew(row, seen, run, memory) || window.accept(row));
     } else {
@@ -185,9 +181,7 @@ public final class Selection {
           () -> {
             if (isNew(row, seen, run, memory) && sorter.wants(row)) {
               compute(deferred, row, run);
-              sorter.add(row);
-            }
-            return true;
+              sorter.add(row); } return presorted == 0 || !sorter.isBeyond(row, presorted);
           });
       sorter.drain(window);
     }

@@ -35,7 +35,12 @@ final class Sorter {
 
   /** Whether a row would be kept. Only its sort keys need to have been computed. */
   boolean wants(@Nullable Object[] row) {
-    return heap == null || compareKeys(row, heap.element().row) < 0;
+    return heap == null || compareKeys(row, heap.element().row, keys.length) < 0;
+  }
+
+  /** Whether it is full, and a row comes after all that it has by the first keys alone. */
+  boolean isBeyond(@Nullable Object[] row, int firstKeys) {
+    return heap != null && compareKeys(row, heap.element().row, firstKeys) > 0;
   }
 
   /** Copies a row that it {@link #wants}. */
@@ -71,13 +76,11 @@ final class Sorter {
     if (++comparisons % COMPARISONS_PER_PULSE == 0) {
       source.pulse();
     }
-    int byKeys = compareKeys(left.row, right.row);
+    int byKeys = compareKeys(left.row, right.row, keys.length);
     return byKeys != 0 ? byKeys : Long.compare(left.arrival, right.arrival);
   }
 
-  private int compareKeys(@Nullable Object[] left, @Nullable Object[] right) {
-    for (SortKey key : keys) {
-      int byKey = key.compare(left, right);
+  private int compareKeys(@Nullable Object[] left, @Nullable Object[] right, int count) { for (int i = 0; i < count; i++) { int byKey = keys[i].compare(left, right);
       if (byKey != 0) {
         return byKey;
       }

@@ -95,14 +95,14 @@ final class CombinedQueries implements Derivation {
   }
 
   @Override
-  public Estimate estimate(List<Expr> conditions) {
+  public Estimate estimate(List<Expr> conditions, Goal goal) {
     return branches.stream()
-        .map(branch -> branch.query.estimate(branch.pushdown.of(conditions)))
+        .map(branch -> branch.query.estimate(branch.pushdown.of(conditions), Goal.ALL))
         .reduce(new Estimate(0, 0), Estimate::plus);
   }
 
   @Override
-  public RowProducer build(List<Expr> conditions, BitSet used) {
+  public RowProducer build(List<Expr> conditions, BitSet used, Goal goal) {
     List<RowProducer> sources = new ArrayList<>();
     for (Branch branch : branches) {
       List<Expr> values = new ArrayList<>(branch.values);
@@ -114,7 +114,7 @@ final class CombinedQueries implements Derivation {
       sources.add(
           branch
               .query
-              .build(branch.pushdown.of(conditions), Expr.slotsOf(values))
+              .build(branch.pushdown.of(conditions), Expr.slotsOf(values), Goal.ALL)
               .computing(values, relation.firstSlot()));
     }
     if (combination.operator() == Command.SetOperator.UNION) {

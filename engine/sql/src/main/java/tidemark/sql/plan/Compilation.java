@@ -1,5 +1,8 @@
 package tidemark.sql.plan;
 
+import java.util.function.Supplier;
+import tidemark.sql.catalog.TableStatistics;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,6 +45,15 @@ public final class Compilation {
   final NameLookup lookup;
   final Collating collating;
   final Vetting vetting;
+ final Subqueries subqueries = new Subqueries(this);
+ final Estimator estimator = new Estimator(subqueries);
+
+ final Decisions decisions = new Decisions();
+
+  /** Statistics to go by in place of the catalog's. */
+  @Nullable Function<Table, TableStatistics> assumed;
+
+
   Latitude latitude = Latitude.NONE;
 
   /** Null unless it is a query of the system tables. */
@@ -61,7 +73,8 @@ public final class Compilation {
   /** How many calls have been bound that give another value each time. */
   int chances;
 
-  private final List<SqlType> parameterTypes;
+  private final Shape shape;
+private final List<SqlType> parameterTypes;
   private final BitSet usedParameters = new BitSet();
   private final Map<Expr, Expr> hoisted = new HashMap<>();
   private final List<Program.Dependency> dependencies = new ArrayList<>();
@@ -78,6 +91,7 @@ public final class Compilation {
 
   Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
+ this.shape = shape;
     parameterTypes = new ArrayList<>(shape.parameterTypes());
     maxExpressions =
         Math.min(
@@ -86,6 +100,19 @@ public final class Compilation {
     lookup = new NameLookup(this, shape);
     collating = new Collating(this);
     vetting = new Vetting(this);
+  }
+
+  /** Plans the same query with one decision made otherwise. It does not keep this in memory. */
+  Supplier<QueryPlan> replanning(Decisions.Deviation deviation) {
+    Catalog sameCatalog = catalog;
+    Shape sameShape = shape;
+    Function<Table, TableStatistics> sameStatistics = assumed;
+    return () -> {
+      Compilation again = new Compilation(sameCatalog, sameShape);
+      again.assumed = sameStatistics;
+      again.decisions.deviation = deviation;
+      return (QueryPlan) Plans.compile(sameShape, again);
+    };
   }
 
   DifferingZones zones() {
@@ -127,7 +154,12 @@ public final class Compilation {
 
   Relation relation(Table table, String alias) {
     List<ResultColumn> columns = table.columns().stream().map(Column::asResult).toList();
-    return new Relation(alias, newSlots(columns.size() + 1), columns, table);
+    Relation relation = new Relation(alias, newSlots(columns.size() + 1), columns, table);
+    TableStatistics known = assumed == null ? null : assumed.apply(table);
+    if (known != null) {
+      estimator.noteTable(relation, known);
+    }
+    return relation;
   }
 
   /** Numbers a scan. */
@@ -205,6 +237,7 @@ public final class Compilation {
   }
 
   Program finish() {
+ subqueries.finish();
     for (int i = 0; i < parameterTypes.size(); i++) {
       if (parameterTypes.get(i) == SqlType.UNKNOWN) {
         if (!usedParameters.get(i)) {

@@ -72,7 +72,7 @@ final class Expansion {
   RowProducer appliedTo(RowProducer rows) {
     return input == null
         ? rows
-        : rows.join(Objects.requireNonNull(input.derivation()).build(List.of(), slots()));
+        : rows.join(Objects.requireNonNull(input.derivation()).build(List.of(), slots(), Goal.ALL));
   }
 
   private void allow(Node node) {

@@ -1,5 +1,8 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.Membership;
+import tidemark.sql.exec.SetOperations;
+import tidemark.sql.plan.Joiner.Method;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -23,12 +26,13 @@ import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.TableScan;
-import tidemark.sql.plan.JoinOrder.Step;
+import tidemark.sql.plan.Joiner.Step;
 
 /** Builds the sources of a chosen join order, and says what each of their scans depends on. */
 final class JoinPlan {
   private final Compilation compilation;
-  private final JoinOrder order;
+  private final JoinGraph graph;
+ private final boolean isOrdered;
   private final List<Step> steps;
   private final List<RowProducer> sources = new ArrayList<>();
 
@@ -46,18 +50,23 @@ final class JoinPlan {
    */
   JoinPlan(Compilation compilation, JoinOrder order, BitSet outputs, BitSet summed) {
     this.compilation = compilation;
-    this.order = order;
-    steps = order.choose();
+    graph = order.graph;
+    JoinOrder.Choice choice = order.choose(compilation.decisions);
+    BitSet read = (BitSet) outputs.clone();
+    read.or(summed);
+    steps = Trimming.of(choice.steps(), graph.lastConditions, read, compilation.subqueries);
+    isOrdered = order.isOrdered(choice);
     needed = (BitSet) outputs.clone();
     used = (BitSet) outputs.clone();
+ 
     for (Step step : steps) {
-      BitSet tested = Expr.slotsOf(step.conditions());
+      BitSet tested = Expr.slotsOf(step.link().conditions());
       used.or(tested);
-      if (!step.hashed() && !step.kept()) {
+      if (isStreamed(step)) {
         tested.andNot(step.input().relation().slots());
       }
       needed.or(tested);
-      needed.or(Expr.slotsOf(step.afterNulls()));
+      needed.or(Expr.slotsOf(step.link().afterNulls()));
       needed.or(Expr.slotsOf(step.input().lateral()));
     }
     summed.stream().filter(slot -> underCursor(slot) == null).forEach(needed::set);
@@ -65,7 +74,7 @@ final class JoinPlan {
     used.or(needed);
     for (int i = 0; i < steps.size(); i++) {
       Step next = i + 1 < steps.size() ? steps.get(i + 1) : null;
-      sources.add(build(steps.get(i), next == null || next.hashed() ? null : next.access()));
+      sources.add(build(steps.get(i), next == null || next.way() == null || next.method() == Method.HASHED ? null : next.way().only()));
     }
   }
 
@@ -77,9 +86,7 @@ final class JoinPlan {
   @Nullable Relation underCursor(int slot) {
     for (Step step : steps) {
       if (step.input().relation().hasSlot(slot)
-          && step.access() != null
-          && !step.hashed()
-          && !step.kept()
+          && step.way() != null && isStreamed(step)
           && step.input().leftOn() == null) {
         return step.input().relation();
       }
@@ -89,7 +96,22 @@ final class JoinPlan {
 
   /** Whether the rows come in the order that was wanted. */
   boolean isOrdered() {
-    return steps.getFirst().ordered();
+    return isOrdered;
+  }
+
+  /** By how many terms of that order they come sorted. */
+  int orderedTerms() {
+    return steps.getFirst().orderedTerms();
+  }
+
+  private boolean isStreamed(Step step) {
+    return step.method() == Method.NESTED && !isKept(step);
+  }
+
+  private boolean isKept(Step step) {
+    return step.way() != null
+        && Joiner.isKept(
+            graph, step.input(), step.way(), step.link(), step.method(), step.position() == steps.getFirst().position());
   }
 
   /** The driver's rows, then what is joined to them. */
@@ -118,29 +140,28 @@ final class JoinPlan {
     return sources.getFirst() instanceof TableScan driver
         && !(driver.access().isLookUp() && driver.access().hasOneRange())
         && compilation.scans().size() == steps.size()
-        && steps.stream().allMatch(step -> step.access() != null && !step.hashed());
+        && steps.stream().allMatch(step -> step.way() != null && step.way().only() != null && step.method() == Method.NESTED);
   }
 
   private RowProducer build(Step step, @Nullable Access next) {
     RowProducer source =
-        step.hashed()
-            ? hashed(
+        step.method() == Method.HASHED ? hashed(
                 step,
-                each -> order.hashSides(each, step.input()),
-                each -> order.isLocal(each, step.input()))
-            : read(step, step.conditions(), next);
-    if (step.kept()) {
+                each -> graph.hashSides(each, step.input()),
+                step.link().local()::contains)
+            : read(step, step.link().conditions(), next);
+    if (isKept(step)) {
       HashedRows once =
           hashed(
               step,
-              each -> order.keptSides(each, step.input()),
+              each -> graph.keptSides(each, step.input()),
               each -> step.input().relation().covers(each) && !each.depends(Expr.ON_CHANCE));
       source = new RepeatedScan(source, once, compilation.newSlots(1));
     }
     if (step.input().leftOn() != null) {
       source = source.orNulls(step.input().members());
     }
-    return source.filtered(cheapFirst(step.afterNulls()));
+    return source.filtered(asFilters(step.link().afterNulls()));
   }
 
   private HashedRows hashed(
@@ -149,7 +170,7 @@ final class JoinPlan {
     List<Expr> keys = new ArrayList<>();
     List<Expr> probes = new ArrayList<>();
     List<Expr> rest = new ArrayList<>();
-    for (Expr condition : cheapFirst(step.conditions())) {
+    for (Expr condition : cheapFirst(step.link().conditions())) {
       List<Expr> sides = sidesOf.apply(condition);
       if (!sides.isEmpty()) {
         keys.add(sides.getFirst());
@@ -164,20 +185,40 @@ final class JoinPlan {
         read(step, local, null),
         keys.toArray(Expr[]::new),
         probes.toArray(Expr[]::new),
-        rest.toArray(Expr[]::new),
+        asFilters(rest).toArray(Expr[]::new),
         SavedSlots.of(carried));
   }
 
   private RowProducer read(Step step, List<Expr> conditions, @Nullable Access next) {
     Relation relation = step.input().relation();
-    Access access = step.access();
-    if (access == null) {
+    Ways.Way way = step.way();
+    if (way == null) {
       return Objects.requireNonNull(step.input().derivation())
-          .build(conditions, used)
-          .filtered(cheapFirst(conditions));
+          .build(conditions, used, step.goal())
+          .filtered(asFilters(conditions));
     }
-    List<Expr> unsettled = new ArrayList<>(cheapFirst(rangesFirst(conditions, access)));
-    access.settled().forEach(settled -> unsettled.remove(settled.condition()));
+    if (way.only() != null) {
+      return scan(step, way.only(), conditions, next);
+    }
+    if (!way.gates().isEmpty()) {
+      return RowProducer.gated(way.gates(), scans(step, way, conditions));
+    }
+    List<Expr> key = relation.requireTable().primaryKey().columns().stream().<Expr>map(relation::slot).toList();
+    needed.or(Expr.slotsOf(key));
+    return SetOperations.distinct(
+        RowProducer.concatenated(scans(step, way, conditions)), key);
+  }
+
+  private List<RowProducer> scans(Step step, Ways.Way way, List<Expr> conditions) {
+    return way.accesses().stream().map(access -> scan(step, access, conditions, null)).toList();
+  }
+
+  private RowProducer scan(Step step, Access access, List<Expr> conditions, @Nullable Access next) {
+    Relation relation = step.input().relation();
+    access.restrictions().forEach(each -> compilation.subqueries.use(each.value()));
+    List<Expr> tested = new ArrayList<>(rangesFirst(conditions, access));
+    access.settled().forEach(settled -> tested.remove(settled.condition()));
+    List<Expr> unsettled = asFilters(tested);
     int number = compilation.addDependency(dependency(relation, access, conditions));
     TableScan scan =
         new TableScan(number, relation, access, step.descending(), unsettled, needed, next);
@@ -196,17 +237,21 @@ final class JoinPlan {
     return List.copyOf(ordered);
   }
 
+  private List<Expr> asFilters(List<Expr> conditions) {
+    return cheapFirst(conditions.stream().map(compilation.subqueries::asFilter).toList());
+  }
+
   /** A subquery that runs for each row comes after the conditions that may spare it the run. */
   private static List<Expr> cheapFirst(List<Expr> conditions) {
     return conditions.stream()
         .sorted(
-            Comparator.comparing(JoinPlan::runsSubquery).thenComparing(JoinOrder::scansForEachRow))
+            Comparator.comparing(JoinPlan::runsSubquery).thenComparing(JoinGraph::scansForEachRow))
         .toList();
   }
 
   private static boolean runsSubquery(Expr value) {
     return value instanceof Scalar.Subquery
-        || value instanceof RowIn.Gathered
+        || value instanceof RowIn.Gathered || value instanceof Membership
         || (!(value instanceof Expr.Once)
             && value.operands().stream().anyMatch(JoinPlan::runsSubquery));
   }

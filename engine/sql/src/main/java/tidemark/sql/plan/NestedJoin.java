@@ -34,13 +34,13 @@ record NestedJoin(Compilation compilation, List<JoinOrder.Input> inputs, List<Ex
   }
 
   @Override
-  public Estimate estimate(List<Expr> conditions) {
+  public Estimate estimate(List<Expr> conditions, Goal goal) {
     compilation.countQuery();
     return order(conditions).estimate();
   }
 
   @Override
-  public RowProducer build(List<Expr> conditions, BitSet used) {
+  public RowProducer build(List<Expr> conditions, BitSet used, Goal goal) {
     return new JoinPlan(compilation, order(conditions), used, new BitSet()).joined();
   }
 
@@ -49,6 +49,6 @@ record NestedJoin(Compilation compilation, List<JoinOrder.Input> inputs, List<Ex
     conditions.stream()
         .filter(each -> !each.depends(Expr.ON_TABLES | Expr.ON_CHANCE))
         .forEach(where::add);
-    return new JoinOrder(inputs, where, List.of(), false);
+    return JoinOrder.of(compilation, inputs, where, Goal.ALL);
   }
 }

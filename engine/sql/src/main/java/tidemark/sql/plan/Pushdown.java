@@ -31,6 +31,14 @@ record Pushdown(Relation relation, IntFunction<@Nullable Expr> valueOfColumn) {
           over(text, own -> new Condition.Match(own, pattern));
       case Condition.Is(Expr operand, Boolean value) ->
           over(operand, own -> new Condition.Is(own, value));
+      case Condition.Not(Expr operand) -> {
+        Expr own = restated(operand);
+        yield own == null ? null : new Condition.Not(own);
+      }
+      case Condition.Junction(boolean and, List<Expr> operands) -> {
+        List<Expr> own = of(operands);
+        yield own.size() < operands.size() ? null : new Condition.Junction(and, own);
+      }
       case Expr.Slot flag -> over(flag, own -> own);
       default -> null;
     };
@@ -39,6 +47,11 @@ record Pushdown(Relation relation, IntFunction<@Nullable Expr> valueOfColumn) {
   private @Nullable Expr over(Expr side, UnaryOperator<Expr> condition) {
     if (side instanceof Scalar.ComparedTime(Expr time, SqlType type)) {
       return over(time, own -> condition.apply(new Scalar.ComparedTime(own, type)));
+    }
+    if (side instanceof Scalar.Cast cast && Restatement.isSafe(cast)) {
+      return over(
+          cast.operand(),
+          own -> condition.apply(new Scalar.Cast(own, cast.type(), cast.modifier(), cast.explicit())));
     }
     Expr value =
         side instanceof Expr.Slot(int slot, _) && relation.hasSlot(slot)

@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ final class QueryPlan implements Query {
   private final boolean writesIntervals;
   private final @Nullable Ranker ranker;
 
+ /** Null if it has no rival. */
+ private final @Nullable Race race;
+
   /** The first scan whose ranges follow from the call alone. */
   private final @Nullable TableScan leadingScan;
 
@@ -60,6 +64,17 @@ final class QueryPlan implements Query {
     ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
+    List<Supplier<QueryPlan>> rivals =
+        compilation.decisions.likeliest(Race.MAX_RIVALS).stream().map(compilation::replanning).toList();
+    boolean races =
+        !rivals.isEmpty()
+            && compilation.decisions.deviation == null
+            && compilation.estimator.knowsAnyTable()
+            && compilation.chances == 0;
+    race = races ? new Race(this, program.scans().size(), rivals) : null;
+    if (race != null && ranker != null) {
+      ranker.giveUpAfter(race::rowsUnopposed);
+    }
   }
 
   @Override
@@ -79,15 +94,19 @@ final class QueryPlan implements Query {
 
   @Override
   public ResultRows execute(Call call, RowSource source, List<Scanned> scanned) {
-    return execute(new Run(program, call, source, scanned));
+    return race == null ? execute(start(call, source, scanned)) : race.execute(call, source, scanned);
+  }
+
+  Run start(Call call, RowSource source, List<Scanned> scanned) {
+    return new Run(program, call, source, scanned);
   }
 
   @Override
   public ResultRows executeInPages(
       Call call, RowSource source, int pageBytes, Consumer<ResultRows> pages) {
     ResultWriter page = new ResultWriter(selection.columns().size(), source);
-    selection.forEach(
-        new Run(program, call, source, new ArrayList<>()),
+    QueryPlan best = race == null ? this : race.leader();
+ best.selection.forEach(best.start(call, source, new ArrayList<>()),
         row -> {
           page.accept(row);
           if (page.size() >= pageBytes) {
@@ -114,7 +133,7 @@ final class QueryPlan implements Query {
 
   @Override
   public ScanFilters filters(Call call) {
-    return program.filters(call);
+    return race == null ? program.filters(call) : race.filters(plan -> plan.program.filters(call));
   }
 
   @Override
@@ -165,7 +184,7 @@ final class QueryPlan implements Query {
     return kind == Statement.Kind.SELECT_FOR_UPDATE;
   }
 
-  private ResultRows execute(Run run) {
+  ResultRows execute(Run run) {
     ResultWriter result = new ResultWriter(selection.columns().size(), run.source);
     selection.forEach(run, result);
     return result.finish();

@@ -44,7 +44,8 @@ final class SelectPlanner {
   /** A query takes about as much stack as this many levels of an expression. */
   private static final int LEVELS = 8;
 
-  private static final double ROWS_UNDER_LIMIT = 100;
+  private static final double ROWS_UNDER_LIMIT = 30;
+ private static final double KEPT_BY_HAVING = 0.1;
 
   private final Compilation compilation;
   private final Coercion coercion;
@@ -53,7 +54,7 @@ final class SelectPlanner {
   private final Expansion expansion;
   private final List<Aggregate> aggregates = new ArrayList<>();
   private final List<Expr> groupKeys = new ArrayList<>();
-  private final List<JoinOrder.Term> order = new ArrayList<>();
+  private final List<Goal.Term> order = new ArrayList<>();
 
   /** The values of the columns, then those that are only sorted by. */
   private final List<Expr> values = new ArrayList<>();
@@ -67,6 +68,7 @@ final class SelectPlanner {
   private Expr offset = NO_COUNT;
   private Expr limit = NO_COUNT;
   private boolean isVolatile;
+ private boolean isFromCorrelated;
   private List<ResultColumn> columns = List.of();
   private Function<Program, @Nullable Ranker> ranker = _ -> null;
 
@@ -95,6 +97,7 @@ final class SelectPlanner {
     compilation.withQueries.define(select.with(), scope);
     FromClause from = new FromClause(compilation, scope, select.from());
     inputs = from.inputs;
+ isFromCorrelated = !scope.outerReferences().isEmpty();
     Binder windowing =
         new Binder(compilation, scope, "HAVING", aggregates, windows).expanding(expansion);
     Outputs outputs = Outputs.bind(select.items(), windowing, scope, coercion, expected);
@@ -119,7 +122,7 @@ final class SelectPlanner {
     }
     checkExpansion();
     if (isGrouped()) {
-      results().forEach(result -> checkGrouped(result, result));
+      results(values).forEach(result -> checkGrouped(result, result));
     }
     compilation.withQueries.checkUnused(select.with(), scope);
     isVolatile = compilation.chances > chances;
@@ -164,46 +167,85 @@ final class SelectPlanner {
     return commutes ? value : null;
   }
 
-  /** With further conditions on {@link #filterable} values. */
-  Derivation.Estimate estimate(List<Expr> conditions) {
+  /** With further conditions on {@link #filterable} values, for an enclosing query's goal. */
+  Derivation.Estimate estimate(List<Expr> conditions, Goal outer) {
     compilation.countQuery();
-    Derivation.Estimate join =
-        inputs.isEmpty() ? new Derivation.Estimate(1, 1) : joinOrder(conditions).estimate();
-    double most =
-        isGrouped() && groupKeys.isEmpty()
-            ? 1
-            : select.limit() != null ? ROWS_UNDER_LIMIT : join.rows();
-    return new Derivation.Estimate(join.cost(), Math.min(join.rows(), most));
+    if (inputs.isEmpty()) {
+      return new Derivation.Estimate(1, 1);
+    }
+    Derivation.Estimate join = joinOrder(conditions, goal(outer)).estimate();
+    Extremes extremes = extremes(conditions);
+    double rows = isGrouped() ? compilation.estimator.groups(groupKeys, join.rows()) : join.rows();
+    rows = select.distinct() ? compilation.estimator.groups(values, rows) : rows;
+    rows *= having.isEmpty() ? 1 : KEPT_BY_HAVING;
+    return new Derivation.Estimate(
+        extremes == null ? join.cost() : Math.min(join.cost(), extremes.cost()),
+        Math.max(1, select.limit() == null ? rows : Math.min(rows, guess(limit))),
+        passesOn(outer) ? join.orderedTerms() : 0);
+  }
+
+  /**
+   * Its conditions, if it has a row only where they hold, and nothing else ties it to an enclosing
+   * query. Otherwise none.
+   */
+  List<Expr> separableConditions() {
+    return isFromCorrelated || isGrouped() || isVolatile || inputs.isEmpty() ? List.of() : where;
+  }
+
+  /** Its relations, joined by other conditions than its own. */
+  JoinOrder joinOf(List<Expr> conditions) {
+    return JoinOrder.of(compilation, inputs, conditions, Goal.ALL);
+  }
+
+  /** The values that a column has in {@link #joinOf} some conditions. */
+  Selection distinctValues(Expr.Slot column, List<Expr> conditions) {
+    BitSet read = Expr.slotsOf(List.of(column));
+    RowProducer rows = new JoinPlan(compilation, joinOf(conditions), read, new BitSet()).joined();
+    List<ResultColumn> only = List.of(new ResultColumn("", column.type()));
+    return new Selection(only, rows, List.of(column), true, List.of(), 0, NO_COUNT, NO_COUNT);
   }
 
   Selection build() {
     BitSet all = new BitSet();
     all.set(0, columns.size());
-    return build(List.of(), all);
+    return build(List.of(), all, Goal.ALL);
   }
 
   /**
-   * Plans the bound query, once.
+   * Plans the bound query. Plans of one query share its slots, so none may run within another.
    *
    * @param conditions further ones, on {@link #filterable} values
    * @param wanted the columns that are read. The others are null, so that they cannot fail
    */
-  Selection build(List<Expr> conditions, BitSet wanted) {
+  Selection build(List<Expr> conditions, BitSet wanted, Goal outer) {
+    List<Expr> computed = new ArrayList<>(values);
     for (int i = 0; i < columns.size() && !select.distinct(); i++) {
       int position = i;
       if (!wanted.get(i)
           && !values.get(i).depends(Expr.ON_CHANCE)
           && order.stream().noneMatch(term -> term.key().position() == position)) {
-        values.set(i, new Expr.Constant(null, values.get(i).type()));
+        computed.set(i, new Expr.Constant(null, values.get(i).type()));
       }
     }
-    List<Expr> results = results();
-    JoinPlan join = inputs.isEmpty() ? null : join(joinOrder(conditions), results);
-    RowProducer rows = join == null ? RowProducer.UNIT.filtered(where) : join.joined();
-    rows = groupsExpanded() ? expansion.appliedTo(rows) : rows;
-    RowProducer source = isGrouped() ? group(rows, join, results).filtered(having) : rows;
+    List<Expr> results = results(computed);
+    JoinOrder problem = inputs.isEmpty() ? null : joinOrder(conditions, goal(outer));
+    Extremes extremes = problem == null ? null : extremes(conditions);
+    if (problem != null && extremes != null && !extremes.isChosen(compilation.decisions, problem.best().cost(), problem.graph.isCorrelated)) {
+      extremes = null;
+    }
+    
+    JoinPlan join = problem == null || extremes != null ? null : join(problem, results);
+    List<Aggregate> summaries =
+        aggregates.stream().map(each -> join == null ? each : readingStoredRows(each, join)).toList();
+    RowProducer source = join == null ? RowProducer.UNIT.filtered(where) : join.joined();
+    source = groupsExpanded() ? expansion.appliedTo(source) : source;
+    if (isGrouped()) {
+      source = extremes != null ? extremes.build(compilation) : group(source, join, results, summaries);
+      source = source.filtered(having);
+    }
     boolean ordered = join != null && join.isOrdered();
-    List<SortKey> sortKeys = ordered ? List.of() : order.stream().map(JoinOrder.Term::key).toList();
+    List<SortKey> sortKeys = ordered ? List.of() : order.stream().map(Goal.Term::key).toList();
+    int presorted = join == null || sortKeys.isEmpty() || holdsRows() ? 0 : join.orderedTerms();
     if (!windows.isEmpty()) {
       source = new Windows(source, windows, SavedSlots.of(Expr.slotsOf(results)));
     }
@@ -213,20 +255,69 @@ final class SelectPlanner {
           ordered
               ? SetOperations.distinct(source, distinctOn)
               : SetOperations.firstOfEach(
-                  source, distinctOn, ordering(), SavedSlots.of(Expr.slotsOf(values)));
+                  source, distinctOn, ordering(), SavedSlots.of(Expr.slotsOf(computed)));
     }
     Selection selection =
-        new Selection(columns, source, values, select.distinct(), sortKeys, limit, offset);
-    if (join != null && !holdsRows() && suitsRanker(join, isGrouped(), !sortKeys.isEmpty())) {
+        new Selection(columns, source, computed, select.distinct(), sortKeys, presorted, limit, offset);
+    if (join != null
+        && !holdsRows()
+        && presorted == 0
+        && suitsRanker(join, isGrouped(), !sortKeys.isEmpty())) {
       TableScan driver = (TableScan) join.sources().getFirst();
       UnaryOperator<RowProducer> rest =
           driving ->
-              isGrouped() ? perDriverRow(driving, join).filtered(having) : join.joinedTo(driving);
+              isGrouped() ? perDriverRow(driving, join, summaries).filtered(having) : join.joinedTo(driving);
       boolean joins = join.sources().size() > 1;
       ranker =
           program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
     }
     return selection;
+  }
+
+  private @Nullable Extremes extremes(List<Expr> conditions) {
+    return groupKeys.isEmpty() && !isVolatile && !holdsRows()
+        ? Extremes.of(
+            aggregates,
+            (more, goal) -> joinOrder(Stream.concat(conditions.stream(), more.stream()).toList(), goal))
+        : null;
+  }
+
+  /** Whether it gives its joined rows as they come, so that an enclosing query's goal is its own. */
+  private boolean passesOn(Goal outer) {
+    return !isGrouped()
+        && !holdsRows()
+        && !select.distinct()
+        && order.isEmpty()
+        && select.limit() == null
+        && select.offset() == null
+        && !outer.equals(Goal.ALL);
+  }
+
+  private Goal goal(Goal outer) {
+    if (passesOn(outer) || !windows.isEmpty()) {
+      return windows.isEmpty() ? outer : Goal.ALL;
+    }
+    double rows = outer.order().isEmpty() ? outer.rows() : Goal.ALL.rows();
+    rows = select.limit() == null ? rows : Math.min(rows, guess(limit));
+    rows += select.offset() == null ? 0 : guess(offset);
+    boolean streams =
+        !isGrouped() || isSortedByGroup() || scope.relations().stream().anyMatch(this::groupsByRowOf);
+    return new Goal(order, streams ? rows : Goal.ALL.rows());
+  }
+
+  private static double guess(Expr count) {
+    return count instanceof Expr.Constant(Long known, _) ? (double) known : ROWS_UNDER_LIMIT;
+  }
+
+  /** Whether the rows of a group come together if they are in the wanted order. */
+  private boolean isSortedByGroup() {
+    return !groupKeys.isEmpty()
+        && !expansion.isUsed()
+        && order.stream()
+            .limit(groupKeys.size())
+            .map(Goal.Term::value)
+            .toList()
+            .containsAll(groupKeys);
   }
 
   /** A function that gives rows comes after the grouping, unless its value is grouped by. */
@@ -270,8 +361,7 @@ final class SelectPlanner {
   }
 
   /** All that is computed from a joined row, or from a group. */
-  private List<Expr> results() {
-    List<Expr> results = new ArrayList<>(values);
+  private List<Expr> results(List<Expr> computed) { List<Expr> results = new ArrayList<>(computed);
     results.addAll(having);
     results.addAll(distinctOn);
     results.addAll(groupsExpanded() ? List.of() : expansion.arguments());
@@ -282,18 +372,16 @@ final class SelectPlanner {
   private Ordering ordering() {
     List<Expr> sorted = new ArrayList<>();
     List<SortKey> keys = new ArrayList<>();
-    for (JoinOrder.Term term : order) {
+    for (Goal.Term term : order) {
       keys.add(new SortKey(keys.size(), term.key().descending(), term.key().nullsFirst()));
       sorted.add(values.get(term.key().position()));
     }
     return new Ordering(sorted, keys);
   }
 
-  private JoinOrder joinOrder(List<Expr> conditions) {
-    boolean streams = !isGrouped() || scope.relations().stream().anyMatch(this::groupsByRowOf);
+  private JoinOrder joinOrder(List<Expr> conditions, Goal goal) {
     List<Expr> all = Stream.concat(where.stream(), conditions.stream()).toList();
-    return new JoinOrder(
-        inputs, all, windows.isEmpty() ? order : List.of(), select.limit() != null && streams);
+    return JoinOrder.of(compilation, inputs, all, goal);
   }
 
   /** For a whole statement that has been planned; null unless its results are worth patching. */
@@ -308,13 +396,13 @@ final class SelectPlanner {
   private boolean suitsRanker(JoinPlan join, boolean grouped, boolean sorts) {
     boolean limited = select.limit() != null;
     return join.readsAllPerDrivingRow()
-        && order.stream().map(JoinOrder.Term::value).noneMatch(Collating::isOrdered)
+        && order.stream().map(Goal.Term::value).noneMatch(Collating::isOrdered)
         && !select.distinct()
         && (!grouped || groupsByRowOf(join.driver()))
         && (limited ? sorts : join.sources().size() > 1);
   }
 
-  private RowProducer perDriverRow(RowProducer driving, JoinPlan join) {
+  private static RowProducer perDriverRow(RowProducer driving, JoinPlan join, List<Aggregate> aggregates) {
     List<RowProducer> sources = join.sources();
     return Grouping.perDriverRow(driving, sources.subList(1, sources.size()), aggregates);
   }
@@ -325,9 +413,7 @@ final class SelectPlanner {
     read.or(Expr.slotsOf(expansion.arguments()));
     BitSet summed = new BitSet();
     aggregates.forEach(each -> each.argument().addSlots(each.summedSlot() < 0 ? read : summed));
-    JoinPlan join = new JoinPlan(compilation, problem, read, summed);
-    aggregates.replaceAll(each -> readingStoredRows(each, join));
-    return join;
+    return new JoinPlan(compilation, problem, read, summed);
   }
 
   private static Aggregate readingStoredRows(Aggregate aggregate, JoinPlan join) {
@@ -338,18 +424,21 @@ final class SelectPlanner {
         : new Aggregate(aggregate.kind(), false, StoredNumber.of(table, slot), aggregate.result());
   }
 
-  private RowProducer group(RowProducer rows, @Nullable JoinPlan join, List<Expr> results) {
+  private RowProducer group(RowProducer rows, @Nullable JoinPlan join, List<Expr> results, List<Aggregate> aggregates) {
     if (groupKeys.isEmpty()) {
       // With HAVING alone there is one group whatever the rows are, so none is read.
       return aggregates.isEmpty() ? RowProducer.UNIT : Grouping.whole(rows, aggregates);
     }
     if (join != null && groupsByRowOf(join.driver())) {
-      return perDriverRow(join.sources().getFirst(), join);
+      return perDriverRow(join.sources().getFirst(), join, aggregates);
     }
     BitSet carried = expansion.slots();
     Expr.slotsOf(results).stream()
         .filter(slot -> scope.ownerOf(slot) != null)
         .forEach(carried::set);
+    if (join != null && join.orderedTerms() >= groupKeys.size() && isSortedByGroup()) {
+      return Grouping.sorted(rows, groupKeys, aggregates, SavedSlots.of(carried));
+    }
     return Grouping.hashed(rows, groupKeys, aggregates, SavedSlots.of(carried));
   }
 
@@ -438,7 +527,7 @@ final class SelectPlanner {
       values.add(ordered);
     }
     SortKey key = new SortKey(position, descending, nullsFirst);
-    order.add(new JoinOrder.Term(Coercion.requireComparable(ordered), key));
+    order.add(new Goal.Term(Coercion.requireComparable(ordered), key));
   }
 
   /** Where a value is among those that are computed, to which it is added if need be. */

@@ -19,7 +19,9 @@ import tidemark.sql.syntax.Node.Subquery.Use;
 
 /** Binds and plans a subquery within an expression. */
 record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
-  Expr rowIn(Node.RowIn node) {
+  private static final double LEAST_READ = 0.05;
+
+Expr rowIn(Node.RowIn node) {
     int openRelations = compilation.openRelations;
     Scope inner = new Scope(scope);
     DerivedQuery query =
@@ -44,7 +46,7 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
       values.add(sides.getLast());
     }
     int first = compilation.newSlots(values.size());
-    RowProducer rows = query.build(List.of(), Expr.slotsOf(values)).computing(values, first);
+    RowProducer rows = query.build(Expr.slotsOf(values)).computing(values, first);
     SavedSlots columns = new SavedSlots(IntStream.range(first, first + values.size()).toArray());
     return new RowIn(
         fields, compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences())));
@@ -55,11 +57,13 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
     int chances = compilation.chances;
     Scope inner = new Scope(scope);
     SelectPlanner planner = new SelectPlanner(compilation, inner, node.select()).bind(List.of());
-    boolean isCostly =
-        !inner.outerReferences().isEmpty()
-            && planner.estimate(List.of()).cost() >= JoinOrder.COST_OF_SCAN;
+    Goal goal = node.use() == Use.EXISTS ? Goal.ONE_ROW : Goal.ALL;
+    // The first row may come late, or never.
+    Derivation.Estimate all = planner.estimate(List.of(), Goal.ALL);
+    Derivation.Estimate estimate = goal.equals(Goal.ALL) ? all : new Derivation.Estimate(Math.max(all.cost() * LEAST_READ, planner.estimate(List.of(), goal).cost()), 1);
+    boolean isCostly = !inner.outerReferences().isEmpty() && estimate.cost() >= JoinOrder.COST_OF_SCAN;
     Selection selection =
-        node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet()) : planner.build();
+        node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet(), goal) : planner.build();
     compilation.openRelations = openRelations;
     SqlType type = SqlType.BOOLEAN;
     if (node.use() == Use.EXISTS) {
@@ -71,7 +75,8 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
       SqlType column = selection.columns().getFirst().type();
       type = node.use() == Use.SCALAR ? column : column.array();
     }
-    Expr subquery =
+    compilation.subqueries.note(selection, planner, estimate);
+Expr subquery =
         new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
     boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
     return repeats && node.use() != Use.ROWS

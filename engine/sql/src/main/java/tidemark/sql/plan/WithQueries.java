@@ -125,7 +125,7 @@ final class WithQueries {
 
   private RowProducer into(Relation target, DerivedQuery query) {
     List<Expr> values = CombinedQueries.converted(compilation, query, target);
-    return query.build(List.of(), Expr.slotsOf(values)).computing(values, target.firstSlot());
+    return query.build(Expr.slotsOf(values)).computing(values, target.firstSlot());
   }
 
   private Definition definition(Command.CommonTable table) {
