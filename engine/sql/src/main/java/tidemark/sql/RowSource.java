@@ -27,8 +27,8 @@ public interface RowSource {
   default void prefetch(List<KeyRange> ranges) {}
 
   /**
-   * While this is set the statement can do without what it reads. A source that lacks the rows
-   * then throws, and stays fit for use.
+   * While this is set the statement can do without what it reads. A source that lacks the rows then
+   * throws, and stays fit for use.
    */
   default void setTentative(boolean isTentative) {}
 

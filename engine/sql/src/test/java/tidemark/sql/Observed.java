@@ -17,9 +17,9 @@ record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters f
   static Observed of(Hotels database, String sql) {
     Call call = database.call(sql);
     return of(database, call, (Query) database.tables.plan(call.shape()));
-}
+  }
 
-static Observed of(Hotels database, Call call, Query query) {
+  static Observed of(Hotels database, Call call, Query query) {
     List<Scanned> scanned = new ArrayList<>();
     return new Observed(
         call, query.execute(call, database.tables, scanned), scanned, query.filters(call));

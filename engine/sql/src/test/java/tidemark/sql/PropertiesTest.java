@@ -1,7 +1,5 @@
 package tidemark.sql;
 
-import tidemark.sql.catalog.TableStatistics;
-import tidemark.sql.plan.Informed;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,8 +18,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.KeyRange;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.catalog.TableStatistics;
 import tidemark.sql.patch.Ranker;
 import tidemark.sql.patch.Ranking;
+import tidemark.sql.plan.Informed;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Query;
 

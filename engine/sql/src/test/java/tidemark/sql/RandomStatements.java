@@ -1,11 +1,11 @@
 package tidemark.sql;
 
-import tidemark.sql.catalog.TableStatistics;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidemark.sql.catalog.TableStatistics;
 
 /**
  * Seeded statements over two small tables, whose values come from so few choices that joins match,
@@ -153,27 +153,45 @@ final class RandomStatements {
   String search() {
     String from = pick("a", "a", "(SELECT * FROM a q WHERE " + conditions("q") + ") a");
     String either = "(%s OR %s AND %s)".formatted(sought("a"), sought("a"), condition("a"));
-    String optional = "(%s::int IS NULL OR %s) AND a.x = coalesce(%s, a.x)".formatted(stored("x"), sought("a"), pick("NULL", stored("x")));
-    String where = pick(either, either + " AND " + condition("a"), subquery(), conditions("a"), optional);
+    String optional =
+        "(%s::int IS NULL OR %s) AND a.x = coalesce(%s, a.x)"
+            .formatted(stored("x"), sought("a"), pick("NULL", stored("x")));
+    String where =
+        pick(either, either + " AND " + condition("a"), subquery(), conditions("a"), optional);
     String column = pick("k", "n", "x", "y", "s", "d");
     String direction = pick("", " DESC");
-    String tail = " ORDER BY a.%s%s, a.k%s, a.n LIMIT 3".formatted(column, direction, pick("", " DESC"));
+    String tail =
+        " ORDER BY a.%s%s, a.k%s, a.n LIMIT 3".formatted(column, direction, pick("", " DESC"));
     String join = "b.%s = a.%s".formatted(number(), number());
-    return switch (random.nextInt(9)) { case 0 -> "SELECT min(a.%s), max(%s) FROM %s WHERE %s".formatted(column, column("a"), from, where);
+    return switch (random.nextInt(9)) {
+      case 0 ->
+          "SELECT min(a.%s), max(%s) FROM %s WHERE %s".formatted(column, column("a"), from, where);
       case 1 ->
           "SELECT a.%1$s, count(*), max(b.x) FROM %2$s LEFT JOIN b ON %3$s WHERE %4$s GROUP BY 1 ORDER BY 1%5$s LIMIT 3"
               .formatted(column, from, on(), where, direction);
       case 2 ->
           "SELECT a.k, a.n FROM %s WHERE a.%s %s %s OR (a.%2$s = %s AND %s)%s"
-              .formatted(from, column, pick("<", ">"), stored(column), stored(column), condition("a"), tail);
+              .formatted(
+                  from,
+                  column,
+                  pick("<", ">"),
+                  stored(column),
+                  stored(column),
+                  condition("a"),
+                  tail);
       case 3 ->
           "SELECT a.k, a.n FROM %s, b WHERE (%s AND %s AND %s) OR (%2$s AND %s AND %s)%s"
-              .formatted(from, join, sought("a"), conditions("b"), sought("a"), conditions("b"), tail);
+              .formatted(
+                  from, join, sought("a"), conditions("b"), sought("a"), conditions("b"), tail);
       case 4 ->
           "SELECT a.k, a.n FROM %s JOIN b ON %s %s JOIN a c ON c.k = b.%s WHERE %s AND %s%s"
-              .formatted(from, join, pick("", "LEFT"), number(), sought(pick("a", "b", "c")), where, tail);
-      case 7 -> "SELECT a.k, a.n FROM %s LEFT JOIN b ON b.k = a.x AND b.n = a.n AND %s WHERE %s%s".formatted(from, conditions("b"), where, tail);
-case 5 -> "SELECT a.k, a.n FROM %s WHERE %s OR %s%s".formatted(from, sought("a"), subquery(), tail);
+              .formatted(
+                  from, join, pick("", "LEFT"), number(), sought(pick("a", "b", "c")), where, tail);
+      case 7 ->
+          "SELECT a.k, a.n FROM %s LEFT JOIN b ON b.k = a.x AND b.n = a.n AND %s WHERE %s%s"
+              .formatted(from, conditions("b"), where, tail);
+      case 5 ->
+          "SELECT a.k, a.n FROM %s WHERE %s OR %s%s".formatted(from, sought("a"), subquery(), tail);
       case 6 ->
           "SELECT a.k, a.n, (SELECT max(%s) FROM b WHERE %s) FROM %s WHERE %s%s"
               .formatted(column("b"), on(), from, where, tail);

@@ -67,7 +67,7 @@ public final class HeldSnapshot implements RowSource {
   private boolean hasPlace;
   private boolean complete = true;
   private boolean hopeless;
- private boolean isTentative;
+  private boolean isTentative;
   private boolean interrupted;
   private int pulses;
   private long changedTs;
@@ -267,8 +267,11 @@ public final class HeldSnapshot implements RowSource {
   }
 
   /** Notes a gap, and gives false, which ends the scan. */
-  boolean missing(KeyRange range, boolean descending) { if (isTentative) { throw stop(); }
- if (complete) {
+  boolean missing(KeyRange range, boolean descending) {
+    if (isTentative) {
+      throw stop();
+    }
+    if (complete) {
       if (!wantsGaps.getAsBoolean()) {
         throw giveUp();
       }

@@ -20,7 +20,7 @@ import tidemark.sql.exec.Restriction.Kind;
  */
 public final class Access {
   /** These stand for every table that has no statistics. */
- private static final double TABLE_ROWS = 1e6;
+  private static final double TABLE_ROWS = 1e6;
 
   private static final double ROWS_PER_VALUE = 100;
   private static final double OF_COMMON_VALUE = 5;
@@ -73,7 +73,10 @@ public final class Access {
     lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
     Restriction below = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
     prefix = lower == null && below == null ? find(restrictions, next, Kind.PREFIX) : null;
-    upper = lower == null && below == null && prefix == null ? find(restrictions, next, Kind.NOT_NULL) : below;
+    upper =
+        lower == null && below == null && prefix == null
+            ? find(restrictions, next, Kind.NOT_NULL)
+            : below;
   }
 
   public Index index() {

@@ -1,12 +1,12 @@
 package tidemark.sql.exec;
 
-import java.util.function.LongUnaryOperator;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
@@ -70,8 +70,8 @@ public final class Run {
   private long reportedBytes;
   private long rowsVisited;
   private long spentBytes;
- private long watchedRows = Long.MAX_VALUE;
- private LongUnaryOperator watcher = LongUnaryOperator.identity();
+  private long watchedRows = Long.MAX_VALUE;
+  private LongUnaryOperator watcher = LongUnaryOperator.identity();
   private @Nullable LargeValues largeValues;
 
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {

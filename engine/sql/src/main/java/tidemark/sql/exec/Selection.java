@@ -32,7 +32,7 @@ public final class Selection {
   private final boolean distinct;
   private final SortKey[] sortKeys;
   private final int presorted;
-private final Expr limit;
+  private final Expr limit;
   private final Expr offset;
 
   /** The positions of the values that decide whether a row is wanted, and those of the others. */
@@ -52,7 +52,11 @@ private final Expr limit;
       RowProducer source,
       List<Expr> values,
       boolean distinct,
-      List<SortKey> sortKeys, int presorted, Expr limit, Expr offset) { this(columns, source, values, distinct, sortKeys, presorted, limit, offset, _ -> true);
+      List<SortKey> sortKeys,
+      int presorted,
+      Expr limit,
+      Expr offset) {
+    this(columns, source, values, distinct, sortKeys, presorted, limit, offset, _ -> true);
   }
 
   private Selection(
@@ -60,14 +64,18 @@ private final Expr limit;
       RowProducer source,
       List<Expr> values,
       boolean distinct,
-      List<SortKey> sortKeys, int presorted, Expr limit, Expr offset, Predicate<Expr> mayDefer) {
+      List<SortKey> sortKeys,
+      int presorted,
+      Expr limit,
+      Expr offset,
+      Predicate<Expr> mayDefer) {
     this.columns = List.copyOf(columns);
     this.source = source;
     this.values = values.toArray(Expr[]::new);
     this.distinct = distinct;
     this.sortKeys = sortKeys.toArray(SortKey[]::new);
     this.presorted = presorted;
-this.limit = limit;
+    this.limit = limit;
     this.offset = offset;
     BitSet sorted = new BitSet();
     sortKeys.forEach(key -> sorted.set(key.position()));
@@ -96,7 +104,9 @@ this.limit = limit;
         source,
         keyed,
         distinct,
-        List.of(sortKeys), presorted, limit,
+        List.of(sortKeys),
+        presorted,
+        limit,
         offset,
         value -> value instanceof Expr.Slot || value instanceof DrivingKey);
   }
@@ -181,7 +191,9 @@ this.limit = limit;
           () -> {
             if (isNew(row, seen, run, memory) && sorter.wants(row)) {
               compute(deferred, row, run);
-              sorter.add(row); } return presorted == 0 || !sorter.isBeyond(row, presorted);
+              sorter.add(row);
+            }
+            return presorted == 0 || !sorter.isBeyond(row, presorted);
           });
       sorter.drain(window);
     }

@@ -80,7 +80,9 @@ final class Sorter {
     return byKeys != 0 ? byKeys : Long.compare(left.arrival, right.arrival);
   }
 
-  private int compareKeys(@Nullable Object[] left, @Nullable Object[] right, int count) { for (int i = 0; i < count; i++) { int byKey = keys[i].compare(left, right);
+  private int compareKeys(@Nullable Object[] left, @Nullable Object[] right, int count) {
+    for (int i = 0; i < count; i++) {
+      int byKey = keys[i].compare(left, right);
       if (byKey != 0) {
         return byKey;
       }

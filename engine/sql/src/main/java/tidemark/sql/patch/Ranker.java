@@ -1,8 +1,8 @@
 package tidemark.sql.patch;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
@@ -44,7 +44,7 @@ public final class Ranker {
   private final UnaryOperator<RowProducer> rest;
   private final boolean joins;
   private final boolean isLimited;
- private LongSupplier maxRows = () -> Long.MAX_VALUE;
+  private LongSupplier maxRows = () -> Long.MAX_VALUE;
 
   /** {@code rest} makes the query's rows, before they are sorted, from some driving rows. */
   public Ranker(
@@ -75,8 +75,12 @@ public final class Ranker {
   /** Runs the whole query. Each range joined to a driving row is recorded with that row's key. */
   public Ranking run(Call call, RowSource source, List<Scanned> scanned) {
     Run run = new Run(program, call, source, scanned);
-    run.watch(maxRows.getAsLong(), _ -> { throw Errors.limit("the query reads too much to be ranked"); });
-long skipped = selection.offset(run);
+    run.watch(
+        maxRows.getAsLong(),
+        _ -> {
+          throw Errors.limit("the query reads too much to be ranked");
+        });
+    long skipped = selection.offset(run);
     long limit = selection.limit(run);
     long end = limit == 0 ? 0 : Selection.end(skipped, limit);
     Ranking.Builder built = new Ranking.Builder(skipped, end, selection.columns().size(), 0);

@@ -1,13 +1,12 @@
 package tidemark.sql.plan;
 
-import java.util.function.Supplier;
-import tidemark.sql.catalog.TableStatistics;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.SqlException;
@@ -20,6 +19,7 @@ import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.catalog.TableStatistics;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
@@ -45,14 +45,13 @@ public final class Compilation {
   final NameLookup lookup;
   final Collating collating;
   final Vetting vetting;
- final Subqueries subqueries = new Subqueries(this);
- final Estimator estimator = new Estimator(subqueries);
+  final Subqueries subqueries = new Subqueries(this);
+  final Estimator estimator = new Estimator(subqueries);
 
- final Decisions decisions = new Decisions();
+  final Decisions decisions = new Decisions();
 
   /** Statistics to go by in place of the catalog's. */
   @Nullable Function<Table, TableStatistics> assumed;
-
 
   Latitude latitude = Latitude.NONE;
 
@@ -74,7 +73,7 @@ public final class Compilation {
   int chances;
 
   private final Shape shape;
-private final List<SqlType> parameterTypes;
+  private final List<SqlType> parameterTypes;
   private final BitSet usedParameters = new BitSet();
   private final Map<Expr, Expr> hoisted = new HashMap<>();
   private final List<Program.Dependency> dependencies = new ArrayList<>();
@@ -91,7 +90,7 @@ private final List<SqlType> parameterTypes;
 
   Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
- this.shape = shape;
+    this.shape = shape;
     parameterTypes = new ArrayList<>(shape.parameterTypes());
     maxExpressions =
         Math.min(
@@ -237,7 +236,7 @@ private final List<SqlType> parameterTypes;
   }
 
   Program finish() {
- subqueries.finish();
+    subqueries.finish();
     for (int i = 0; i < parameterTypes.size(); i++) {
       if (parameterTypes.get(i) == SqlType.UNKNOWN) {
         if (!usedParameters.get(i)) {

@@ -15,7 +15,7 @@ import tidemark.sql.exec.RowProducer;
 final class DerivedQuery implements Derivation {
   private record Question(List<Expr> conditions, Goal goal) {}
 
-final Relation relation;
+  final Relation relation;
 
   private final SelectPlanner planner;
   private final Pushdown pushdown;
@@ -29,7 +29,7 @@ final Relation relation;
     relation = compilation.relation(columns, alias);
     for (int i = 0; i < width(); i++) {
       compilation.vetting.folding.noteColumn(relation.slot(i), planner.value(i));
- compilation.estimator.noteColumn(relation.slot(i), planner.value(i));
+      compilation.estimator.noteColumn(relation.slot(i), planner.value(i));
     }
     pushdown =
         new Pushdown(relation, column -> column < width() ? planner.filterable(column) : null);
@@ -76,8 +76,10 @@ final Relation relation;
   }
 
   @Override
-  public RowProducer build(List<Expr> conditions, BitSet used, Goal goal) { BitSet columns = relation.columnsAmong(used);
-    RowProducer rows = planner.build(pushdown.of(conditions), columns, restated(goal)).into(relation.firstSlot());
+  public RowProducer build(List<Expr> conditions, BitSet used, Goal goal) {
+    BitSet columns = relation.columnsAmong(used);
+    RowProducer rows =
+        planner.build(pushdown.of(conditions), columns, restated(goal)).into(relation.firstSlot());
     return columns.get(width())
         ? rows.computing(List.of(Binder.TRUE), relation.firstSlot() + width())
         : rows;

@@ -14,8 +14,10 @@ record Goal(List<Term> order, double rows, boolean isBinding) {
   static final Goal ALL = new Goal(List.of(), Double.POSITIVE_INFINITY);
   static final Goal ONE_ROW = new Goal(List.of(), 1);
 
-  Goal(List<Term> order, double rows) { this(order, rows, false); }
+  Goal(List<Term> order, double rows) {
+    this(order, rows, false);
+  }
 
-/** A term of the {@code ORDER BY}. */
+  /** A term of the {@code ORDER BY}. */
   record Term(Expr value, SortKey key) {}
 }

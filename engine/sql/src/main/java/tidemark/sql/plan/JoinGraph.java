@@ -49,7 +49,8 @@ final class JoinGraph {
     isCorrelated = !foreign.isEmpty();
     equalities = new Equalities(where, inner, all);
     for (Expr condition : equalities.others) {
-      (inputs.size() > 1 && scansForEachRow(condition) ? lastConditions : conditions).add(condition);
+      (inputs.size() > 1 && scansForEachRow(condition) ? lastConditions : conditions)
+          .add(condition);
     }
     prerequisites = new long[inputs.size()];
     neighbours = new long[inputs.size()];

@@ -28,7 +28,9 @@ final class JoinOrder {
 
   private static final double COST_OF_SORTING_A_ROW = 0.5;
 
-  /** Rows that meet the conditions are seldom spread evenly, so a scan reads more than its share. */
+  /**
+   * Rows that meet the conditions are seldom spread evenly, so a scan reads more than its share.
+   */
   private static final double PESSIMISM = 3;
 
   /**

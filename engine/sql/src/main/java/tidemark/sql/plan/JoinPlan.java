@@ -1,8 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.Membership;
-import tidemark.sql.exec.SetOperations;
-import tidemark.sql.plan.Joiner.Method;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -17,6 +14,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Access;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.HashedRows;
+import tidemark.sql.exec.Membership;
 import tidemark.sql.exec.Program;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.RepeatedScan;
@@ -25,14 +23,16 @@ import tidemark.sql.exec.RowLoader;
 import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.SetOperations;
 import tidemark.sql.exec.TableScan;
+import tidemark.sql.plan.Joiner.Method;
 import tidemark.sql.plan.Joiner.Step;
 
 /** Builds the sources of a chosen join order, and says what each of their scans depends on. */
 final class JoinPlan {
   private final Compilation compilation;
   private final JoinGraph graph;
- private final boolean isOrdered;
+  private final boolean isOrdered;
   private final List<Step> steps;
   private final List<RowProducer> sources = new ArrayList<>();
 
@@ -58,7 +58,7 @@ final class JoinPlan {
     isOrdered = order.isOrdered(choice);
     needed = (BitSet) outputs.clone();
     used = (BitSet) outputs.clone();
- 
+
     for (Step step : steps) {
       BitSet tested = Expr.slotsOf(step.link().conditions());
       used.or(tested);
@@ -74,7 +74,12 @@ final class JoinPlan {
     used.or(needed);
     for (int i = 0; i < steps.size(); i++) {
       Step next = i + 1 < steps.size() ? steps.get(i + 1) : null;
-      sources.add(build(steps.get(i), next == null || next.way() == null || next.method() == Method.HASHED ? null : next.way().only()));
+      sources.add(
+          build(
+              steps.get(i),
+              next == null || next.way() == null || next.method() == Method.HASHED
+                  ? null
+                  : next.way().only()));
     }
   }
 
@@ -86,7 +91,8 @@ final class JoinPlan {
   @Nullable Relation underCursor(int slot) {
     for (Step step : steps) {
       if (step.input().relation().hasSlot(slot)
-          && step.way() != null && isStreamed(step)
+          && step.way() != null
+          && isStreamed(step)
           && step.input().leftOn() == null) {
         return step.input().relation();
       }
@@ -111,7 +117,12 @@ final class JoinPlan {
   private boolean isKept(Step step) {
     return step.way() != null
         && Joiner.isKept(
-            graph, step.input(), step.way(), step.link(), step.method(), step.position() == steps.getFirst().position());
+            graph,
+            step.input(),
+            step.way(),
+            step.link(),
+            step.method(),
+            step.position() == steps.getFirst().position());
   }
 
   /** The driver's rows, then what is joined to them. */
@@ -140,15 +151,19 @@ final class JoinPlan {
     return sources.getFirst() instanceof TableScan driver
         && !(driver.access().isLookUp() && driver.access().hasOneRange())
         && compilation.scans().size() == steps.size()
-        && steps.stream().allMatch(step -> step.way() != null && step.way().only() != null && step.method() == Method.NESTED);
+        && steps.stream()
+            .allMatch(
+                step ->
+                    step.way() != null
+                        && step.way().only() != null
+                        && step.method() == Method.NESTED);
   }
 
   private RowProducer build(Step step, @Nullable Access next) {
     RowProducer source =
-        step.method() == Method.HASHED ? hashed(
-                step,
-                each -> graph.hashSides(each, step.input()),
-                step.link().local()::contains)
+        step.method() == Method.HASHED
+            ? hashed(
+                step, each -> graph.hashSides(each, step.input()), step.link().local()::contains)
             : read(step, step.link().conditions(), next);
     if (isKept(step)) {
       HashedRows once =
@@ -203,10 +218,10 @@ final class JoinPlan {
     if (!way.gates().isEmpty()) {
       return RowProducer.gated(way.gates(), scans(step, way, conditions));
     }
-    List<Expr> key = relation.requireTable().primaryKey().columns().stream().<Expr>map(relation::slot).toList();
+    List<Expr> key =
+        relation.requireTable().primaryKey().columns().stream().<Expr>map(relation::slot).toList();
     needed.or(Expr.slotsOf(key));
-    return SetOperations.distinct(
-        RowProducer.concatenated(scans(step, way, conditions)), key);
+    return SetOperations.distinct(RowProducer.concatenated(scans(step, way, conditions)), key);
   }
 
   private List<RowProducer> scans(Step step, Ways.Way way, List<Expr> conditions) {
@@ -251,7 +266,8 @@ final class JoinPlan {
 
   private static boolean runsSubquery(Expr value) {
     return value instanceof Scalar.Subquery
-        || value instanceof RowIn.Gathered || value instanceof Membership
+        || value instanceof RowIn.Gathered
+        || value instanceof Membership
         || (!(value instanceof Expr.Once)
             && value.operands().stream().anyMatch(JoinPlan::runsSubquery));
   }

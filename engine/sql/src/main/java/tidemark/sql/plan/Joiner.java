@@ -20,7 +20,7 @@ final class Joiner {
   private static final double ROWS_PER_HASH_KEY = 10;
 
   private static final double ROWS_OF_ENCLOSING_QUERY = 100;
-private static final double KEPT_BY_CONDITION = 0.5;
+  private static final double KEPT_BY_CONDITION = 0.5;
   private static final double COST_OF_HASHING_A_ROW = 2;
 
   /** A site gives up on a query whose hash tables hold many more. */
@@ -65,7 +65,18 @@ private static final double KEPT_BY_CONDITION = 0.5;
       double rowsOut) {
     Step testing(List<Expr> conditions, List<Expr> afterwards) {
       Link other = new Link(conditions, afterwards, link.local, link.hasKeys, link.isUnique);
-      return new Step(position, input, other, way, method, goal, orderedTerms, descending, isOneRow, cost, rowsOut);
+      return new Step(
+          position,
+          input,
+          other,
+          way,
+          method,
+          goal,
+          orderedTerms,
+          descending,
+          isOneRow,
+          cost,
+          rowsOut);
     }
   }
 
@@ -78,7 +89,12 @@ private static final double KEPT_BY_CONDITION = 0.5;
    * @param hasKeys whether a hash table could find its rows
    * @param isUnique whether the conditions give its whole primary key
    */
-  record Link(List<Expr> conditions, List<Expr> afterNulls, List<Expr> local, boolean hasKeys, boolean isUnique) {}
+  record Link(
+      List<Expr> conditions,
+      List<Expr> afterNulls,
+      List<Expr> local,
+      boolean hasKeys,
+      boolean isUnique) {}
 
   /**
    * The figures of a link.
@@ -207,7 +223,8 @@ private static final double KEPT_BY_CONDITION = 0.5;
     double read = 1;
     int terms = 0;
     if (order.size() == goal.order().size() && (share < 1 || !order.isEmpty())) {
-      boolean isAlone = graph.inputs.size() == 1 && derivation.unheeded(known.link.conditions).isEmpty();
+      boolean isAlone =
+          graph.inputs.size() == 1 && derivation.unheeded(known.link.conditions).isEmpty();
       double all = derivation.estimate(known.link.conditions, Goal.ALL).rows();
       own = new Goal(order, isAlone ? goal.rows() : share < 1 ? share * all : Goal.ALL.rows());
       Derivation.Estimate estimate = derivation.estimate(known.link.conditions, own);
@@ -216,13 +233,18 @@ private static final double KEPT_BY_CONDITION = 0.5;
       read = terms > 0 || order.isEmpty() ? share : 1;
     }
     double rows = Math.max(1, read * known.matches);
-    return new Step(position, input, known.link, null,
-            Method.NESTED,
-            own,
-            terms,
-            false,
-            false,
-            cost + testing(known, rows), rows);
+    return new Step(
+        position,
+        input,
+        known.link,
+        null,
+        Method.NESTED,
+        own,
+        terms,
+        false,
+        false,
+        cost + testing(known, rows),
+        rows);
   }
 
   /** The leading terms of the wanted order, as far as they are this relation's columns. */
@@ -260,7 +282,8 @@ private static final double KEPT_BY_CONDITION = 0.5;
       hashes = fits && nested - hashed > Math.max(hashed, LEAST_SAVED_BY_HASHING);
     } else if (way != null && isKept(way, known.link, Method.HASHED, false)) {
       hashes = true;
-      hashed = rowsIn * (1 + found) + shareOfHashing(way); } else {
+      hashed = rowsIn * (1 + found) + shareOfHashing(way);
+    } else {
       boolean isCheap = way != null && way.cost() < 2 * (1 + found) + 2 * Ways.COST_OF_RANGE;
       hashes = !before.isOneRow && !isCheap;
       hashed *= fits || !estimator.knows(relation) ? 1 : OF_OVERSIZED_HASH;
@@ -322,11 +345,16 @@ private static final double KEPT_BY_CONDITION = 0.5;
     List<Expr> covered = graph.newlyCovered(position, placed);
     List<Expr> conditions = Objects.requireNonNullElse(input.leftOn(), covered);
     List<Expr> afterNulls = input.leftOn() == null ? List.of() : covered;
-    List<Expr> local = conditions.stream().filter(each -> graph.isLocal(each, input) && compilation.subqueries.costPerRow(each) == 0).toList();
+    List<Expr> local =
+        conditions.stream()
+            .filter(
+                each -> graph.isLocal(each, input) && compilation.subqueries.costPerRow(each) == 0)
+            .toList();
     boolean hasKeys = conditions.stream().anyMatch(each -> !graph.hashSides(each, input).isEmpty());
     List<Expr> later = input.leftOn() == null ? graph.lastConditions : List.of();
     List<Way> all = ways == null ? List.of() : ways.all(conditions, later);
-    Link link = new Link(conditions, afterNulls, local, hasKeys, all.stream().anyMatch(Way::isOneRow));
+    Link link =
+        new Link(conditions, afterNulls, local, hasKeys, all.stream().anyMatch(Way::isOneRow));
     double tests = covered.stream().mapToDouble(compilation.subqueries::costPerRow).sum();
     double kept = afterNulls.isEmpty() ? 1 : KEPT_BY_CONDITION;
     if (ways == null) {
@@ -342,7 +370,8 @@ private static final double KEPT_BY_CONDITION = 0.5;
           each.rows() * estimator.share(derivation.unheeded(conditions), relation),
           once.rows() * estimator.share(derivation.unheeded(local), relation),
           tests,
-          kept); }
+          kept);
+    }
     Way once = Ways.best(local.size() == conditions.size() ? all : ways.all(local, later), 1);
     double matches = rows(Ways.best(all, 1), conditions);
     return new Costs(

@@ -62,8 +62,7 @@ final class ModifyPlan implements Mutation {
             ? null
             : target.bindAssignments(compilation, scope, command.assignments());
     // The whole old row goes into the log, so the statement depends on every column.
-    JoinOrder order =
-        JoinOrder.ofChanged(compilation, relation, where);
+    JoinOrder order = JoinOrder.ofChanged(compilation, relation, where);
     selected = new JoinPlan(compilation, order, relation.slots(), new BitSet()).joined();
     assignsUniqueColumn =
         target.table.indexes().stream().anyMatch(index -> index.unique() && assigns(index));

@@ -51,7 +51,8 @@ record Pushdown(Relation relation, IntFunction<@Nullable Expr> valueOfColumn) {
     if (side instanceof Scalar.Cast cast && Restatement.isSafe(cast)) {
       return over(
           cast.operand(),
-          own -> condition.apply(new Scalar.Cast(own, cast.type(), cast.modifier(), cast.explicit())));
+          own ->
+              condition.apply(new Scalar.Cast(own, cast.type(), cast.modifier(), cast.explicit())));
     }
     Expr value =
         side instanceof Expr.Slot(int slot, _) && relation.hasSlot(slot)

@@ -1,9 +1,9 @@
 package tidemark.sql.plan;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
@@ -42,8 +42,8 @@ final class QueryPlan implements Query {
   private final boolean writesIntervals;
   private final @Nullable Ranker ranker;
 
- /** Null if it has no rival. */
- private final @Nullable Race race;
+  /** Null if it has no rival. */
+  private final @Nullable Race race;
 
   /** The first scan whose ranges follow from the call alone. */
   private final @Nullable TableScan leadingScan;
@@ -65,7 +65,9 @@ final class QueryPlan implements Query {
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
     List<Supplier<QueryPlan>> rivals =
-        compilation.decisions.likeliest(Race.MAX_RIVALS).stream().map(compilation::replanning).toList();
+        compilation.decisions.likeliest(Race.MAX_RIVALS).stream()
+            .map(compilation::replanning)
+            .toList();
     boolean races =
         !rivals.isEmpty()
             && compilation.decisions.deviation == null
@@ -94,7 +96,9 @@ final class QueryPlan implements Query {
 
   @Override
   public ResultRows execute(Call call, RowSource source, List<Scanned> scanned) {
-    return race == null ? execute(start(call, source, scanned)) : race.execute(call, source, scanned);
+    return race == null
+        ? execute(start(call, source, scanned))
+        : race.execute(call, source, scanned);
   }
 
   Run start(Call call, RowSource source, List<Scanned> scanned) {
@@ -106,7 +110,8 @@ final class QueryPlan implements Query {
       Call call, RowSource source, int pageBytes, Consumer<ResultRows> pages) {
     ResultWriter page = new ResultWriter(selection.columns().size(), source);
     QueryPlan best = race == null ? this : race.leader();
- best.selection.forEach(best.start(call, source, new ArrayList<>()),
+    best.selection.forEach(
+        best.start(call, source, new ArrayList<>()),
         row -> {
           page.accept(row);
           if (page.size() >= pageBytes) {

@@ -2,6 +2,7 @@ package tidemark.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -106,16 +107,15 @@ final class Race {
         wins = Math.min(SURE_WINS, wins + 1);
       }
       return rows;
-    } catch (Lost lost) {
-      if (!(winner[0] instanceof Finish finish)) {
-        throw lost;
-      }
+    } catch (Lost _) {
+      Finish finish = Objects.requireNonNull(winner[0]);
       scanned.subList(start, scanned.size()).clear();
       scanned.addAll(finish.scanned);
       leading(finish.plan);
       return finish.rows;
     } finally {
-      renumber(winner[0] == null ? leading : winner[0].plan, scanned.subList(start, scanned.size()));
+      renumber(
+          winner[0] == null ? leading : winner[0].plan, scanned.subList(start, scanned.size()));
     }
   }
 

@@ -109,7 +109,9 @@ final class Restatement {
         alternatives.isEmpty() || alternatives.size() > MAX_ALTERNATIVES
             ? List.of()
             : alternatives.getFirst().stream()
-                .filter(each -> isSafe(each) && alternatives.stream().allMatch(all -> all.contains(each)))
+                .filter(
+                    each ->
+                        isSafe(each) && alternatives.stream().allMatch(all -> all.contains(each)))
                 .toList();
     where.addAll(shared);
     if (shared.isEmpty()) {

@@ -45,7 +45,7 @@ final class SelectPlanner {
   private static final int LEVELS = 8;
 
   private static final double ROWS_UNDER_LIMIT = 30;
- private static final double KEPT_BY_HAVING = 0.1;
+  private static final double KEPT_BY_HAVING = 0.1;
 
   private final Compilation compilation;
   private final Coercion coercion;
@@ -68,7 +68,7 @@ final class SelectPlanner {
   private Expr offset = NO_COUNT;
   private Expr limit = NO_COUNT;
   private boolean isVolatile;
- private boolean isFromCorrelated;
+  private boolean isFromCorrelated;
   private List<ResultColumn> columns = List.of();
   private Function<Program, @Nullable Ranker> ranker = _ -> null;
 
@@ -97,7 +97,7 @@ final class SelectPlanner {
     compilation.withQueries.define(select.with(), scope);
     FromClause from = new FromClause(compilation, scope, select.from());
     inputs = from.inputs;
- isFromCorrelated = !scope.outerReferences().isEmpty();
+    isFromCorrelated = !scope.outerReferences().isEmpty();
     Binder windowing =
         new Binder(compilation, scope, "HAVING", aggregates, windows).expanding(expansion);
     Outputs outputs = Outputs.bind(select.items(), windowing, scope, coercion, expected);
@@ -230,17 +230,23 @@ final class SelectPlanner {
     List<Expr> results = results(computed);
     JoinOrder problem = inputs.isEmpty() ? null : joinOrder(conditions, goal(outer));
     Extremes extremes = problem == null ? null : extremes(conditions);
-    if (problem != null && extremes != null && !extremes.isChosen(compilation.decisions, problem.best().cost(), problem.graph.isCorrelated)) {
+    if (problem != null
+        && extremes != null
+        && !extremes.isChosen(
+            compilation.decisions, problem.best().cost(), problem.graph.isCorrelated)) {
       extremes = null;
     }
-    
+
     JoinPlan join = problem == null || extremes != null ? null : join(problem, results);
     List<Aggregate> summaries =
-        aggregates.stream().map(each -> join == null ? each : readingStoredRows(each, join)).toList();
+        aggregates.stream()
+            .map(each -> join == null ? each : readingStoredRows(each, join))
+            .toList();
     RowProducer source = join == null ? RowProducer.UNIT.filtered(where) : join.joined();
     source = groupsExpanded() ? expansion.appliedTo(source) : source;
     if (isGrouped()) {
-      source = extremes != null ? extremes.build(compilation) : group(source, join, results, summaries);
+      source =
+          extremes != null ? extremes.build(compilation) : group(source, join, results, summaries);
       source = source.filtered(having);
     }
     boolean ordered = join != null && join.isOrdered();
@@ -258,7 +264,8 @@ final class SelectPlanner {
                   source, distinctOn, ordering(), SavedSlots.of(Expr.slotsOf(computed)));
     }
     Selection selection =
-        new Selection(columns, source, computed, select.distinct(), sortKeys, presorted, limit, offset);
+        new Selection(
+            columns, source, computed, select.distinct(), sortKeys, presorted, limit, offset);
     if (join != null
         && !holdsRows()
         && presorted == 0
@@ -266,7 +273,9 @@ final class SelectPlanner {
       TableScan driver = (TableScan) join.sources().getFirst();
       UnaryOperator<RowProducer> rest =
           driving ->
-              isGrouped() ? perDriverRow(driving, join, summaries).filtered(having) : join.joinedTo(driving);
+              isGrouped()
+                  ? perDriverRow(driving, join, summaries).filtered(having)
+                  : join.joinedTo(driving);
       boolean joins = join.sources().size() > 1;
       ranker =
           program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
@@ -278,11 +287,14 @@ final class SelectPlanner {
     return groupKeys.isEmpty() && !isVolatile && !holdsRows()
         ? Extremes.of(
             aggregates,
-            (more, goal) -> joinOrder(Stream.concat(conditions.stream(), more.stream()).toList(), goal))
+            (more, goal) ->
+                joinOrder(Stream.concat(conditions.stream(), more.stream()).toList(), goal))
         : null;
   }
 
-  /** Whether it gives its joined rows as they come, so that an enclosing query's goal is its own. */
+  /**
+   * Whether it gives its joined rows as they come, so that an enclosing query's goal is its own.
+   */
   private boolean passesOn(Goal outer) {
     return !isGrouped()
         && !holdsRows()
@@ -301,7 +313,9 @@ final class SelectPlanner {
     rows = select.limit() == null ? rows : Math.min(rows, guess(limit));
     rows += select.offset() == null ? 0 : guess(offset);
     boolean streams =
-        !isGrouped() || isSortedByGroup() || scope.relations().stream().anyMatch(this::groupsByRowOf);
+        !isGrouped()
+            || isSortedByGroup()
+            || scope.relations().stream().anyMatch(this::groupsByRowOf);
     return new Goal(order, streams ? rows : Goal.ALL.rows());
   }
 
@@ -361,7 +375,8 @@ final class SelectPlanner {
   }
 
   /** All that is computed from a joined row, or from a group. */
-  private List<Expr> results(List<Expr> computed) { List<Expr> results = new ArrayList<>(computed);
+  private List<Expr> results(List<Expr> computed) {
+    List<Expr> results = new ArrayList<>(computed);
     results.addAll(having);
     results.addAll(distinctOn);
     results.addAll(groupsExpanded() ? List.of() : expansion.arguments());
@@ -402,7 +417,8 @@ final class SelectPlanner {
         && (limited ? sorts : join.sources().size() > 1);
   }
 
-  private static RowProducer perDriverRow(RowProducer driving, JoinPlan join, List<Aggregate> aggregates) {
+  private static RowProducer perDriverRow(
+      RowProducer driving, JoinPlan join, List<Aggregate> aggregates) {
     List<RowProducer> sources = join.sources();
     return Grouping.perDriverRow(driving, sources.subList(1, sources.size()), aggregates);
   }
@@ -424,7 +440,8 @@ final class SelectPlanner {
         : new Aggregate(aggregate.kind(), false, StoredNumber.of(table, slot), aggregate.result());
   }
 
-  private RowProducer group(RowProducer rows, @Nullable JoinPlan join, List<Expr> results, List<Aggregate> aggregates) {
+  private RowProducer group(
+      RowProducer rows, @Nullable JoinPlan join, List<Expr> results, List<Aggregate> aggregates) {
     if (groupKeys.isEmpty()) {
       // With HAVING alone there is one group whatever the rows are, so none is read.
       return aggregates.isEmpty() ? RowProducer.UNIT : Grouping.whole(rows, aggregates);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,7 @@ final class Subqueries {
   }
 
   private final Compilation compilation;
-  private final Map<Selection, Known> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Selection, Known> known = new IdentityHashMap<>();
   private final List<KeySet> keySets = new ArrayList<>();
 
   Subqueries(Compilation compilation) {
@@ -190,7 +189,8 @@ final class Subqueries {
         int slot = compilation.newSlots(2);
         List<Expr> probe =
             List.of(
-                new Condition.Compare(Comparison.EQUAL, value, new Expr.Slot(slot, operand.type())));
+                new Condition.Compare(
+                    Comparison.EQUAL, value, new Expr.Slot(slot, operand.type())));
         if (subquery.planner.estimate(probe, Goal.ONE_ROW).cost() < subquery.estimate.cost() / 10) {
           Selection rows = subquery.planner.build(probe, new BitSet(), Goal.ONE_ROW);
           subquery.asFilter =

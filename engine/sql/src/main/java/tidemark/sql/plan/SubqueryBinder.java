@@ -21,7 +21,7 @@ import tidemark.sql.syntax.Node.Subquery.Use;
 record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
   private static final double LEAST_READ = 0.05;
 
-Expr rowIn(Node.RowIn node) {
+  Expr rowIn(Node.RowIn node) {
     int openRelations = compilation.openRelations;
     Scope inner = new Scope(scope);
     DerivedQuery query =
@@ -60,8 +60,13 @@ Expr rowIn(Node.RowIn node) {
     Goal goal = node.use() == Use.EXISTS ? Goal.ONE_ROW : Goal.ALL;
     // The first row may come late, or never.
     Derivation.Estimate all = planner.estimate(List.of(), Goal.ALL);
-    Derivation.Estimate estimate = goal.equals(Goal.ALL) ? all : new Derivation.Estimate(Math.max(all.cost() * LEAST_READ, planner.estimate(List.of(), goal).cost()), 1);
-    boolean isCostly = !inner.outerReferences().isEmpty() && estimate.cost() >= JoinOrder.COST_OF_SCAN;
+    Derivation.Estimate estimate =
+        goal.equals(Goal.ALL)
+            ? all
+            : new Derivation.Estimate(
+                Math.max(all.cost() * LEAST_READ, planner.estimate(List.of(), goal).cost()), 1);
+    boolean isCostly =
+        !inner.outerReferences().isEmpty() && estimate.cost() >= JoinOrder.COST_OF_SCAN;
     Selection selection =
         node.use() == Use.EXISTS ? planner.build(List.of(), new BitSet(), goal) : planner.build();
     compilation.openRelations = openRelations;
@@ -76,7 +81,7 @@ Expr rowIn(Node.RowIn node) {
       type = node.use() == Use.SCALAR ? column : column.array();
     }
     compilation.subqueries.note(selection, planner, estimate);
-Expr subquery =
+    Expr subquery =
         new Scalar.Subquery(selection, node.use(), type, inner.outerReferences(), isCostly);
     boolean repeats = subquery.depends(Expr.ON_ROW) && compilation.chances == chances;
     return repeats && node.use() != Use.ROWS

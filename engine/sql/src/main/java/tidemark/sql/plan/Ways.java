@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Table;
@@ -28,8 +27,9 @@ final class Ways {
    * A way.
    *
    * @param accesses several if it reads the rows of each alternative of an {@code OR} by themselves
-   * @param gates if there are any, it takes only the first access whose gate does not hold, or else the last
-* @param startup the cost of the subqueries that give its bounds
+   * @param gates if there are any, it takes only the first access whose gate does not hold, or else
+   *     the last
+   * @param startup the cost of the subqueries that give its bounds
    */
   record Way(List<Access> accesses, List<Expr> gates, double rows, double cost, double startup) {
     Way(List<Access> accesses, double rows, double cost, double startup) {
@@ -55,7 +55,7 @@ final class Ways {
   private final Relation relation;
   private final Table table;
   private final boolean isPlain;
-  private final Map<Expr, List<Restriction>> restrictions = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, List<Restriction>> restrictions = new IdentityHashMap<>();
 
   /** A plain way is one access, all of whose bounds are among the conditions. */
   Ways(Compilation compilation, Relation relation, boolean isPlain) {
@@ -170,14 +170,16 @@ final class Ways {
   /** Those that make use of some of the first conditions. */
   private List<Way> using(List<Expr> first, List<Expr> others) {
     return byIndex(concat(first, others)).stream()
-        .filter(way -> way.restrictions().stream().anyMatch(each -> first.contains(each.condition())))
+        .filter(
+            way -> way.restrictions().stream().anyMatch(each -> first.contains(each.condition())))
         .toList();
   }
 
   private List<Way> byIndex(List<Expr> conditions) {
     List<Restriction> usable = new ArrayList<>();
     for (Expr condition : conditions) {
-      usable.addAll(restrictions.computeIfAbsent(condition, _ -> Restriction.of(condition, relation)));
+      usable.addAll(
+          restrictions.computeIfAbsent(condition, _ -> Restriction.of(condition, relation)));
     }
     return table.indexes().stream().map(index -> costed(new Access(table, index, usable))).toList();
   }
@@ -193,7 +195,8 @@ final class Ways {
     }
     double rows = ranges * access.guessRowsPerRange();
     if (estimator.knows(relation)) {
-      List<Expr> used = access.restrictions().stream().map(Restriction::condition).distinct().toList();
+      List<Expr> used =
+          access.restrictions().stream().map(Restriction::condition).distinct().toList();
       double all = estimator.rows(relation);
       rows = Math.min(all, access.isLookUp() ? ranges : 1 + all * estimator.share(used, relation));
     }

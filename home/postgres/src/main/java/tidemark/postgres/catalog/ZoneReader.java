@@ -72,7 +72,11 @@ final class ZoneReader {
   private static boolean agrees(Link link, String name) throws SQLException {
     ZoneRules rules = TimeZones.parse(name).getRules();
     List<ZoneOffsetTransition> changes = rules.getTransitions();
-    long[] seconds = changes.stream().mapToLong(ZoneOffsetTransition::toEpochSecond).toArray();
+    long[] seconds =
+        changes.stream()
+            .mapToLong(ZoneOffsetTransition::toEpochSecond)
+            .filter(second -> second < END_SECOND)
+            .toArray();
     long[] firsts =
         LongStream.concat(LongStream.of(FIRST_SECOND), LongStream.of(seconds)).toArray();
     use(link, name);
