@@ -38,18 +38,6 @@ public record Definitions(
   /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
 
-  public Definitions(
-      int serverVersion,
-      Map<String, Role> roles,
-      Map<String, Schema> schemas,
-      Map<Long, Collation> collations,
-      boolean hasOwnCasts,
-      Map<String, Routine> routines,
-      Map<Long, String> plainTypes,
-      DifferingZones zones) {
-    this(serverVersion, roles, schemas, collations, hasOwnCasts, routines, plainTypes, zones, "");
-  }
-
   Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
     return new Definitions(
         serverVersion,

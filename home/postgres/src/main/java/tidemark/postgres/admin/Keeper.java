@@ -83,11 +83,12 @@ public final class Keeper implements AutoCloseable {
 
   private void keep(Link link) throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
+    CatalogReader catalog = new CatalogReader(link, filter);
     Tripwires tripwires = new Tripwires(link, () -> {});
     while (true) {
       usage = slot.usage();
       nudges.drainPermits();
-      ServerCatalog server = CatalogReader.read(link, filter);
+      ServerCatalog server = catalog.read();
       List<Step> steps = Publisher.steps(link, server, TableVerdict.on(server), resting);
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();

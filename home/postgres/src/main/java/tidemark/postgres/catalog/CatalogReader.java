@@ -2,11 +2,15 @@ package tidemark.postgres.catalog;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
@@ -26,7 +30,8 @@ import tidemark.postgres.connect.Link;
 
 /**
  * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
- * Whatever it reads must count in the {@link Fingerprint}.
+ * Whatever it reads must count in the {@link Fingerprint}. A reader that is used again reads only
+ * the tables whose rows in the catalog have changed, and gives the others as the same objects.
  */
 public final class CatalogReader {
   private static final String USER_RELATIONS =
@@ -38,14 +43,41 @@ public final class CatalogReader {
   private final Link link;
   private final TableFilter filter;
 
-  private CatalogReader(Link link, TableFilter filter) {
+  /** For each relation, a hash of the ids of the transactions that wrote what is read of it. */
+  private static final String VERSIONS =
+      """
+      SELECT relation, hash_array_extended(array_agg(writer), 0) FROM (
+        SELECT c.oid, unnest(ARRAY[c.xmin, n.xmin, CASE WHEN reltuples >= %d THEN c.xmin END])
+          %s AND relkind IN ('r', 'p', 'v', 'c')
+        UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0
+          AND attrelid = ANY (?::text::oid[])
+        UNION ALL SELECT indrelid, unnest(ARRAY[x.xmin, c.xmin]) FROM pg_index x
+          JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = ANY (?::text::oid[])
+        UNION ALL SELECT polrelid, xmin FROM pg_policy
+        UNION ALL SELECT unnest(ARRAY[inhrelid, inhparent]), xmin FROM pg_inherits
+        UNION ALL SELECT conrelid, xmin FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
+      ) written (relation, writer) GROUP BY relation
+      """
+          .formatted(ServerCatalog.LARGE_ROWS, USER_RELATIONS);
+
+  /** What the last reading found, by relation. */
+  private record Known(
+      Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
+
+  private Known known = new Known(Map.of(), Map.of(), Map.of());
+
+  public CatalogReader(Link link, TableFilter filter) {
     this.link = link;
     this.filter = filter;
   }
 
   public static ServerCatalog read(Link link, TableFilter filter) throws SQLException {
+    return new CatalogReader(link, filter).read();
+  }
+
+  public ServerCatalog read() throws SQLException {
     link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    ServerCatalog catalog = new CatalogReader(link, filter).read();
+    ServerCatalog catalog = readInSnapshot();
     link.execute("COMMIT");
     boolean hasTexts =
         !catalog.views().isEmpty()
@@ -53,29 +85,30 @@ public final class CatalogReader {
     return hasTexts ? catalog.with(StoredQueries.read(link, catalog.fingerprint())) : catalog;
   }
 
-  private ServerCatalog read() throws SQLException {
+  private ServerCatalog readInSnapshot() throws SQLException {
     Set<Long> included = included();
     Set<Long> described = new TreeSet<>(included);
     described.addAll(
         link.list(
             "SELECT c.oid " + USER_RELATIONS + "AND relkind IN ('v', 'c')", row -> row.getLong(1)));
     String tableIds = arrayOf(described);
-    Map<Long, List<Attribute>> columns = columns(tableIds);
+    known = catchUp(included, described, tableIds);
+    Map<Long, List<Attribute>> columns = known.columns;
     return new ServerCatalog(
         database(),
         schemas(),
         link.list(
             "SELECT nspname, relname " + USER_RELATIONS + "ORDER BY 1, 2", row -> name(row, 1)),
-        tables(included, tableIds, columns),
+        known.tables,
         views(columns),
-        types(tableIds),
+        types(usedIn(columns, Attribute::type)),
         link.list(
             """
             SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
             WHERE typrelid = 0 AND typcategory <> 'A' OR typtype = 'd' OR typtype = 'e' ORDER BY 1, 2
             """,
             row -> name(row, 1)),
-        CollationReader.read(link, tableIds),
+        CollationReader.read(link, usedIn(columns, Attribute::collation)),
         roles(),
         labelled(),
         routines(),
@@ -87,6 +120,29 @@ public final class CatalogReader {
         Fingerprint.read(link, tableIds),
         Snapshot.read(link),
         StoredQueries.NONE);
+  }
+
+  private Known catchUp(Set<Long> included, Set<Long> described, String describedIds)
+      throws SQLException {
+    Map<Long, Long> versions = byId(VERSIONS, row -> row.getLong(2), describedIds, describedIds);
+    Set<Long> changed = new TreeSet<>(versions.keySet());
+    changed.removeIf(oid -> Objects.equals(versions.get(oid), known.versions.get(oid)));
+    Predicate<Long> isOutdated = oid -> changed.contains(oid) || !versions.containsKey(oid);
+    String changedIds =
+        arrayOf(changed.stream().filter(described::contains).collect(Collectors.toSet()));
+
+    Map<Long, List<Attribute>> columns = new HashMap<>(known.columns);
+    columns.keySet().removeIf(isOutdated);
+    columns.putAll(columns(changedIds));
+    Map<Long, Relation> tables = new TreeMap<>(known.tables);
+    tables.keySet().removeIf(isOutdated);
+    tables.putAll(tables(arrayOf(changed), included, indexes(changedIds), columns));
+    return new Known(versions, columns, tables);
+  }
+
+  private static String usedIn(Map<Long, List<Attribute>> columns, Function<Attribute, Long> id) {
+    return arrayOf(
+        columns.values().stream().flatMap(List::stream).map(id).collect(Collectors.toSet()));
   }
 
   /** The tables that the filter admits, and their partitions at every level. */
@@ -117,7 +173,8 @@ public final class CatalogReader {
         """
         SELECT oid, datname, datdba, pg_encoding_to_char(encoding),
           current_setting('server_version_num')::int,
-          (SELECT oid FROM pg_roles WHERE rolname = current_user)
+          (SELECT oid FROM pg_roles WHERE rolname = current_user),
+          extract(epoch FROM pg_postmaster_start_time())::text
         FROM pg_database WHERE datname = current_database()
         """,
         row ->
@@ -127,7 +184,8 @@ public final class CatalogReader {
                 row.getLong(3),
                 row.getString(4),
                 row.getInt(5),
-                row.getLong(6)));
+                row.getLong(6),
+                row.getString(7)));
   }
 
   private Map<Long, Schema> schemas() throws SQLException {
@@ -138,7 +196,11 @@ public final class CatalogReader {
   }
 
   private Map<Long, Relation> tables(
-      Set<Long> included, String tableIds, Map<Long, List<Attribute>> columns) throws SQLException {
+      String ids,
+      Set<Long> included,
+      Map<Long, List<Btree>> indexes,
+      Map<Long, List<Attribute>> columns)
+      throws SQLException {
     Map<Long, List<Policy>> policies =
         grouped(
             """
@@ -146,7 +208,6 @@ public final class CatalogReader {
             WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL ORDER BY polname
             """,
             row -> new Policy(row.getLong(2), new TreeSet<>(ids(row, 3)), row.getBoolean(4)));
-    Map<Long, List<Btree>> indexes = indexes(tableIds);
     Map<Long, List<Partition>> children =
         grouped(
             "SELECT inhparent, inhrelid, inhdetachpending, xmin FROM pg_inherits ORDER BY 2",
@@ -162,7 +223,7 @@ public final class CatalogReader {
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
             WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
           relnatts
-        %s AND relkind IN ('r', 'p')
+        %s AND relkind IN ('r', 'p') AND c.oid = ANY (?::text::oid[])
         """
             .formatted(
                 grantees("relacl", "acldefault('r', relowner)", "SELECT"),
@@ -195,7 +256,8 @@ public final class CatalogReader {
               row.getBoolean(15),
               new TreeSet<>(ids(row, 16)),
               row.getInt(17));
-        });
+        },
+        ids);
   }
 
   private List<View> views(Map<Long, List<Attribute>> columns) throws SQLException {
@@ -262,11 +324,11 @@ public final class CatalogReader {
         tableIds);
   }
 
-  private Map<Long, DataType> types(String tableIds) throws SQLException {
+  private Map<Long, DataType> types(String ids) throws SQLException {
     return byId(
         """
         WITH RECURSIVE used (oid) AS (
-          SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0
+          SELECT unnest(?::text::oid[])
           UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype])
           FROM used JOIN pg_type USING (oid) LEFT JOIN pg_range ON rngtypid = oid)
         SELECT t.oid, nspname, typname, typtype, typbasetype,
@@ -290,7 +352,7 @@ public final class CatalogReader {
                 row.getInt(10),
                 row.getString(11),
                 row.getBoolean(12)),
-        tableIds);
+        ids);
   }
 
   /** From version 16 each membership says whether it is inherited. Before, the member did. */

@@ -33,8 +33,8 @@ final class CollationReader {
 
   private CollationReader() {}
 
-  /** The deterministic ones that the relations' columns have, and the default. */
-  static Map<Long, Collation> read(Link link, String relationIds) throws SQLException {
+  /** The deterministic ones among those given, and the default. */
+  static Map<Long, Collation> read(Link link, String ids) throws SQLException {
     // The columns have changed between versions, hence the JSON.
     List<Known> all =
         link.list(
@@ -50,8 +50,7 @@ final class CollationReader {
                 coalesce(to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale', collcollate),
                 CASE WHEN to_jsonb(c) ->> 'collicurules' IS NULL
                   THEN pg_collation_actual_version(oid) END, collctype
-              FROM pg_collation c WHERE oid <> 100 AND collisdeterministic AND oid IN (
-                SELECT attcollation FROM pg_attribute WHERE attrelid = ANY (?::text::oid[]))
+              FROM pg_collation c WHERE oid <> 100 AND collisdeterministic AND oid = ANY (?::text::oid[])
                 AND has_schema_privilege(collnamespace, 'USAGE')
             ) known WHERE getdatabaseencoding() = 'UTF8'
             """,
@@ -63,7 +62,7 @@ final class CollationReader {
                     row.getString(4),
                     Objects.requireNonNullElse(row.getString(5), ""),
                     row.getString(6) + " " + row.getString(7)),
-            relationIds);
+            ids);
     if (KEPT.size() > MAX_KEPT) {
       KEPT.clear();
     }

@@ -28,7 +28,7 @@ final class DefinitionsBuilder {
               SqlType.TEXT.oid(), "text", -1, ServerType.Form.COMPUTED, List.of(), null));
 
   private final ServerCatalog server;
-  private final Map<Name, Entry> entries = new HashMap<>();
+  private final Map<String, Map<String, Entry>> entries = new HashMap<>();
 
   private DefinitionsBuilder(ServerCatalog server) {
     this.server = server;
@@ -50,27 +50,32 @@ final class DefinitionsBuilder {
         server.hasUserCasts(),
         server.sources(),
         server.plainTypes(),
-        server.zones());
+        server.zones(),
+        server.database().serverStart());
   }
 
   private void addRelations(List<Stored> served) {
     Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
-    server.relations().forEach(name -> entries.put(name, other));
+    server.relations().forEach(name -> put(name, other));
     for (TableVerdict verdict : TableVerdict.on(server)) {
-      entries.put(
+      put(
           verdict.table().name(),
           new PassedThrough(
               verdict instanceof TableVerdict.PassedThrough refused
                   ? refused.reason()
                   : "it has not been copied yet"));
     }
-    server.views().forEach(view -> entries.put(view.name(), view(view)));
+    server.views().forEach(view -> put(view.name(), view(view)));
     for (Stored stored : served) {
       Relation table = server.tables().get(stored.source().table().oid());
       if (table != null && table.name().equals(stored.source().table().name())) {
-        entries.put(table.name(), table(table, stored.source().keyColumns()));
+        put(table.name(), table(table, stored.source().keyColumns()));
       }
     }
+  }
+
+  private void put(Name name, Entry entry) {
+    entries.computeIfAbsent(name.schema(), _ -> new HashMap<>()).put(name.name(), entry);
   }
 
   private Entry table(Relation table, List<Integer> key) {
@@ -134,9 +139,7 @@ final class DefinitionsBuilder {
     Predicate<Name> isHere = name -> name.schema().equals(schema.name());
     return new Definitions.Schema(
         schema.users(),
-        entries.entrySet().stream()
-            .filter(entry -> isHere.test(entry.getKey()))
-            .collect(Collectors.toMap(entry -> entry.getKey().name(), Map.Entry::getValue)),
+        entries.getOrDefault(schema.name(), Map.of()),
         server.routines().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
         server.typeNames().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
         server.types().values().stream()

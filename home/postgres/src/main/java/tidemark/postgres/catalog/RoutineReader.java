@@ -25,6 +25,7 @@ final class RoutineReader {
    * What belongs to the extensions that come with PostgreSQL and whose marks hold, and the types
    * that are not plain, with all that contain them. Text becomes a {@code dated} one by the clock,
    * and even a literal may become a {@code zoned} one so. An {@code alien} one has unknown code.
+   * The rows of a table count only if something depends on their type.
    */
   private static final String TYPES =
       """
@@ -38,7 +39,9 @@ final class RoutineReader {
         UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
         UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
         UNION ALL SELECT DISTINCT reltype, atttypid FROM pg_class c
-          JOIN pg_attribute ON attrelid = c.oid WHERE reltype >= 16384 AND attnum > 0),
+          JOIN pg_attribute ON attrelid = c.oid WHERE attnum > 0 AND reltype IN (
+            SELECT unnest(ARRAY[oid, typelem]) FROM pg_type WHERE oid IN (SELECT refobjid FROM pg_depend
+              WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))),
       marked (type, mark) AS (
         SELECT oid, CASE WHEN oid >= 16384 THEN 'alien'
           WHEN typname IN ('time', 'timetz') THEN 'zoned' ELSE 'dated' END
@@ -53,8 +56,9 @@ final class RoutineReader {
       TYPES
           + """
           SELECT oid, typname FROM pg_type t WHERE typtype NOT IN ('c', 'p')
-            AND NOT EXISTS (SELECT FROM pg_type e WHERE e.oid = t.typelem AND e.typtype = 'c')
-            AND typname NOT IN (SELECT typname FROM marked JOIN pg_type m ON m.oid = type)
+            AND (typelem = 0 OR typelem NOT IN (SELECT oid FROM pg_type WHERE typtype = 'c'))
+            AND NOT EXISTS (SELECT FROM pg_type other WHERE other.typname = t.typname
+              AND (other.oid IN (SELECT type FROM marked) OR (other.typtype = 'c' AND other.oid >= 16384)))
           """;
 
   /**

@@ -57,7 +57,13 @@ public record ServerCatalog(
 
   /** {@code self} is Tidemark's own role. */
   public record Database(
-      long oid, String name, long owner, String encoding, int serverVersion, long self) {}
+      long oid,
+      String name,
+      long owner,
+      String encoding,
+      int serverVersion,
+      long self,
+      String serverStart) {}
 
   public record Name(String schema, String name) {
     public String quoted() {

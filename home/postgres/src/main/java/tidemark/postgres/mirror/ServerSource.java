@@ -48,7 +48,7 @@ final class ServerSource implements SealSource {
   private final Link link;
   private final Slot slot;
   private final ChangeStream stream;
-  private final TableFilter filter;
+  private final CatalogReader catalog;
   private final Keeper keeper;
   private final Tripwires tripwires;
   private final PreparedStatement heartbeat;
@@ -62,7 +62,7 @@ final class ServerSource implements SealSource {
     this.link = link;
     this.slot = slot;
     this.stream = stream;
-    this.filter = filter;
+    catalog = new CatalogReader(link, filter);
     this.keeper = keeper;
     tripwires = new Tripwires(link, looks::increment);
     heartbeat = link.jdbc().prepareStatement(HEARTBEAT);
@@ -154,7 +154,7 @@ final class ServerSource implements SealSource {
 
   ServerCatalog readChangedCatalog() throws SQLException {
     keeper.nudge();
-    return CatalogReader.read(link, filter);
+    return catalog.read();
   }
 
   @Override

@@ -54,7 +54,8 @@ final class MadeUpMirror {
             false,
             Map.of(),
             Map.of(),
-            DifferingZones.NONE);
+            DifferingZones.NONE,
+            "");
     return Catalog.mirroring(new Origin("", 0, definitions), own.nextId(), own.tables());
   }
 }

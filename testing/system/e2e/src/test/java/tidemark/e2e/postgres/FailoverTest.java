@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,6 +16,8 @@ import tidemark.testkit.Postgres;
 class FailoverTest {
   private static final String READ = "SELECT n FROM t WHERE id = 1";
   private static final String PASSED_THROUGH = "SELECT n FROM t, pg_sleep(0)";
+  private static final String TOKEN =
+      "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())";
 
   @Test
   void readsAndWritesLeaveTheOldPrimary(@TempDir Path dir) throws Exception {
@@ -46,8 +49,35 @@ class FailoverTest {
           assertEquals("3", read(port, "UPDATE t SET n = 3 RETURNING n"));
           assertEquals("3", second.read(READ));
           awaitLocal(port, "3");
+          readWithTokensThatNameTheirServer(second, port);
         }
       }
+    }
+  }
+
+  /** A position on another server may be as low as it likes. */
+  private static void readWithTokensThatNameTheirServer(Session direct, int port)
+      throws SQLException {
+    int atOnce = 0;
+    for (int n = 10; n < 50; n++) {
+      try (Session far = connect(port)) {
+        direct.read("UPDATE t SET n = %d RETURNING n".formatted(n));
+        String token = n % 4 < 2 ? "0/1@1767225600.000000" : direct.read(TOKEN);
+        if (n % 2 == 0) {
+          far.jdbc().createStatement().execute("SET tidemark.token = '" + token + "'");
+        }
+        assertEquals(
+            "" + n, far.read(READ + (n % 2 == 0 ? "" : "/* tidemark.token=" + token + " */")));
+        atOnce += n % 4 >= 2 && far.source().equals("node") ? 1 : 0;
+      }
+    }
+    assertTrue(atOnce > 0);
+    try (Session far = connect(port)) {
+      String token = direct.read(TOKEN);
+      far.read("SELECT tidemark.use_token('%s')".formatted(token));
+      String placed = far.read("SHOW tidemark.token");
+      far.read("SELECT tidemark.use_token('%s')".formatted(token.replaceFirst("@.*", "")));
+      assertEquals(far.read("SHOW tidemark.token"), placed, "it must know its own server");
     }
   }
 
