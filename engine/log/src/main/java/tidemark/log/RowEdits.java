@@ -1,9 +1,18 @@
 package tidemark.log;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -20,10 +29,11 @@ import tidemark.sql.catalog.Table;
  *
  * <p>Rows come in the order of their keys, in blocks that can be searched. A key leaves out what it
  * shares with the one before, an edit that equals the one before is left out, and an integer may be
- * given by how much it grew. So raising prices takes about three bytes a row.
+ * given by how much it grew. So raising prices takes about three bytes a row before compression.
  */
 public final class RowEdits {
   private static final int BLOCK_ROWS = 32;
+  private static final int BUFFER_BYTES = 64 << 10;
   private static final byte[] DELETION = {};
 
   /** Takes rows in the order of their primary keys. */
@@ -99,9 +109,17 @@ public final class RowEdits {
       return out.size() + block.size();
     }
 
+    /** They are compressed here, since a small frame is pushed and a large one must be fetched. */
     public byte[] build() {
       endBlock();
-      return out.toBytes();
+      ByteArrayOutputStream packed = new ByteArrayOutputStream();
+      try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+          OutputStream to = new DeflaterOutputStream(packed, deflater, BUFFER_BYTES)) {
+        to.write(out.array(), 0, out.size());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return packed.toByteArray();
     }
   }
 
@@ -137,7 +155,13 @@ public final class RowEdits {
   private volatile @Nullable Blocks blocks;
 
   /** The bytes are a {@link Builder}'s, and have at least one row. */
-  public RowEdits(Table table, byte[] bytes) {
+  public RowEdits(Table table, byte[] packed) {
+    byte[] bytes;
+    try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
+      bytes = in.readAllBytes();
+    } catch (IOException _) {
+      throw ByteReader.malformed();
+    }
     this.table = table;
     size = bytes.length;
     keyMask =

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.ColumnLayout;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.RowKey;
 
 /**
  * What the stream has done to one table since the last seal. Rows in a new layout arrive before the
@@ -32,8 +35,23 @@ final class Arrivals {
    *
    * @param isExact false if only its keys can be relied on
    * @param isListed as {@link BulkBudget} has decided
+   * @param whole null unless it gives a whole row, and takes none away
    */
-  record Decoded(int xid, Change.Images images, boolean isExact, boolean isListed, long bytes) {}
+  record Decoded(
+      int xid,
+      Change.Images images,
+      boolean isExact,
+      boolean isListed,
+      long bytes,
+      @Nullable Whole whole) {}
+
+  /** A row as it is stored. */
+  record Whole(RowKey key, byte[] row) {}
+
+  /** No seal can close meanwhile, so a large commit is decoded on every core, in batches. */
+  private static final int BATCH_BYTES = 2 << 20;
+
+  private static final int PARALLEL_ROWS = 2_000;
 
   private record Entry(int xid, Change change, boolean isListed) {}
 
@@ -44,6 +62,7 @@ final class Arrivals {
   private record Known(ColumnLayout layout, StreamedColumns columns) {}
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ArrayDeque<Decoded> decoded = new ArrayDeque<>();
   private final Map<Long, Known> known = new HashMap<>();
   private Set<Long> truncated = new HashSet<>();
   private long bytes;
@@ -67,6 +86,10 @@ final class Arrivals {
     return bytes;
   }
 
+  int size() {
+    return entries.size();
+  }
+
   boolean hasTruncation() {
     return !truncated.isEmpty();
   }
@@ -80,6 +103,7 @@ final class Arrivals {
 
   void clear() {
     entries.clear();
+    decoded.clear();
     bytes = 0;
   }
 
@@ -91,6 +115,7 @@ final class Arrivals {
     private final List<Decoder> decoders;
     private final Parts parts;
     private final boolean isAltered;
+    private final boolean isKeyless;
     private final IdentityHashMap<ColumnLayout, Placing> placings = new IdentityHashMap<>();
 
     /** For each slot whose enum has new labels, those that it had before. */
@@ -103,6 +128,7 @@ final class Arrivals {
       table = form.stored().table();
       decoders = form.decoders();
       parts = form.parts();
+      isKeyless = form.stored().source().isKeyless();
       isAltered = succession.isAlteration();
       if (isAltered) {
         noteNewLabels();
@@ -141,14 +167,23 @@ final class Arrivals {
 
     /** Null at the end. Throws {@code SqlException} if a change cannot be followed. */
     @Nullable Decoded next() {
-      for (Entry entry; (entry = entries.poll()) != null; ) {
-        bytes -= entry.change.bytes();
-        Placing placing = placing(entry.change.layout());
-        if (placing != null) {
-          return decode(entry, placing);
+      if (decoded.isEmpty()) {
+        List<Supplier<Decoded>> batch = new ArrayList<>();
+        for (long taken = 0; taken < BATCH_BYTES && !entries.isEmpty(); ) {
+          Entry entry = entries.remove();
+          bytes -= entry.change.bytes();
+          Placing placing = placing(entry.change.layout());
+          if (placing != null) {
+            batch.add(() -> decode(entry, placing));
+            taken += entry.change.bytes();
+          }
         }
+        decoded.addAll(
+            (batch.size() < PARALLEL_ROWS ? batch.stream() : batch.parallelStream())
+                .map(Supplier::get)
+                .toList());
       }
-      return null;
+      return decoded.poll();
     }
 
     private Decoded decode(Entry entry, Placing placing) {
@@ -160,7 +195,12 @@ final class Arrivals {
         placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
         parts.mark(after, entry.change.layout().table());
       }
-      return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes());
+      Whole whole =
+          after == null || images.before() != null || isKeyless || !MirroredTable.isComplete(after)
+              ? null
+              : new Whole(
+                  new RowKey(table.key(table.primaryKey(), after)), MirroredTable.encode(after));
+      return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes(), whole);
     }
 
     /** A new label may have been renamed since it was written. */

@@ -134,8 +134,10 @@ final class Comparison extends Reading {
         if (unwritten != null && unwritten.isEmpty()) {
           continue;
         }
-        suspects.remove(key);
-        byte[] stored = table.row(key);
+        // A row that differed when it was read, and has been left alone, needs no second look.
+        boolean isSure =
+            !suspects.remove(key) && !trustsStore && unwritten == null && rows.row(key) != null;
+        byte[] stored = isSure ? null : table.row(key);
         byte[] right = unwritten == null ? rows.row(key) : patch(stored, rows.row(key), unwritten);
         if (!table.isSameRow(stored, right)) {
           total++;

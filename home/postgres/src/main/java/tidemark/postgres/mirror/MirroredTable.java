@@ -173,6 +173,7 @@ final class MirroredTable {
   private void follow(
       Succession succession, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
     Set<RowKey> suspects = new HashSet<>();
+    delta.expect(arrivals.size());
     Arrivals.Decoding decoding = arrivals.new Decoding(succession, catalogSnapshot, form);
     try {
       for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
@@ -216,7 +217,12 @@ final class MirroredTable {
       later.add(change);
       return;
     }
-    apply(images);
+    Arrivals.Whole whole = change.whole();
+    if (whole != null && isCopied()) {
+      put(whole.key(), whole.row(), null);
+    } else {
+      apply(images);
+    }
     if (after != null
         && (!change.isExact()
             || (before != null && !suspects.isEmpty() && suspects.contains(key(before))))) {
@@ -368,7 +374,7 @@ final class MirroredTable {
     }
   }
 
-  private static boolean isComplete(@Nullable Object[] values) {
+  static boolean isComplete(@Nullable Object[] values) {
     for (Object value : values) {
       if (Change.UNCHANGED.equals(value)) {
         return false;

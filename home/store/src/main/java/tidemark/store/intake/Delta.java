@@ -13,13 +13,20 @@ public final class Delta {
   private static final int MIN_OUTLINED_ROWS = 1_000;
 
   private final Table table;
-  private final Map<RowKey, byte[]> rows = new LinkedHashMap<>();
+  private Map<RowKey, byte[]> rows = new LinkedHashMap<>();
   private long bytes;
   private int bulkRows;
   private boolean startsEmpty;
 
   public Delta(Table table) {
     this.table = table;
+  }
+
+  /** Makes room at once, which costs less than growing. */
+  public void expect(int count) {
+    if (rows.isEmpty()) {
+      rows = LinkedHashMap.newLinkedHashMap(count);
+    }
   }
 
   /** A null row is a deletion. */

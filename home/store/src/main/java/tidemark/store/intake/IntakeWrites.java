@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.ByteWriter;
@@ -37,7 +39,9 @@ final class IntakeWrites {
   private final long nowNanos;
   private final List<Write> writes = new ArrayList<>();
   private final List<LogRecord> records = new ArrayList<>();
-  private final List<Outline> outlines = new ArrayList<>();
+  private final List<Supplier<Outline>> outlines = new ArrayList<>();
+  private CompletableFuture<List<LogRecord>> outlined =
+      CompletableFuture.completedFuture(List.of());
   private long writtenBytes;
   private long listedBytes;
 
@@ -97,7 +101,7 @@ final class IntakeWrites {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {
-      outlines.add(new Outline(delta.table(), changes, editBudget, nowNanos));
+      outlines.add(() -> new Outline(delta.table(), changes, editBudget, nowNanos));
     }
   }
 
@@ -116,8 +120,10 @@ final class IntakeWrites {
     return out.toBytes();
   }
 
-  /** Packs the rows for staging, which completes the records. */
+  /** Packs the rows for staging. The outlines are drawn up on another thread meanwhile. */
   SortedChunks freeze(int chunkBytes) {
+    CompletableFuture<List<Outline>> drafts =
+        CompletableFuture.supplyAsync(() -> outlines.stream().map(Supplier::get).toList());
     Write[] sorted = writes.toArray(Write[]::new);
     Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
     Packer packer = new Packer(chunkBytes);
@@ -125,12 +131,16 @@ final class IntakeWrites {
       packer.add(write.key, write.row);
     }
     SortedChunks run = packer.finish();
-    outlines.forEach(outline -> outline.addTo(records, commitTs, run.asOf(0)));
+    outlined =
+        drafts.thenApplyAsync(
+            all -> all.stream().flatMap(each -> each.records(commitTs, run.asOf(0))).toList());
     return run;
   }
 
   List<LogRecord> records() {
-    return records;
+    List<LogRecord> all = new ArrayList<>(records);
+    all.addAll(outlined.join());
+    return all;
   }
 
   private @Nullable RowChange change(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
@@ -31,6 +32,9 @@ final class Outline {
 
   /** Every later commit waits behind them on the link. */
   private static final long EDIT_BYTES_PER_SECOND = 2 << 20;
+
+  /** Each cache keeps them unpacked for a while. */
+  private static final int MAX_PLAIN_EDIT_BYTES = 8 << 20;
 
   static final double EDIT_BURST_SECONDS = 2;
 
@@ -74,12 +78,16 @@ final class Outline {
     RowEdits.Builder builder = new RowEdits.Builder();
     for (RowChange change : changes) {
       if (!builder.add(oldKey(change), Objects.requireNonNull(change.oldRow()), change.newRow())
-          || builder.size() > budget.left()) {
+          || builder.size() > MAX_PLAIN_EDIT_BYTES) {
         return null;
       }
     }
-    budget.take(builder.size());
-    return builder.build();
+    byte[] packed = builder.build();
+    if (packed.length > budget.left()) {
+      return null;
+    }
+    budget.take(packed.length);
+    return packed;
   }
 
   private static byte[] oldKey(RowChange change) {
@@ -87,7 +95,7 @@ final class Outline {
   }
 
   /** The layer has every key that was written. */
-  void addTo(List<LogRecord> records, long commitTs, Layer written) {
+  Stream<LogRecord> records(long commitTs, Layer written) {
     List<KeyRange> ranges = new ArrayList<>();
     for (Index index : table.indexes()) {
       CoveringRanges covering = new CoveringRanges(index.id());
@@ -104,7 +112,8 @@ final class Outline {
         }
       }
     }
-    records.add(new BulkChange(commitTs, columns, ranges, List.copyOf(reordered), null, edits));
-    records.addAll(listed);
+    return Stream.concat(
+        Stream.of(new BulkChange(commitTs, columns, ranges, List.copyOf(reordered), null, edits)),
+        listed.stream());
   }
 }
