@@ -147,7 +147,11 @@ final class TrafficOptions {
         threads,
         Duration.of(tickMicros, ChronoUnit.MICROS),
         spin,
-        new PoolSettings(login, workload.statements(), connectionsPerNode(nodes, login), pipeline),
+        new PoolSettings(
+            noTokens ? login.withoutTokens() : login,
+            workload.statements(),
+            connectionsPerNode(nodes, login),
+            pipeline),
         !noCheck);
   }
 

@@ -15,8 +15,10 @@ import org.postgresql.ds.PGSimpleDataSource;
  *
  * @param password empty if the server trusts the user
  * @param tls null for connections in the clear
+ * @param knowsTokens whether timed connections start with a token, and so share none with others
  */
-public record Login(String user, String database, String password, @Nullable Tls tls) {
+public record Login(
+    String user, String database, String password, @Nullable Tls tls, boolean knowsTokens) {
   public static final Login DEV = new Login("tidemark", "tidemark");
 
   /** Trusts only servers whose certificate names them and comes from this authority. */
@@ -27,8 +29,17 @@ public record Login(String user, String database, String password, @Nullable Tls
     }
   }
 
+  public Login(String user, String database, String password, @Nullable Tls tls) {
+    this(user, database, password, tls, /* knowsTokens= */ true);
+  }
+
   public Login(String user, String database) {
     this(user, database, "", null);
+  }
+
+  /** As an application that has changed only its connection string. */
+  public Login withoutTokens() {
+    return new Login(user, database, password, tls, /* knowsTokens= */ false);
   }
 
   /** An ordinary driver's connection, for everything that is not timed. */

@@ -32,19 +32,12 @@ final class Messages {
   static void startup(ByteBuf out, Login login) {
     int start = out.writerIndex();
     out.writeInt(0).writeInt(PROTOCOL_3);
-    for (String word :
-        List.of(
-            "user",
-            login.user(),
-            "database",
-            login.database(),
-            "DateStyle",
-            "ISO",
-            "tidemark.token",
-            "0",
-            "")) {
-      string(out, word);
+    List.of("user", login.user(), "database", login.database(), "DateStyle", "ISO")
+        .forEach(word -> string(out, word));
+    if (login.knowsTokens()) {
+      List.of("tidemark.token", "0").forEach(word -> string(out, word));
     }
+    string(out, "");
     end(out, start);
   }
 
