@@ -21,6 +21,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
+- [Judging a transaction by the catalog](judging-by-the-catalog.md)
+- [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
 - [Watching logins](watching-logins.md)
 - [A token for applications that know of none](shared-token.md)

@@ -24,7 +24,8 @@ Poolers either forbid session state or parse SQL to guess at it. Guessing fails 
 `SELECT enter('acme')` may set a variable or take an advisory lock. Here the pool *asks* PostgreSQL after each
 transaction. A cheap glance, in the query that fetches the token anyway, finds temporary tables and listening.
 A closer look reads settings, cursors and locks. It costs PostgreSQL several times what a small write does, so
-the words of the statement, and the sources of the routines that it calls, decide only whether to look.
+the words of the statement, and the sources of the routines that it calls, decided only whether to look. That
+was still a guess, and it leaked; [the catalog now decides](judging-by-the-catalog.md).
 
 The site holds the settings and prepared statements, and sends them with each loan. An idle session therefore
 costs home nothing, and outlives a restart of home or of PostgreSQL.

@@ -130,12 +130,17 @@ final class Residue {
     String sql = changeTo(state);
     if (isAnothers) {
       sql += hasSequences ? "DISCARD SEQUENCES;" : "";
-      sql += hasOwnPlans ? "DISCARD PLANS;" : "";
+      sql += hasOwnPlans ? discardPlans() : "";
       hasSequences = false;
-      hasPlans &= !hasOwnPlans;
-      hasOwnPlans = false;
     }
     return sql;
+  }
+
+  /** Gives the SQL that does so. */
+  String discardPlans() {
+    hasPlans = false;
+    hasOwnPlans = false;
+    return "DISCARD PLANS;";
   }
 
   /** Gives the SQL that brings about a session's settings. */

@@ -205,6 +205,12 @@ final class Review {
   }
 
   private void conclude(@Nullable Map<String, String> newSettings) {
-    reply.succeed(new Finding(state.settled(token, doings, newSettings), reach));
+    Finding finding = new Finding(state.settled(token, doings, newSettings), reach);
+    if (residue.hasOwnPlans() && reach.has(Effect.RUNS_ROUTINES) && !doings.mayHaveWritten()) {
+      // Otherwise no later answer of a routine's could be kept from this connection.
+      connection.ask(residue.discardPlans(), reply, _ -> reply.succeed(finding));
+    } else {
+      reply.succeed(finding);
+    }
   }
 }

@@ -18,14 +18,6 @@ public final class Lookout implements AutoCloseable {
   public static final String SERVER =
       "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')";
 
-  private static final String RELATION_WIRE =
-      """
-      pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass),
-      CASE WHEN pg_filenode_relation(0, 1) IS NULL
-        THEN pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass) END,
-      current_setting('track_counts')::bool AND current_setting('server_version_num')::int < 190000
-      """;
-
   /** The literal gets a new value when a change to an operator has PostgreSQL parse it again. */
   private static final String LOOK =
       """
@@ -35,7 +27,7 @@ public final class Lookout implements AutoCloseable {
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
         UNION ALL SELECT xmin FROM pg_event_trigger), 0))
       """
-          .formatted(RELATION_WIRE);
+          .formatted(Tripwires.RELATION_WIRE);
 
   /**
    * What held at some moment during a look.

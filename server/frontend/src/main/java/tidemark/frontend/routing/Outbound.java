@@ -13,7 +13,6 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Prepare.Use;
-import tidemark.sql.catalog.Catalog;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
@@ -22,8 +21,7 @@ final class Outbound {
   /**
    * What is known of a message that awaits its answer.
    *
-   * @param traits of what it runs, if it runs anything
-   * @param mayDoHarm whether that is not proved to leave the database as it is
+   * @param text what it runs, if it runs anything
    * @param described the statement that it describes, if that has to be remembered
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
@@ -31,13 +29,16 @@ final class Outbound {
    * @param isOurs whether the client knows nothing of it
    */
   record Sent(
-      @Nullable Traits traits,
-      boolean mayDoHarm,
+      @Nullable Text text,
       @Nullable RoutedStatement described,
       boolean leavesOpen,
       List<RoutedNamespace.Change> changes,
       @Nullable Runnable onAnswer,
-      boolean isOurs) {}
+      boolean isOurs) {
+    boolean mayCommit() {
+      return !leavesOpen || (text != null && text.traits().commits);
+    }
+  }
 
   private final Routing routing;
   private final RoutedNamespace namespace;
@@ -141,7 +142,7 @@ final class Outbound {
       case 'D' -> describe(request);
       case 'E' -> execute(request, why, state);
       case 'C' -> close(request);
-      case 'F' -> pass(request, Traits.of("call"), null, List.of());
+      case 'F' -> pass(request, new Text("call", null), null, List.of());
       case 'S' -> pass(request, null, null, List.of());
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
@@ -158,13 +159,11 @@ final class Outbound {
 
   private void pass(
       WaitingMessage request,
-      @Nullable Traits traits,
+      @Nullable Text text,
       @Nullable RoutedStatement described,
       List<RoutedNamespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(
-        request.type,
-        new Sent(traits, traits != null, described, expectsTransaction, changes, null, false));
+    awaited.add(request.type, new Sent(text, described, expectsTransaction, changes, null, false));
   }
 
   private void query(WaitingMessage request, Departure why, State state) {
@@ -174,10 +173,11 @@ final class Outbound {
     foresee(text.traits());
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
     bytes.raw((sql.equals(text.sql) ? request.message : FramedMessage.query(sql)).bytes());
-    awaited.add('Q', running(text, changes, why, state));
+    awaited.add('Q', running(text, changes, why));
   }
 
   private void parse(WaitingMessage request) {
+    ensureExecuted(request.text());
     RoutedStatement statement = namespace.create(request.statement, request.text());
     List<RoutedNamespace.Change> changes = List.of();
     if (statement.name.isEmpty() || !occupy(statement.name)) {
@@ -191,7 +191,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
-    awaited.add('P', new Sent(null, false, null, expectsTransaction, changes, null, false));
+    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
   }
 
   private void bind(WaitingMessage request) {
@@ -217,7 +217,7 @@ final class Outbound {
   private void execute(WaitingMessage request, Departure why, State state) {
     RoutedStatement statement = portals.get(request.portal);
     if (statement == null) {
-      pass(request, Traits.of("fetch"), null, List.of());
+      pass(request, new Text("fetch", null), null, List.of());
       return;
     }
     Traits traits = statement.text.traits();
@@ -228,7 +228,7 @@ final class Outbound {
     List<RoutedNamespace.Change> changes = prepareFor(statement.text);
     foresee(traits);
     bytes.raw(request.message.bytes());
-    awaited.add('E', running(statement.text, changes, why, state));
+    awaited.add('E', running(statement.text, changes, why));
   }
 
   /** It closes its statement first as well, since an error skips the closing afterwards. */
@@ -245,24 +245,16 @@ final class Outbound {
             FramedMessage.about('C', 'P', name),
             closeStatement)) {
       bytes.raw(message.bytes());
-      awaited.add(
-          message.type(), new Sent(null, false, null, expectsTransaction, List.of(), null, true));
+      awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
     }
   }
 
-  private Sent running(
-      Text text, List<RoutedNamespace.Change> changes, Departure why, State state) {
+  private Sent running(Text text, List<RoutedNamespace.Change> changes, Departure why) {
     // A token that is handed in beside a write reads nothing in PostgreSQL.
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
     return new Sent(
-        text.traits(),
-        !isHarmless(text, state),
-        null,
-        expectsTransaction,
-        changes,
-        () -> why.count(text, routing.tallies),
-        false);
+        text, null, expectsTransaction, changes, () -> why.count(text, routing.tallies), false);
   }
 
   private void close(WaitingMessage request) {
@@ -278,7 +270,7 @@ final class Outbound {
     Traits traits = text.traits();
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     namespace.hasPreparedBySql |= traits.prepares;
-    traits.executed.forEach(name -> ensure(name, Use.NAMED));
+    ensureExecuted(text);
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
         .stream().map(name -> namespace.propose(name, null)).toList();
@@ -312,9 +304,17 @@ final class Outbound {
     return statement;
   }
 
+  /** PostgreSQL looks for what an {@code EXECUTE} names as soon as it parses that. */
+  private void ensureExecuted(Text text) {
+    text.traits().executed.forEach(name -> ensure(name, Use.NAMED));
+  }
+
   private @Nullable RoutedStatement ensure(String name, Use use) {
     RoutedStatement statement = namespace.get(name);
     if (statement != null && (ensured.add(statement) || use == Use.NAMED)) {
+      if (use == Use.BOUND) {
+        ensureExecuted(statement.text);
+      }
       statement.wasSent = true;
       note(new Note.Prepare(statement.id, statement.parse().bytes(), use, statement.resultType));
     }
@@ -334,13 +334,6 @@ final class Outbound {
       ensured.remove(taken);
     }
     return taken != null;
-  }
-
-  private boolean isHarmless(Text text, State state) {
-    Catalog catalog = routing.backend.catalogAt(0);
-    return catalog != null
-        && (text.isHarmlessIn(catalog)
-            || routing.footprints.on(text, state.settings, catalog).footprint() != null);
   }
 
   private void foresee(Traits traits) {

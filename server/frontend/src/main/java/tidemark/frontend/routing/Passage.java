@@ -1,8 +1,5 @@
 package tidemark.frontend.routing;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,13 +7,9 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
-import tidemark.frontend.gateway.Committed;
 import tidemark.frontend.gateway.Pipe;
-import tidemark.frontend.session.Setting;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
@@ -38,11 +31,12 @@ final class Passage implements Pipe.Listener {
       new Awaited<>(failed -> settleChanges(failed, false));
   private final Outbound outbound;
   private final Recorder recorder;
-  private final SentWrites writes = new SentWrites();
+  private final Reckoning reckoning;
   final Descriptions descriptions;
   final RemoteTransaction transaction = new RemoteTransaction();
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
+  private Hold hold = Hold.CLOSED;
 
   /** Names the session to the pool, which keeps its last connection for it while it can. */
   private long session;
@@ -56,35 +50,23 @@ final class Passage implements Pipe.Listener {
   /** What has to pass before any more replies are the client's. */
   private @Nullable SnapshotCheck check;
 
-  /** Whether the next replies are to the end of a transaction that the site has answered. */
-  private boolean isEnding;
-
-  /** The token for the commit that the next reply tells of; 0 if it tells of none. */
-  private long coveredToken;
-
   /** Set once the pipe has failed: whether anything had left by then. */
   private @Nullable Boolean failedOpen;
 
   private boolean isInGroup;
-  private boolean isInTransaction;
-  private boolean isPinned;
   private boolean hasTemporaries;
   private boolean owesToken;
   private boolean isInMessage;
   private boolean wasCancelled;
   private boolean isInUpdate;
 
-  // Of what has come since PostgreSQL was last outside a transaction. A query that calls a
-  // routine may have written, but is labelled as a read.
-  private boolean hasWritten;
-  private boolean hasChanged;
-  private boolean hasFailed;
   private boolean groupHasFailed;
 
   Passage(Router router) {
     this.router = router;
     outbound = new Outbound(router.routing, router.namespace, router.reporter, awaited);
     recorder = new Recorder(router.routing, router.namespace);
+    reckoning = new Reckoning(router);
     descriptions = new Descriptions(router.routing);
     session = router.routing.random.nextLong();
   }
@@ -111,7 +93,7 @@ final class Passage implements Pipe.Listener {
   }
 
   boolean isInTransaction() {
-    return isInTransaction;
+    return hold.isInTransaction();
   }
 
   boolean expectsTransaction() {
@@ -163,8 +145,8 @@ final class Passage implements Pipe.Listener {
    */
   void send(List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = router.state;
-    if (!isBusy() && !isInTransaction) {
-      writes.clear();
+    if (!isBusy() && !isInTransaction()) {
+      reckoning.writes.clear();
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
       transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
@@ -174,6 +156,7 @@ final class Passage implements Pipe.Listener {
     state.portals = null;
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
+      hold = hold.after(Hold.Event.OPENED);
       Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
       pipe =
           router.routing.gateway.open(
@@ -195,7 +178,7 @@ final class Passage implements Pipe.Listener {
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
         descriptions.onRun(outbound.textOf(request));
-        writes.add(request, router.namespace);
+        reckoning.writes.add(request, router.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
       }
       if (Awaited.endsGroup(request.type) && transaction.wantsNews()) {
@@ -222,33 +205,26 @@ final class Passage implements Pipe.Listener {
 
   /** Whether the site may answer the end of PostgreSQL's transaction, and then have it ended. */
   boolean mayEndUnseen() {
-    return !isPinned && !isEnding && transaction.endsUnnoticed();
+    return hold == Hold.TRANSACTION && transaction.endsUnnoticed();
   }
 
   void endUnseen(boolean commits) {
     Objects.requireNonNull(pipe)
         .write(FramedMessage.query(commits ? "COMMIT" : "ROLLBACK").bytes());
-    isEnding = true;
-    isInTransaction = false;
+    hold = hold.after(Hold.Event.ENDED_IN_SITE);
     outbound.expectsTransaction = false;
     transaction.onNews(null);
-    forgetOutcome();
+    reckoning.clear();
   }
 
   private void takeOfEnd(FramedMessage reply) {
     if (reply.type() == 'Z') {
-      isEnding = false;
+      hold = hold.after(Hold.Event.READY_OUTSIDE);
       recorder.keep();
       if (!isBusy()) {
         close();
       }
     }
-  }
-
-  private void forgetOutcome() {
-    hasFailed = false;
-    hasWritten = false;
-    hasChanged = false;
   }
 
   /** A transaction that has fallen back has done nothing but read so far. */
@@ -280,7 +256,7 @@ final class Passage implements Pipe.Listener {
       reportedBytes = 0;
       failedOpen = null;
       isInUpdate = false;
-      isEnding = false;
+      hold = Hold.CLOSED;
       check = null;
     }
   }
@@ -334,7 +310,7 @@ final class Passage implements Pipe.Listener {
       onFailure(Boolean.TRUE.equals(failedOpen), out);
     } else if (reply.type() == Note.TYPE) {
       heed(Note.read(reply), out);
-    } else if (isEnding) {
+    } else if (hold == Hold.ENDING) {
       takeOfEnd(reply);
     } else if (check != null && reply.type() != 'A') {
       check.take(reply);
@@ -352,19 +328,17 @@ final class Passage implements Pipe.Listener {
   }
 
   private void take(FramedMessage reply, Output out) {
-    if (coveredToken != 0) {
-      cover(reply, out);
-    }
+    reckoning.cover(reply, out);
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     Outbound.Sent sent = request == null ? null : request.remark();
     if (sent != null && isUnseen(sent, reply)) {
       return;
     }
     if (sent != null && sent.described() != null) {
-      remember(sent.described(), reply);
+      sent.described().remember(reply);
     }
-    if (sent != null && sent.traits() != null) {
-      label(sent.traits(), sent.mayDoHarm(), reply, out);
+    if (sent != null && sent.text() != null) {
+      reckoning.onReply(sent.text(), reply, out);
     }
     if (request != null
         && request.remark().onAnswer() != null
@@ -401,7 +375,7 @@ final class Passage implements Pipe.Listener {
           onFatal(reply, request);
           return;
         }
-        hasFailed = true;
+        reckoning.onError();
         groupHasFailed = true;
       }
       default -> {}
@@ -409,32 +383,9 @@ final class Passage implements Pipe.Listener {
     forward(reply, out);
   }
 
-  private void cover(FramedMessage reply, Output out) {
-    State state = router.state;
-    boolean isNotification = reply.type() == 'A';
-    state.raiseToken(coveredToken);
-    if (!isNotification && hasChanged) {
-      state.snapshot = coveredToken;
-    }
-    // Nothing says yet what the transaction wrote.
-    share(coveredToken, Doings.ANYTHING);
-    coveredToken = 0;
-    // While it waits for a notification, JDBC fails on a ParameterStatus.
-    if (!isNotification) {
-      router.reporter.reportLabels(state, out);
-    }
-  }
-
-  private void share(long token, Doings doings) {
-    if (router.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
-      Committed write = writes.committed(token, doings, router.routing.targets());
-      router.admission.sharedToken().share(write, System.nanoTime());
-    }
-  }
-
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
   private boolean isUnseen(Outbound.Sent sent, FramedMessage reply) {
-    boolean mayUpdate = sent.traits() != null && sent.traits().showsOurs;
+    boolean mayUpdate = sent.text() != null && sent.text().traits().showsOurs;
     if (mayUpdate && OwnSettings.beginsUpdate(reply)) {
       isInUpdate = true;
       return true;
@@ -445,58 +396,19 @@ final class Passage implements Pipe.Listener {
   }
 
   static void remember(RoutedStatement statement, FramedMessage reply) {
-    if (reply.type() == 't') {
-      ByteBuffer body = reply.body();
-      Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
-      Arrays.setAll(types, _ -> body.getInt());
-      statement.toldTypes = List.of(types);
-      statement.verdict = null;
-    } else if (reply.type() == 'T' && statement.resultType == 0 && statement.text.traits().isData) {
-      statement.resultType = reply.resultType();
-      statement.verdict = null;
-    }
-  }
-
-  /** A read's labels come before its first row. */
-  private void label(Traits traits, boolean mayDoHarm, FramedMessage reply, Output out) {
-    State state = router.state;
-    String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
-    if (traits.reads && !traits.writes && isOfRows(traits, reply, tag)) {
-      state.snapshot = State.NO_SNAPSHOT;
-      state.source = State.POSTGRES;
-      router.reporter.reportLabels(state, out);
-    }
-    // A write whose rows are fetched in parts has run before it has a tag.
-    boolean hasRun = !tag.isEmpty() || reply.type() == 's';
-    hasWritten |= hasRun && mayDoHarm;
-    hasChanged |= hasRun && traits.writes;
-    if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
-      state.source = State.POSTGRES;
-    } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
-      hasFailed = tag.equals("ROLLBACK");
-    } else if (tag.equals("DISCARD ALL")) {
-      state.token = 0;
-      state.sharesToken = router.initial.sharesToken;
-      state.setStaleness(router.initial.staleness, false);
-    }
-  }
-
-  private boolean isOfRows(Traits traits, FramedMessage reply, String tag) {
-    // Among other statements, a read must not replace the label of an earlier write's commit.
-    return (traits.onlyReads || !hasChanged)
-        && (reply.type() == 'T' || reply.type() == 'D' || tag.startsWith("SELECT"));
+    statement.remember(reply);
   }
 
   private void heed(Note note, Output out) {
     switch (note) {
-      case Note.Settled settled when isEnding ->
+      case Note.Settled settled when hold == Hold.ENDING ->
           recorder.onSettled(settled.token(), settled.doings().isRepeatable());
       case Note.SoFar soFar -> {
         router.state.raiseToken(soFar.token());
         news = soFar;
       }
       case Note.Settled settled -> settle(settled, out);
-      case Note.Covered covered -> coveredToken = covered.token();
+      case Note.Covered covered -> reckoning.onCovered(covered.token());
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);
@@ -508,70 +420,39 @@ final class Passage implements Pipe.Listener {
   }
 
   private void settle(Note.Settled settled, Output out) {
-    State state = router.state;
-    isPinned = settled.isPinned() || !state.settings.profile.isMirrored();
+    boolean isPinned = settled.isPinned() || !router.state.settings.profile.isMirrored();
+    hold = hold.after(isPinned ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
-    state.raiseToken(settled.token());
     owesToken &= settled.token() == 0;
     recorder.onSettled(settled.token(), settled.doings().isRepeatable());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
-    hasChanged |= last != null && writes(last);
-    share(settled.token(), settled.doings());
-    if (hasChanged && !hasFailed && settled.token() != 0) {
-      state.snapshot = settled.token();
+    if (last != null && last.remark().text() != null) {
+      reckoning.noteRun(last.remark().text());
     }
-    if (settled.settings() != null) {
-      adopt(settled.settings(), state);
-    }
-    router.reporter.reportLabels(state, out);
-  }
-
-  private void adopt(Map<String, String> found, State state) {
-    Map<String, String> changed = new HashMap<>(router.initial.settings.changed);
-    // A reset undoes what a login trigger has set, but not the name that the client has given.
-    changed.keySet().retainAll(List.of("application_name"));
-    changed.putAll(found);
-    String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
-    changed.keySet().removeIf(SessionStatements::isOwn);
-    if (!changed.equals(state.settings.changed)) {
-      state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
-    }
-    if (staleness != null) {
-      state.setStaleness(stalenessOf(staleness), false);
-    }
-  }
-
-  /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
-  private State.Staleness stalenessOf(String value) {
-    try {
-      return value.isEmpty() ? router.initial.staleness : State.Staleness.of(value);
-    } catch (SqlException _) {
-      return State.Staleness.of("0");
-    }
+    reckoning.settle(settled, out);
   }
 
   private void onReady(char status, Output out) {
     State state = router.state;
     state.status = status;
     state.cursors = Map.of();
-    isInTransaction = status != 'I';
+    hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     groupHasFailed = false;
     wasCancelled = false;
-    if (!isInTransaction) {
-      state.endTransaction(!hasFailed);
-      forgetOutcome();
+    if (status == 'I') {
+      reckoning.endTransaction();
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
     news = null;
     router.reporter.ready(state, out);
     if (!isBusy()) {
-      outbound.expectsTransaction = isInTransaction;
+      outbound.expectsTransaction = isInTransaction();
       outbound.onAnswered();
       Routing routing = router.routing;
       routing.leastTripNanos = Math.min(routing.leastTripNanos, System.nanoTime() - sentNanos);
       router.timeouts.onPostgresReady();
-      if (!isInTransaction && !isPinned) {
+      if (hold == Hold.LOAN) {
         close();
       }
     }
@@ -579,58 +460,45 @@ final class Passage implements Pipe.Listener {
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
   private void onFatal(FramedMessage error, Awaited.@Nullable Request<Outbound.Sent> request) {
+    Text text = request == null ? null : request.remark().text();
     boolean mayHaveCommitted =
         request != null
-            && mayCommit(request)
-            && (hasChanged || writes(request) || (request.type() == 'S' && hasWritten));
-    router.end(mayHaveCommitted ? FramedMessage.error("FATAL", unknown(error.field('M'))) : error);
+            && request.remark().mayCommit()
+            && (!reckoning.isHarmless() || mayDoHarm(text));
+    router.end(
+        mayHaveCommitted ? FramedMessage.error("FATAL", Loss.inDoubt(error.field('M'))) : error);
   }
 
-  /** Whether all that is under way only reads. */
+  /** Whether all that is under way is proved only to read. */
   boolean isHarmless() {
-    return !hasWritten && !awaited.anyMatch(request -> request.remark().mayDoHarm());
+    return reckoning.isHarmless()
+        && !awaited.anyMatch(request -> mayDoHarm(request.remark().text()));
+  }
+
+  private boolean mayDoHarm(@Nullable Text text) {
+    return text != null && !reckoning.isHarmless(text);
+  }
+
+  private Loss.Stake stake() {
+    if (isHarmless()) {
+      return Loss.Stake.READS;
+    }
+    return isInGroup || awaited.anyMatch(request -> request.remark().mayCommit())
+        ? Loss.Stake.COMMIT
+        : Loss.Stake.WRITES;
   }
 
   private void onFailure(boolean wasOpen, Output out) {
-    boolean isHarmless = isHarmless();
-    if (!wasOpen) {
-      String state = isHarmless ? SqlState.READ_REFUSED : SqlState.OVERLOADED;
-      failUnanswered(
-          wasCancelled
-              ? Router.cancelled("user request")
-              : new SqlException(state, "the statement was not run: home does not answer"),
-          out);
-      return;
-    }
-    String cause = "the connection to PostgreSQL was lost";
-    owesToken = true;
+    Loss loss = Loss.of(wasOpen, hold, stake());
+    owesToken |= wasOpen;
     if (isInMessage) {
       router.end(null);
-    } else if (isInTransaction || isPinned) {
-      SqlException error =
-          !isHarmless && (isInGroup || awaited.anyMatch(Passage::mayCommit))
-              ? unknown(cause)
-              : new SqlException("08006", cause);
-      router.end(FramedMessage.error("FATAL", error));
+    } else if (loss.endsSession()) {
+      router.end(FramedMessage.error("FATAL", loss.error()));
     } else {
       failUnanswered(
-          isHarmless ? new SqlException(SqlState.READ_REFUSED, cause) : unknown(cause), out);
+          wasCancelled && !wasOpen ? Router.cancelled("user request") : loss.error(), out);
     }
-  }
-
-  private static boolean writes(Awaited.Request<Outbound.Sent> request) {
-    Traits traits = request.remark().traits();
-    return traits != null && traits.writes;
-  }
-
-  private static boolean mayCommit(Awaited.Request<Outbound.Sent> request) {
-    Traits traits = request.remark().traits();
-    return !request.remark().leavesOpen() || (traits != null && traits.commits);
-  }
-
-  private static SqlException unknown(String cause) {
-    return new SqlException(
-        SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + cause);
   }
 
   /** Answers as PostgreSQL would if each group failed at its next message. */
@@ -665,7 +533,7 @@ final class Passage implements Pipe.Listener {
     groupHasFailed = false;
     wasCancelled = false;
     news = null;
-    forgetOutcome();
+    reckoning.clear();
     outbound.expectsTransaction = false;
   }
 

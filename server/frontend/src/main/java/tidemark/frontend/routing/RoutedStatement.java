@@ -1,5 +1,7 @@
 package tidemark.frontend.routing;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,20 @@ final class RoutedStatement {
   /** Prepares it in such a way that the client's values keep their types. */
   FramedMessage parse() {
     return FramedMessage.parse(name, text.forPostgres(), types());
+  }
+
+  /** Notes what a reply to a Describe tells the client. */
+  void remember(FramedMessage reply) {
+    if (reply.type() == 't') {
+      ByteBuffer body = reply.body();
+      Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
+      Arrays.setAll(types, _ -> body.getInt());
+      toldTypes = List.of(types);
+      verdict = null;
+    } else if (reply.type() == 'T' && resultType == 0 && text.traits().isData) {
+      resultType = reply.resultType();
+      verdict = null;
+    }
   }
 
   List<Integer> types() {

@@ -13,7 +13,6 @@ import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
-import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
 import tidemark.sql.syntax.Lexer;
@@ -36,8 +35,6 @@ final class Text {
   boolean isUnreadableWrite;
 
   private @Nullable Traits traits;
-  private long judgedVersion = Verdict.NO_CATALOG;
-  private boolean isHarmless;
   private @Nullable String shown;
   private @Nullable Boolean mayHaveTimes;
   private @Nullable List<Parsed> statements;
@@ -54,14 +51,6 @@ final class Text {
       traits = Traits.of(sql);
     }
     return traits;
-  }
-
-  boolean isHarmlessIn(Catalog catalog) {
-    if (judgedVersion != catalog.version()) {
-      judgedVersion = catalog.version();
-      isHarmless = Harm.isRuledOut(this, catalog.origin());
-    }
-    return isHarmless;
   }
 
   Kind kind() {

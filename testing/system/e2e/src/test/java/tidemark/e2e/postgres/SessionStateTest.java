@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** Sessions share one connection to PostgreSQL, and none can tell. */
 class SessionStateTest {
@@ -110,6 +113,47 @@ class SessionStateTest {
     assertEquals("55000", askOnce("app", "SELECT lastval()"));
     askOnce("app", "CREATE TEMP TABLE t AS SELECT 1; DROP TABLE t");
     assertEquals("64MB", askOnce("app", "SET temp_buffers = '64MB'; SHOW temp_buffers"));
+  }
+
+  @Test
+  void sessionsThatPrepareOneTextShareItsPlanAndCannotSeeIt() throws Exception {
+    // It is called when the statement is planned.
+    fronted.direct(
+        "CREATE FUNCTION count_plan() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'planned'; RETURN 0; END$$");
+    askOnce("app", "SELECT 1" + ELSEWHERE);
+    String write = "UPDATE counter SET n = n + count_plan()";
+    try (RawClient one = connect("app");
+        RawClient other = connect("app")) {
+      one.exchange(RawClient.parse("mine", write), FramedMessage.SYNC);
+      other.exchange(RawClient.parse("theirs", write), FramedMessage.SYNC);
+      List<String> replies = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        replies.addAll(run(one, "mine"));
+        replies.addAll(run(other, "theirs"));
+      }
+      assertEquals(40, Collections.frequency(replies, "C UPDATE 1|"));
+      assertEquals(1, replies.stream().filter(line -> line.contains("Mplanned")).count());
+      assertEquals("26000", valuesIn(run(other, "mine")));
+      assertEquals("0", askOnce("app", "SELECT count(*) FROM pg_prepared_statements"));
+    }
+  }
+
+  private static List<String> run(RawClient client, String statement) throws IOException {
+    return client.exchange(
+        RawClient.bind("", statement), RawClient.execute("", 0), FramedMessage.SYNC);
+  }
+
+  @Test
+  void aCopyWithAMessageForEachRowArrivesWhole() throws Exception {
+    try (RawClient client = connect("app")) {
+      client.send(RawClient.query("COPY visit (tenant) FROM STDIN"));
+      client.until("G");
+      for (int row = 0; row < 20_000; row++) {
+        client.send(RawClient.copyData("copied\n"));
+      }
+      client.send(RawClient.copyDone());
+      assertEquals(List.of("C COPY 20000|", "Z I"), client.until("Z"));
+    }
   }
 
   @Test

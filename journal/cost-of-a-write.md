@@ -1,0 +1,35 @@
+# What a write costs PostgreSQL
+
+## The problem
+
+With 400 clients on one prepared `UPDATE`, a write through a cache cost PostgreSQL 378 µs, and a direct one
+114. Nearly every write found a connection that another session had used. It was reset with eight statements,
+the statement was parsed and planned again, and a further query fetched the WAL position.
+
+## What changed
+
+- **Nothing is reset that the catalog shows to be untouched**, and **commits share one query** for their
+  position. Both came with [judging by the catalog](judging-by-the-catalog.md).
+- **Statements stay on their connections.** Keeping them under the clients' names was the smaller change, but
+  JDBC and Rails number theirs in order of use, so equal names would rarely have equal texts. They get names
+  of ours instead, which are put into each Bind and taken out of errors. The key has the text, the types, the
+  columns that the client was told, the settings that bear on parsing, and the catalog's version. A text that
+  may fix the time, or fold in a setting, is not shared.
+
+An existing test caught the one fault: a stranger saw the shared texts in `pg_prepared_statements`. They are
+now closed before any statement that may read that view.
+
+## Measured
+
+On a quiet machine of 8 cores, with PostgreSQL on two, a write cost 261 µs at 6,661 a second, against 159 µs
+directly. That is 1.64 times, and misses the target of 1.3. It is one run of both changes together; neither
+was timed alone, and what remains has not been broken down. The candidates are the seals, which follow each
+other without a pause while writes come through the pool, and the shared look. An insert that takes a
+sequence's value also pays for a `DISCARD SEQUENCES` whenever its connection changes hands.
+
+## `COPY` with a message for each row
+
+Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have
+helped only with those that had arrived together. A pipe now joins whatever follows 16 writes without an
+answer, for up to 2 ms, which leaves a conversation alone and also serves long pipelines. The same rows then
+took about half a second at 80 ms, on a busy machine.
