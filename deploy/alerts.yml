@@ -167,18 +167,13 @@ groups:
           description: PostgreSQL writes faster than home follows.
 
       - alert: TidemarkSlotRetainsWal
-        # A slot that has no limit reports -1.
-        expr: |
-          max(
-            tidemark_postgres_slot_retained_bytes > (tidemark_postgres_slot_limit_bytes > 0) / 2
-            or tidemark_postgres_slot_retained_bytes > 8 * 2 ^ 30 and tidemark_postgres_slot_limit_bytes < 0
-          )
+        expr: max(tidemark_postgres_slot_retained_bytes > (tidemark_postgres_slot_limit_bytes > 0) / 2)
         for: 1m
         labels:
           severity: warning
         annotations:
           summary: The replication slot retains {{ $value | humanize1024 }}B of WAL.
-          description: At its limit every table is read again, and with no limit PostgreSQL's disk fills.
+          description: At its limit every table is read again.
 
       - alert: TidemarkMirrorWasWrong
         # The second half is for rows that were found before the first scrape.

@@ -93,7 +93,7 @@ opaque would have cost a database with PostGIS every answer, since it defines `=
 value of such a type can call up is therefore left out, and the queries that may have such a value are
 refused instead.
 
-**A name that is hidden and uncovered within one seal** stays open. The rows of what was made and dropped
+**A name that is hidden and uncovered within one seal** stayed open until [the tripwires](tripwires.md). The rows of what was made and dropped
 are in no later snapshot, and the stream leaves out transactions that touch no published table. These were
 considered, and none was built:
 

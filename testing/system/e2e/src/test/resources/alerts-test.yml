@@ -176,11 +176,11 @@ tests:
           - { labels: '{alertname="TidemarkSlotLagging"}', value: 1 }
           - { labels: '{alertname="TidemarkSlotRetainsWal"}', value: 1 }
 
-  - name: a slot with no limit grows
+  - name: a slot grows towards its limit
     interval: 1m
     input_series:
       - { series: tidemark_postgres_slot_retained_bytes, values: 0+1000000000x12 }
-      - { series: tidemark_postgres_slot_limit_bytes, values: -1+0x12 }
+      - { series: tidemark_postgres_slot_limit_bytes, values: 16000000000+0x12 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 8m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

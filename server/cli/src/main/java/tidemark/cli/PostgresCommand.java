@@ -54,11 +54,11 @@ public final class PostgresCommand {
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = Requirements.all(link, url);
-      if (Requirements.isSupportedVersion(link)) {
+      if (Requirements.isReadable(link, url)) {
         ServerCatalog server = CatalogReader.read(link, tables.filter());
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
         verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);
-        Requirements.restrictions(server, verdicts)
+        Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
       }
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));

@@ -92,9 +92,7 @@ final class StatusLines {
               .formatted(
                   Words.size(slot.lagBytes()),
                   Words.size(slot.retainedBytes()),
-                  slot.limitBytes() < 0
-                      ? "with no limit"
-                      : "of the " + Words.size(slot.limitBytes()) + " allowed"));
+                  "of the " + Words.size(slot.limitBytes()) + " allowed"));
     }
     for (MirrorStatus.TableStatus table : mirror.tables()) {
       if (table.state() != State.SERVED) {

@@ -21,8 +21,9 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
- * Keeps the publication in step with the schema while this node leads. It has a thread and a
- * connection of its own, so that it goes on while the stream is stalled or broken.
+ * Keeps the publication in step with the schema, and the slot within its limit, while this node
+ * leads. It has a thread and a connection of its own, so that it goes on while the stream is
+ * stalled or broken.
  */
 public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -86,7 +87,7 @@ public final class Keeper implements AutoCloseable {
     CatalogReader catalog = new CatalogReader(link, filter);
     Tripwires tripwires = new Tripwires(link, () -> {});
     while (true) {
-      usage = slot.usage();
+      watch(slot);
       nudges.drainPermits();
       ServerCatalog server = catalog.read();
       List<Step> steps = Publisher.steps(link, server, TableVerdict.on(server), resting);
@@ -99,8 +100,16 @@ public final class Keeper implements AutoCloseable {
           && steps.isEmpty()
           && server.publication() != null
           && tripwires.look(known).hash().equals(known.hash())) {
-        usage = slot.usage();
+        watch(slot);
       }
+    }
+  }
+
+  private void watch(Slot slot) throws SQLException {
+    Slot.Usage found = slot.usage();
+    usage = found;
+    if (slot.dropIfOver(found)) {
+      LOG.warn("Dropped the slot, which held {} MB of WAL", found.retainedBytes() >> 20);
     }
   }
 

@@ -2,13 +2,16 @@ package tidemark.postgres.admin;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Rights;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
@@ -31,6 +34,25 @@ public final class Requirements {
   /** Before these releases the stream could silently omit a table that had just been published. */
   private static final Map<Integer, Integer> FIRST_SOUND_MINOR = Map.of(15, 13, 16, 9, 17, 5);
 
+  private static final String CATALOGS =
+      """
+      pg_am pg_attribute pg_auth_members pg_cast pg_class pg_collation pg_constraint pg_database \
+      pg_db_role_setting pg_depend pg_enum pg_extension pg_index pg_inherits pg_language pg_locks \
+      pg_namespace pg_operator pg_policy pg_proc pg_publication pg_publication_namespace \
+      pg_publication_rel pg_range pg_replication_slots pg_rewrite pg_roles pg_seclabel \
+      pg_shseclabel pg_stat_activity pg_ts_config pg_ts_config_map pg_ts_dict pg_type\
+      """;
+
+  /** The heartbeat's function has a fourth parameter from version 17. */
+  private static final String FUNCTIONS =
+      """
+      pg_logical_emit_message(bool,text,bytea) pg_logical_emit_message(bool,text,bytea,bool) \
+      pg_current_wal_insert_lsn() pg_current_snapshot() pg_current_xact_id() pg_xact_status(xid8) \
+      pg_lock_status() pg_filenode_relation(oid,oid) pg_stat_get_xact_numscans(oid) \
+      pg_postmaster_start_time() pg_conf_load_time() pg_drop_replication_slot(name) \
+      pg_terminate_backend(int4,int8)\
+      """;
+
   /** Something that is missing, and how to provide it. */
   public record Lack(String what, String remedy) {
     @Override
@@ -40,10 +62,12 @@ public final class Requirements {
   }
 
   private final Link link;
+  private final Service service;
   private final List<Lack> lacks = new ArrayList<>();
 
-  private Requirements(Link link) {
+  private Requirements(Link link) throws SQLException {
     this.link = link;
+    service = Service.of(link);
   }
 
   /** The {@code application_name} of a cluster's stream. */
@@ -66,13 +90,19 @@ public final class Requirements {
     if (requirements.checkVersion()) {
       requirements.checkServer();
       requirements.checkReplication(url);
-      requirements.checkPublication(url);
+      if (requirements.checkAccess(url)) {
+        requirements.checkPublication(url);
+      }
     }
     return requirements.lacks;
   }
 
-  /** What publishing these tables will keep the application from doing, in whole sentences. */
-  public static List<String> restrictions(ServerCatalog server, List<TableVerdict> verdicts) {
+  /**
+   * What following these tables keeps the application from doing, or exposes it to, in whole
+   * sentences.
+   */
+  public static List<String> restrictions(
+      Link link, ServerCatalog server, List<TableVerdict> verdicts) throws SQLException {
     Publication publication = server.publication();
     long publisher = publication == null ? server.database().self() : publication.owner();
     boolean hasVirtualColumns = server.database().serverVersion() >= 18_0000;
@@ -94,25 +124,35 @@ public final class Requirements {
         .map(verdict -> verdict.table().owner())
         .distinct()
         .filter(owner -> !server.rights(owner).actsAs(publisher))
-        .map(owner -> Link.quote(Objects.requireNonNull(server.roles().get(owner)).name()))
+        .map(owner -> nameOf(server, owner))
         .forEach(
             owner ->
                 restrictions.add(
                     "%1$s owns tables but not the publication, so sending its migrations through Tidemark does not help. To mend it: ALTER PUBLICATION %2$s OWNER TO %1$s;"
                         .formatted(owner, ServerCatalog.PUBLICATION)));
+    if (link.setting("max_slot_wal_keep_size").equals("-1")) {
+      restrictions.add(
+          ("max_slot_wal_keep_size is unlimited. Home drops its slot when that holds %d times"
+                  + " max_wal_size, but while no home node leads, nothing keeps the slot from filling"
+                  + " the disk. If the server allows it, %s")
+              .formatted(
+                  Slot.LIMIT_IN_WAL_SIZES,
+                  Service.of(link).toSet("max_slot_wal_keep_size", "10GB")));
+    }
     return restrictions;
   }
 
   /** Whether its catalog can be read at all. */
-  public static boolean isSupportedVersion(Link link) throws SQLException {
-    return Integer.parseInt(link.setting("server_version_num")) >= 15_0000;
+  public static boolean isReadable(Link link, PostgresUrl url) throws SQLException {
+    return Integer.parseInt(link.setting("server_version_num")) >= 15_0000
+        && new Requirements(link).checkAccess(url);
   }
 
   private boolean checkVersion() throws SQLException {
     int version = Integer.parseInt(link.setting("server_version_num"));
     int major = version / 10_000;
     int firstMinor = FIRST_SOUND_MINOR.getOrDefault(major, 0);
-    boolean isSupported = isSupportedVersion(link);
+    boolean isSupported = major >= 15;
     need(isSupported, "the server is PostgreSQL " + major, "upgrade it to 15 or later");
     need(
         version % 10_000 >= firstMinor,
@@ -130,11 +170,7 @@ public final class Requirements {
     need(
         link.setting("wal_level").equals("logical"),
         "wal_level is not logical",
-        "ALTER SYSTEM SET wal_level = logical; -- then restart PostgreSQL");
-    need(
-        !link.setting("max_slot_wal_keep_size").equals("-1"),
-        "max_slot_wal_keep_size is unlimited, so the slot could fill the disk while Tidemark is down",
-        "ALTER SYSTEM SET max_slot_wal_keep_size = '10GB'; SELECT pg_reload_conf();");
+        service.toDecodeLogically());
     if (holds(WRITES_WOULD_WAIT)) {
       lacks.add(SYNCHRONOUS_NAMES);
     }
@@ -158,7 +194,7 @@ public final class Requirements {
           new Lack(
               "the role cannot open a replication connection (" + Link.describe(e) + ")",
               "42501".equals(e.getSQLState())
-                  ? "ALTER ROLE " + Link.quote(url.user()) + " REPLICATION;"
+                  ? service.toReplicate(url.user())
                   : "see that max_wal_senders leaves one free, and that the URL names no pooler"));
     }
     need(
@@ -168,6 +204,28 @@ public final class Requirements {
                     + " < current_setting('max_replication_slots')::int"),
         "no replication slot is free",
         "raise max_replication_slots, and restart PostgreSQL");
+  }
+
+  /** Everyone may use these, unless the server has been hardened. Gives whether all are there. */
+  private boolean checkAccess(PostgresUrl url) throws SQLException {
+    List<String> denied =
+        link.list(
+            """
+            SELECT 'SELECT ON ' || name FROM string_to_table(?, ' ') name
+              WHERE NOT has_table_privilege(name, 'SELECT')
+            UNION ALL SELECT 'EXECUTE ON FUNCTION ' || name FROM string_to_table(?, ' ') name
+              WHERE NOT has_function_privilege(to_regprocedure(name), 'EXECUTE')
+            """,
+            row -> row.getString(1),
+            CATALOGS,
+            FUNCTIONS);
+    for (String right : denied) {
+      need(
+          false,
+          "the role lacks " + right,
+          "GRANT %s TO %s;".formatted(right, Link.quote(url.user())));
+    }
+    return denied.isEmpty();
   }
 
   private void checkPublication(PostgresUrl url) throws SQLException {
@@ -185,6 +243,21 @@ public final class Requirements {
           "the role does not own the publication",
           "ALTER PUBLICATION %s OWNER TO %s;".formatted(ServerCatalog.PUBLICATION, role));
     }
+    Rights own = server.rights(server.database().self());
+    Collection<Relation> tables = server.tables().values();
+    if (!tables.isEmpty()
+        && tables.stream()
+            .noneMatch(
+                table -> own.actsAs(table.owner()) || server.published(table.oid()) != null)) {
+      need(
+          false,
+          "the role owns no table, so it can publish none",
+          "GRANT %s TO %s;".formatted(nameOf(server, tables.iterator().next().owner()), role));
+    }
+  }
+
+  private static String nameOf(ServerCatalog server, long role) {
+    return Link.quote(Objects.requireNonNull(server.roles().get(role)).name());
   }
 
   private boolean holds(String condition) throws SQLException {

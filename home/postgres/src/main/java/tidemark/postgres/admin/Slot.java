@@ -9,6 +9,9 @@ import tidemark.postgres.connect.Link;
  * Tidemark's replication slot. A database has one, so a home that is replaced leaves none behind.
  */
 public final class Slot {
+  /** Where the server sets no limit, ours is this many times {@code max_wal_size}. */
+  static final int LIMIT_IN_WAL_SIZES = 8;
+
   private static final int END_MILLIS = 2_000;
 
   /**
@@ -24,7 +27,7 @@ public final class Slot {
    *
    * @param lagBytes written since the last position that home has confirmed
    * @param retainedBytes kept on the disk for its sake
-   * @param limitBytes beyond this the server gives up the slot
+   * @param limitBytes beyond this the slot is given up, by the server or else by home
    */
   public record Usage(long lagBytes, long retainedBytes, long limitBytes) {
     public static final Usage NONE = new Usage(0, 0, 0);
@@ -70,9 +73,12 @@ public final class Slot {
         """
         SELECT (pg_current_wal_insert_lsn() - min(confirmed_flush_lsn))::int8,
           (pg_current_wal_insert_lsn() - min(restart_lsn))::int8,
-          pg_size_bytes(current_setting('max_slot_wal_keep_size'))
+          CASE current_setting('max_slot_wal_keep_size')
+            WHEN '-1' THEN %d * pg_size_bytes(current_setting('max_wal_size'))
+            ELSE pg_size_bytes(current_setting('max_slot_wal_keep_size')) END
         FROM pg_replication_slots WHERE slot_name = ?
-        """,
+        """
+            .formatted(LIMIT_IN_WAL_SIZES),
         row -> new Usage(row.getLong(1), row.getLong(2), row.getLong(3)),
         name);
   }
@@ -93,6 +99,20 @@ public final class Slot {
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
         _ -> true,
         name);
+  }
+
+  /** Does what the server would if it had a limit. The mirror then finds the slot lost. */
+  boolean dropIfOver(Usage usage) throws SQLException {
+    if (usage.retainedBytes <= usage.limitBytes
+        || !link.setting("max_slot_wal_keep_size").equals("-1")) {
+      return false;
+    }
+    State state = state();
+    if (state != null && state.holder != 0) {
+      evict(state.holder);
+    }
+    drop();
+    return true;
   }
 
   public void evict(int holder) throws SQLException {

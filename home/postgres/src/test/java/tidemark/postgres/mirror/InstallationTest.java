@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,14 +91,51 @@ class InstallationTest extends MirrorTest {
     discardServerAfterwards();
     administer(
         "ALTER ROLE app NOREPLICATION", "ALTER DATABASE \"" + database + "\" OWNER TO tidemark");
-    configure("max_slot_wal_keep_size", "-1");
-    List<Lack> lacks = Requirements.all(closing(Link.open(url())), url());
-    assertEquals(3, lacks.size(), lacks.toString());
-    for (Lack lack : lacks) {
-      administer(lack.remedy().split("; ", -1));
-    }
+    connect("tidemark")
+        .run(
+            "REVOKE SELECT ON pg_proc FROM PUBLIC",
+            "DO $$BEGIN EXECUTE (SELECT 'REVOKE EXECUTE ON FUNCTION ' || string_agg(oid::regprocedure::text, ',') || ' FROM PUBLIC' FROM pg_proc WHERE proname = 'pg_logical_emit_message'); END$$",
+            "CREATE ROLE keeper; CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO keeper");
     Link link = closing(Link.open(url()));
-    Wait.until("nothing to be lacking", () -> Requirements.all(link, url()).isEmpty());
+    // Until the catalog can be read, the rest cannot be judged.
+    for (int expected : new int[] {3, 2}) {
+      List<Lack> lacks = Requirements.all(link, url());
+      assertEquals(expected, lacks.size(), lacks.toString());
+      for (Lack lack : lacks) {
+        connect("tidemark").run(lack.remedy().split("; ", -1));
+      }
+    }
+    assertEquals(List.of(), Requirements.all(link, url()));
+    startHome();
+    assertMirrored("SELECT * FROM t");
+  }
+
+  @Test
+  void whereTheServerCannotLimitTheSlotHomeDoes() throws Exception {
+    discardServerAfterwards();
+    administer("CREATE ROLE azure_pg_admin");
+    configure("max_slot_wal_keep_size", "-1");
+    configure("max_wal_size", "32MB");
+    serveSmallTable();
+    Link link = closing(Link.open(url()));
+    assertEquals(List.of(), Requirements.all(link, url()));
+    String note =
+        Requirements.restrictions(link, CatalogReader.read(link, TableFilter.ALL), List.of())
+            .getLast();
+    assertTrue(note.contains("filling the disk") && note.contains("server parameters"), note);
+
+    Client holder = connect("app");
+    holder.run("BEGIN", "UPDATE t SET n = 0");
+    Wait.until(
+        "the slot to be given up",
+        () -> {
+          app.run("SELECT pg_logical_emit_message(false, 'filler', '')");
+          administer("SELECT pg_switch_wal()");
+          Thread.sleep(50);
+          return home.count("postgres_restarts") > 0;
+        });
+    holder.run("COMMIT");
+    assertMirrored("SELECT * FROM t ORDER BY id");
   }
 
   @Test

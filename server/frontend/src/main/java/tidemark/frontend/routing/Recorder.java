@@ -47,7 +47,10 @@ final class Recorder {
         Question question, Footprint footprint, @Nullable RoutedStatement statement, Start start) {
       this.question = question;
       this.statement = statement;
-      tables = question.part().hasRows() ? footprint.tables() : List.of();
+      tables =
+          question.part().hasRows()
+              ? footprint.tables()
+              : footprint.tables().stream().filter(id -> id == Footprint.NEW_RELATIONS).toList();
       basis = start.basis;
       sinceTs = start.sight.closedTs();
     }

@@ -23,9 +23,6 @@ final class MirrorProblems {
 
   private static final long FAR_BEHIND_BYTES = 1L << 30;
 
-  /** For a slot that has no limit. */
-  private static final long MUCH_WAL_BYTES = 8L << 30;
-
   private final List<Problem> found = new ArrayList<>();
 
   private MirrorProblems() {}
@@ -69,13 +66,7 @@ final class MirrorProblems {
           "slot size",
           WARNING,
           retained + ", of the " + size(slot.limitBytes()) + " allowed.",
-          "Beyond that PostgreSQL gives it up, and every table is read again." + cause);
-    } else if (slot.limitBytes() < 0 && slot.retainedBytes() > MUCH_WAL_BYTES) {
-      add(
-          "slot size",
-          WARNING,
-          retained + ", and has no limit.",
-          "It can fill PostgreSQL's disk, unless max_slot_wal_keep_size is set." + cause);
+          "Beyond that it is given up, and every table is read again." + cause);
     }
   }
 

@@ -172,7 +172,7 @@ class StatusExchangeTest {
         new MirrorStatus(
             null,
             61_000,
-            new Slot.Usage(3L << 30, 9L << 30, -1),
+            new Slot.Usage(3L << 30, 9L << 30, 10L << 30),
             List.of(
                 new TableStatus("a", MirrorStatus.State.COPYING, ""),
                 new TableStatus("b", MirrorStatus.State.COPYING, ""),
@@ -183,7 +183,7 @@ class StatusExchangeTest {
         List.of(
             "Home is 61 s behind PostgreSQL.",
             "The replication slot is 3.0 GB of WAL behind.",
-            "The replication slot retains 9.0 GB of WAL, and has no limit.",
+            "The replication slot retains 9.0 GB of WAL, of the 10.0 GB allowed.",
             "2 tables are being copied: a and b.",
             "1 table is passed through: d."),
         home.problems());

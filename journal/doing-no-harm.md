@@ -1,0 +1,43 @@
+# Keeping the application's migrations working
+
+## The problem
+
+PostgreSQL refuses to update a published table whose rows it cannot identify. We had made unique indexes the
+replica identity of tables with no primary key. Replacing such an index `CONCURRENTLY` then refused every update
+for 12 s, and dropping `NOT NULL` failed outright.
+
+## Which identity
+
+| option | outcome |
+|---|---|
+| A unique index | Any change to the index or its columns can fail, or break updates. |
+| The whole row | Survives all of those. On 18, adding a generated column breaks updates. `publish_generated_columns` mends that only for stored ones, and virtual is the default. |
+| Publish only inserts | Needs no identity, but misses updates and deletes. |
+| None, and pass the table through | Harmless, and slow for that table. |
+
+Up to 17 `setup` gives the whole row. On 18 nothing does, and `check` prints the statement for the owner to run.
+That is a loss: such tables were served before. A running home now only ever takes back an identity of ours, since
+it would act in the middle of migrations, and even a millisecond's `ALTER TABLE` can fail a concurrent `GRANT`. It
+takes none away from a table that the user's own publication now relies on.
+
+## What any publication forbids
+
+Dropping the key and updating, `SET UNLOGGED` and `SET EXPRESSION` fail for every published table.
+
+| option | outcome |
+|---|---|
+| Home unpublishes first, on its own connection | The migration has often locked the table already. |
+| Retry after the error | The transaction has failed by then. |
+| A `SECURITY DEFINER` function | It would appear in the user's schema and dumps. |
+| **A statement of ours inside the migration's transaction** | Chosen. It is atomic, and a rollback undoes it. |
+
+For a lost key it runs *after* the change, and asks the catalog which locked tables now lack an identity. So it needs
+to understand no names, and dropping a foreign key unpublishes nothing. It is spliced into a simple query's text, with
+its tag hidden and errors' positions moved back. It does not reach functions, dynamic SQL, `DROP INDEX CONCURRENTLY`, a
+query of over 32 KB, or a role that does not own the publication.
+
+## Locks and snapshots
+
+`pg_create_logical_replication_slot` waits for open transactions while holding a snapshot, and `CREATE INDEX
+CONCURRENTLY` waits for that. The replication command holds none. Publishing used to queue 1.5 s for its lock, which
+the same index build would wait for in turn. It now waits 10 ms, and longer only behind autovacuum.

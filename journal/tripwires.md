@@ -1,0 +1,64 @@
+# Noticing a change to the catalog without reading it
+
+## The problem
+
+Every seal hashed the catalog: 1.3 ms for 100 tables and 36 ms for 5,000, and then rested for as long again.
+That was much of what a write cost PostgreSQL, and of how long a read waited for its own write. And a hash
+of two snapshots cannot show a table or function that was made and dropped between them, so a kept answer
+could be one that had used it. [Kept answers](kept-answers.md) lists four remedies for that which do not work.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Event triggers | They need a superuser, and miss roles. |
+| Hash less often | A token taken after a migration would no longer cover it, and a rewrite could be sealed half seen. |
+| The stream's `Relation` messages | They come only before a changed row, and say nothing of grants or names. |
+| `pg_stat_sys_tables` | Seconds late. |
+| A prepared statement that names every table, so that PostgreSQL analyses it again | It misses new tables. |
+| **Watch PostgreSQL empty its own caches** | Chosen. |
+
+Every process is told of every change to the catalog, in order to discard what it has cached. Three caches are
+emptied by any change of their kind, whatever the object, and SQL that needs no privilege can see each refill:
+
+| what changed | what is forgotten | how it shows |
+|---|---|---|
+| Any relation | That no relation has a certain file | `pg_filenode_relation` scans an index again, which `pg_stat_get_xact_numscans` counts at once |
+| Any function | The list of functions of one name | Likewise, with `to_regproc` |
+| Any schema or operator | Every prepared statement's analysis | The literal `'now'` has a new value |
+
+Some 25 kinds of change behaved alike on 15 and 18. None of this is documented, so it is trusted only up to
+18, and only with `track_counts` on. Otherwise every seal hashes as before. `CatalogChangesTest` holds it to the
+full hash. A false alarm, from `ANALYZE` or a temporary table, costs one full hash.
+
+## Two gaps that the wires leave
+
+A transaction becomes visible before it sends word of its changes, so a seal could take a migration's rows and
+miss its rewrite. It lets go of its locks only afterwards, though. So the look first asks `pg_lock_status()` for
+a transaction that is visible and still holds an exclusive lock, and hashes everything if there is one. The same
+question finds one that is altering a publication, which the stream obeys before anybody can see it. Both were
+found by reading PostgreSQL's commit path, and the first has no test that forces it.
+
+Roles, enums, casts and text search have no wire, and are hashed each time, at 0.05 to 0.2 ms each as separate
+statements. `pg_type` was wrongly counted among the small ones at first: every table has two rows there, and it took 2.2 ms
+at 5,000 tables. Now only the newest type is watched, and those that share a name with a known one.
+
+## Hidden names
+
+A wire that trips with no change in the hash means that something may have come and gone. For a function,
+operator or schema that drops all kept answers, as any change of them does. Relations trip far more often, so
+that drops only answers whose table lies behind another existing schema in the search path: no other table can
+be hidden without a new schema. A type, collation or text search configuration that is made and dropped within
+one seal, in an earlier schema of the path, still escapes.
+
+The first version had the literal `'now'` in the statement itself. That statement is prepared twice, alone and
+behind the heartbeat, so the two values would have alternated and dropped kept answers for nothing. It is now one
+`PREPARE` that both execute.
+
+## Reading only what changed
+
+With 5,000 tables a reading took 1.4 to 1.9 s on a busy machine. The guess was the 35,000 columns. In fact 1.0 to 1.5 s
+was one `NOT IN` over the row types of all tables with a date, which no longer fitted a hash table. Row types now
+count only where something depends on them. Gathering the definitions was quadratic too, schemas by relations. A
+reader also keeps a hash for each relation, and reads again only those whose hash has moved. Together a reading
+after one `ALTER TABLE` took 0.23 to 0.40 s on that machine, still busier.
