@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedColumns a bit a column, the top one for 63 and later; all for an insert or delete
  * @param keys one for each of the table's indexes, the primary first
- * @param patch what stands in for both rows, which are then null too. It is never stored at home.
+ * @param patch what stands in for both rows, which are then null too.
  */
 public record RowChange(
     long commitTs,

@@ -53,7 +53,7 @@ public final class LayeredRows implements RowSource, AutoCloseable {
         cursors.add(bottom);
       }
     }
-    return new MergedCursor(cursors, descending, this::retire);
+    return new MergedCursor(cursors, descending, layers, this::retire);
   }
 
   private @Nullable Cursor scanBottom(byte[] low, byte[] high, boolean descending) {
@@ -104,14 +104,8 @@ public final class LayeredRows implements RowSource, AutoCloseable {
   @Override
   public RowCursor lookUp(KeyRange range) {
     watcher.onRow();
-    byte[] key = StorageKeys.of(range.indexId(), range.low());
-    for (Layer layer : layers) {
-      byte[] row = layer.get(key);
-      if (row != null) {
-        return WholeRowCursor.of(Layer.isDeleted(row) ? null : weighed(row));
-      }
-    }
-    return WholeRowCursor.of(null);
+    byte[] row = Layer.first(layers, StorageKeys.of(range.indexId(), range.low()));
+    return WholeRowCursor.of(row == null ? null : weighed(LeanRow.whole(row, layers)));
   }
 
   private byte[] weighed(byte[] row) {

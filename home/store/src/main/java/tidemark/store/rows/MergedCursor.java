@@ -6,9 +6,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Merges cursors, topmost first, and leaves out the deleted rows. */
+/** Merges cursors, topmost first, leaves out the deleted rows, and makes the lean ones whole. */
 final class MergedCursor implements Cursor {
   private final List<Cursor> cursors;
+  private final List<Layer> layers;
   private final int direction;
   private final Consumer<Cursor> onClose;
 
@@ -19,7 +20,8 @@ final class MergedCursor implements Cursor {
   private boolean started;
 
   /** Only the bottom cursor holds anything that needs closing. It is handed back at the end. */
-  MergedCursor(List<Cursor> cursors, boolean descending, Consumer<Cursor> onClose) {
+  MergedCursor(List<Cursor> cursors, boolean descending, List<Layer> layers, Consumer<Cursor> onClose) {
+    this.layers = layers;
     this.onClose = onClose;
     this.cursors = cursors;
     this.direction = descending ? -1 : 1;
@@ -38,7 +40,7 @@ final class MergedCursor implements Cursor {
         advance(current);
       }
       current = choose();
-    } while (current >= 0 && Layer.isDeleted(value()));
+    } while (current >= 0 && Layer.isDeleted(cursors.get(current).value()));
     return current >= 0;
   }
 
@@ -70,7 +72,7 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte[] value() {
-    return cursors.get(current).value();
+    return LeanRow.whole(cursors.get(current).value(), layers);
   }
 
   @Override

@@ -19,6 +19,8 @@ public final class StorageKeys {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final int LONG_VALUES = 1 << 30;
+
   private StorageKeys() {}
 
   public static byte[] of(int indexId, byte[] key) {
@@ -38,6 +40,15 @@ public final class StorageKeys {
 
   public static int indexId(byte[] stored) {
     return (int) INTS.get(stored, 0);
+  }
+
+  /** The id under which a table keeps the values that are apart from its {@link LeanRow}s. */
+  public static int longValuesOf(int primaryIndexId) {
+    return primaryIndexId | LONG_VALUES;
+  }
+
+  public static boolean isOfLongValues(int id) {
+    return (id & LONG_VALUES) != 0;
   }
 
   public static byte[] indexKey(byte[] stored) {

@@ -163,7 +163,9 @@ public final class Applier {
   private void empty(Storage.Edits edits, int indexId) {
     // Or else the folder might write rows after their index has gone.
     runs.foldAll();
-    edits.deleteRange(Space.ROWS, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
-    edits.deleteRange(Space.SAMPLES, StorageKeys.startOf(indexId), StorageKeys.endOf(indexId));
+    for (int id : List.of(indexId, StorageKeys.longValuesOf(indexId))) {
+      edits.deleteRange(Space.ROWS, StorageKeys.startOf(id), StorageKeys.endOf(id));
+      edits.deleteRange(Space.SAMPLES, StorageKeys.startOf(id), StorageKeys.endOf(id));
+    }
   }
 }

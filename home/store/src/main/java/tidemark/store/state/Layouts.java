@@ -11,6 +11,7 @@ import tidemark.origin.Layout;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
@@ -53,7 +54,8 @@ public final class Layouts {
     } else {
       edits.put(Space.ROWS, key, row);
       if (sampled) {
-        edits.put(Space.SAMPLES, key, new ByteWriter(10).varLong(row.length).toBytes());
+        int length = LeanRow.isLean(row) ? LeanRow.decode(row).wholeLength() : row.length;
+        edits.put(Space.SAMPLES, key, new ByteWriter(10).varLong(length).toBytes());
       }
     }
   }

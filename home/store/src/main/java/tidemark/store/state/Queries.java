@@ -12,6 +12,7 @@ import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.RowPatch;
 import tidemark.log.Touch;
 import tidemark.origin.Slice;
 import tidemark.results.Fill;
@@ -24,6 +25,7 @@ import tidemark.sql.plan.Query;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.TreeLayer;
@@ -74,17 +76,17 @@ public final class Queries {
       throw forgottenSnapshot();
     }
     TreeLayer later = new TreeLayer();
+    List<Layer> layers = new ArrayList<>(older.layers());
+    layers.addFirst(later);
     long fromTs = older.progress().lastCommitTs();
     for (Frame frame : frames) {
       for (LogRecord record : frame.records()) {
         if (record.commitTs() <= ts && !(record instanceof Clock || record instanceof Touch)) {
-          redo((RowChange) record, later);
+          redo((RowChange) record, later, layers);
           fromTs = record.commitTs();
         }
       }
     }
-    List<Layer> layers = new ArrayList<>(older.layers());
-    layers.addFirst(later);
     return new Moment(older.plans(), layers, fromTs, ts);
   }
 
@@ -92,14 +94,20 @@ public final class Queries {
     return StoreErrors.conflict("the transaction's snapshot is too old");
   }
 
-  private static void redo(RowChange change, TreeLayer rows) {
+  private static void redo(RowChange change, TreeLayer rows, List<Layer> layers) {
+    byte[] newRow = change.newRow();
+    RowPatch patch = change.patch();
+    if (patch != null) {
+      byte[] key = StorageKeys.of(change.table(), Objects.requireNonNull(change.keys().getFirst().oldKey()));
+      newRow = patch.apply(LeanRow.whole(Objects.requireNonNull(Layer.first(layers, key)), layers));
+    }
     for (RowChange.IndexKeys keys : change.keys()) {
       if (keys.oldKey() != null) {
         rows.put(StorageKeys.of(keys.indexId(), keys.oldKey()), Layer.DELETED);
       }
       if (keys.newKey() != null) {
         rows.put(
-            StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(change.newRow()));
+            StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(newRow));
       }
     }
   }
