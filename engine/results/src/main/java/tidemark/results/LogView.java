@@ -16,7 +16,6 @@ import tidemark.log.RowEdits;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.plan.Plans;
 
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
@@ -60,7 +59,7 @@ public final class LogView {
           Catalog catalog = schema.applyTo(earlier.catalog());
           plans = new QueryPlans(catalog, clock);
           if (schema.isPatch()) {
-            plans.all.inherit(earlier, new CatalogChange(earlier.catalog(), catalog));
+            plans.all.inherit(earlier);
           }
           isReplaced |= !schema.isPatch();
           changes.append(schema);

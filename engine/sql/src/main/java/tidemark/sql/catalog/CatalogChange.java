@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.Limits;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.Mirrored;
@@ -30,9 +31,20 @@ public final class CatalogChange {
 
   private final Set<Name> names = new HashSet<>();
   private final Set<String> roles = new HashSet<>();
+  private final boolean countsColumns;
   private boolean isTotal;
 
-  public CatalogChange(Catalog before, Catalog after) {
+  public static CatalogChange between(Catalog before, Catalog after) {
+    return new CatalogChange(before, after, /* countsColumns= */ true);
+  }
+
+  /** As if no mirrored table's columns or secondary indexes had changed. */
+  public static CatalogChange apartFromColumnsAndIndexes(Catalog before, Catalog after) {
+    return new CatalogChange(before, after, /* countsColumns= */ false);
+  }
+
+  private CatalogChange(Catalog before, Catalog after, boolean countsColumns) {
+    this.countsColumns = countsColumns;
     Origin from = before.origin();
     Origin to = after.origin();
     isTotal = from == null || to == null || !CatalogPatch.haveSameGround(from, to);
@@ -53,8 +65,7 @@ public final class CatalogChange {
                     .forEach(
                         (name, entry) -> {
                           if (entry instanceof Mirrored table
-                              && !Objects.equals(
-                                  before.table(table.name()), after.table(table.name()))) {
+                              && !isSame(before.table(table.name()), after.table(table.name()))) {
                             names.add(new Name(schemaName, name));
                           } else if (entry instanceof View
                               || (entry instanceof Mirrored table && table.security() != null)) {
@@ -66,11 +77,6 @@ public final class CatalogChange {
       // Views may be made of views.
     }
     isTotal |= names.size() > MAX_NAMES;
-  }
-
-  /** Whether it may affect every statement. */
-  public boolean isTotal() {
-    return isTotal;
   }
 
   /**
@@ -114,12 +120,34 @@ public final class CatalogChange {
         || !before.routines().equals(after.routines())) {
       names.add(new Name(schemaName, ""));
     } else {
-      Set<String> changed = differing(before.relations(), after.relations(), Entry::equals);
+      Set<String> changed = differing(before.relations(), after.relations(), this::isSame);
       changed.addAll(differing(before.enums(), after.enums(), Object::equals));
       before.types().stream().filter(name -> !after.types().contains(name)).forEach(changed::add);
       after.types().stream().filter(name -> !before.types().contains(name)).forEach(changed::add);
       changed.forEach(name -> names.add(new Name(schemaName, name)));
     }
+  }
+
+  private boolean isSame(@Nullable Table one, @Nullable Table other) {
+    if (countsColumns || one == null || other == null) {
+      return Objects.equals(one, other);
+    }
+    return one.primaryKey().id() == other.primaryKey().id() && one.goneParts().equals(other.goneParts());
+  }
+
+  private boolean isSame(Entry one, Entry other) {
+    if (countsColumns || !(one instanceof Mirrored old && other instanceof Mirrored now)) {
+      return one.equals(other);
+    }
+    return now.equals(
+        new Mirrored(
+            old.name(),
+            old.readers(),
+            now.columns(),
+            old.hasPrimaryKey(),
+            now.indexedInOrder(),
+            now.indexedOtherwise(),
+            old.security()));
   }
 
   private static boolean haveSameRights(Role one, Role other) {

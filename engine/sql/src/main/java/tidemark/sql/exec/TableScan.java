@@ -56,6 +56,10 @@ public final class TableScan implements RowProducer {
         next == null || isLookUp || !conditions.isEmpty() ? null : Lookahead.of(relation, next);
   }
 
+  public int number() {
+    return number;
+  }
+
   public Access access() {
     return access;
   }

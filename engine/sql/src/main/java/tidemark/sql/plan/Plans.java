@@ -3,6 +3,7 @@ package tidemark.sql.plan;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.sql.Errors;
 import tidemark.sql.Names;
@@ -27,6 +28,7 @@ public final class Plans {
 
   private final Catalog catalog;
   private final LoadingCache<Shape, Plan> cache;
+  private volatile @Nullable Heirs heirs;
 
   public Plans(Catalog catalog) {
     this(catalog, CACHED_BYTES);
@@ -39,7 +41,7 @@ public final class Plans {
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
             .weigher((Shape shape, Plan plan) -> bytesOf(shape, plan, catalog))
-            .build(shape -> compileAsSigned(shape, catalog));
+            .build(this::inheritOrCompile);
   }
 
   /** About the memory that a query's plan takes. A short text may select very many columns. */
@@ -57,20 +59,33 @@ public final class Plans {
     return bytesOf(shape, plan) + BYTES_PER_COLUMN * written;
   }
 
-  /** Takes over an earlier catalog's plans that a change has left alone, as the same objects. */
-  public void inherit(Plans earlier, CatalogChange change) {
-    if (!change.isTotal()) {
-      earlier
-          .cache
-          .asMap()
-          .forEach(
-              (shape, plan) -> {
-                Viewpoint viewpoint = shape.viewpoint();
-                if (!change.affects(shape.sql(), viewpoint.schemas(), viewpoint.role())) {
-                  cache.put(shape, plan);
-                }
-              });
-    }
+  /** Takes over those of the previous catalog's plans that still hold, as the same objects. */
+  public void inherit(Plans earlier) {
+    CatalogChange change = CatalogChange.between(earlier.catalog, catalog);
+    CatalogChange deepChange = CatalogChange.apartFromColumnsAndIndexes(earlier.catalog, catalog);
+    Heirs doubtful = new Heirs(earlier.catalog);
+    earlier
+        .cache
+        .asMap()
+        .forEach(
+            (shape, plan) -> {
+              if (!affects(change, shape)) {
+                cache.put(shape, plan);
+              } else if (plan instanceof Query && !affects(deepChange, shape)) {
+                doubtful.add(shape, plan);
+              }
+            });
+    heirs = doubtful;
+  }
+
+  private static boolean affects(CatalogChange change, Shape shape) {
+    return change.affects(shape.sql(), shape.viewpoint().schemas(), shape.viewpoint().role());
+  }
+
+  private Plan inheritOrCompile(Shape shape) {
+    Heirs doubtful = heirs;
+    Plan plan = doubtful == null ? null : doubtful.take(shape, catalog);
+    return plan != null ? plan : compileAsSigned(shape, catalog);
   }
 
   /** Lets go of nearly all plans, now that there is a newer catalog. */
@@ -103,7 +118,7 @@ public final class Plans {
     // The cache would keep other shapes waiting while it loads this one.
     Plan plan = cache.getIfPresent(shape);
     if (plan == null) {
-      plan = compileAsSigned(shape, catalog);
+      plan = inheritOrCompile(shape);
       cache.put(shape, plan);
     }
     return plan;

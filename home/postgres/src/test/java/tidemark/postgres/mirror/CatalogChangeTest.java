@@ -4,16 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ByteWriter;
+import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.catalog.CatalogPatch;
 import tidemark.sql.catalog.Definitions;
+import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Plans;
 
 /** What a change of PostgreSQL's catalog costs the sites. */
 class CatalogChangeTest extends MirrorTest {
@@ -53,7 +57,7 @@ class CatalogChangeTest extends MirrorTest {
     assertTrue(patch.length < after.encode().length / 3, sql);
     assertArrayEquals(
         after.encode(), CatalogPatch.apply(before, patch).withVersion(after.version()).encode());
-    CatalogChange change = new CatalogChange(before, after);
+    CatalogChange change = CatalogChange.between(before, after);
     assertEquals(
         Set.of(names),
         QUERIES.keySet().stream()
@@ -65,6 +69,42 @@ class CatalogChangeTest extends MirrorTest {
                         "app"))
             .collect(Collectors.toSet()),
         sql);
+  }
+
+  @Test
+  void aPlanOutlivesColumnsAndIndexesThatItDoesNotUse() throws Exception {
+    app.run("CREATE TABLE t (id int PRIMARY KEY, a int, b int, c varchar(5), d int)");
+    startHome();
+    assertMirrored("SELECT * FROM t");
+    assertSurviving("ALTER TABLE t ADD e int DEFAULT 1", "a", "sum", "aliases", "outer");
+    assertSurviving("ALTER TABLE t ALTER c TYPE varchar(9)", "a", "sum", "aliases", "outer");
+    assertSurviving("ALTER TABLE t ADD x int", "a", "sum", "aliases");
+    assertSurviving("ALTER TABLE t DROP x", "a", "sum", "aliases");
+    assertSurviving("ALTER TABLE t RENAME b TO old; ALTER TABLE t RENAME d TO b", "a", "outer");
+    assertSurviving("ALTER TABLE t DROP old", "a", "sum", "outer");
+    assertSurviving("GRANT SELECT ON t TO PUBLIC");
+  }
+
+  private void assertSurviving(String sql, String... names) throws Exception {
+    Map<String, String> queries =
+        Map.of(
+            "all", "SELECT * FROM t",
+            "json", "SELECT to_json(t) FROM t",
+            "a", "SELECT a FROM t WHERE id = 1",
+            "sum", "SELECT sum(b) FROM t",
+            "aliases", "SELECT r FROM t AS t (p, q, r)",
+            "outer", "SELECT (SELECT x FROM t LIMIT 1) FROM (SELECT 1 AS x) one");
+    Plans before = new Plans(home.catalog());
+    Map<String, Plan> planned = new HashMap<>();
+    queries.forEach((name, query) -> planned.put(name, before.plan(new Shape(query, List.of()))));
+    app.run(sql);
+    home.prove();
+    Plans after = new Plans(home.catalog());
+    after.inherit(before);
+    planned
+        .entrySet()
+        .removeIf(each -> !each.getValue().equals(after.plan(new Shape(queries.get(each.getKey()), List.of()))));
+    assertEquals(Set.of(names), planned.keySet(), sql);
   }
 
   @Test

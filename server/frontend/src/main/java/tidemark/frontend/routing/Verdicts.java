@@ -118,7 +118,7 @@ final class Verdicts {
 
   /** A query that was proved stays so, unless the change may affect it. */
   private void adopt(Catalog catalog) {
-    CatalogChange change = new CatalogChange(plans.catalog(), catalog);
+    CatalogChange change = CatalogChange.between(plans.catalog(), catalog);
     plans = new Plans(catalog, MAX_BYTES);
     answers
         .asMap()
