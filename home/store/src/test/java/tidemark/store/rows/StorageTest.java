@@ -168,6 +168,10 @@ class StorageTest {
   private byte[] randomRow() {
     byte[] row = new byte[random.nextInt(4) == 0 ? 0 : random.nextInt(1, 300)];
     random.nextBytes(row);
+    // No encoded row starts with that mark.
+    if (LeanRow.isLean(row)) {
+      row[0] = 0;
+    }
     return row;
   }
 }
