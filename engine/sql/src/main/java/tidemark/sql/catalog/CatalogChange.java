@@ -132,7 +132,8 @@ public final class CatalogChange {
     if (countsColumns || one == null || other == null) {
       return Objects.equals(one, other);
     }
-    return one.primaryKey().id() == other.primaryKey().id() && one.goneParts().equals(other.goneParts());
+    return one.primaryKey().id() == other.primaryKey().id()
+        && one.goneParts().equals(other.goneParts());
   }
 
   private boolean isSame(Entry one, Entry other) {

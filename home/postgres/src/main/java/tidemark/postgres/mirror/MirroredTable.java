@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
+import tidemark.store.rows.LeanRow;
 
 /** One copy of a table in the store, and what the stream has done to it since the last seal. */
 final class MirroredTable {
@@ -280,7 +282,11 @@ final class MirroredTable {
 
   /** A table in doubt may lack the row. Nulls then stand in until it has been compared. */
   private void applyPartial(RowKey oldKey, RowKey newKey, @Nullable Object[] after) {
-    @Nullable Object[] known = knownValues(oldKey, null);
+    LeanRow lean = oldKey.equals(newKey) ? leanRowKept(oldKey, after) : null;
+    @Nullable Object[] known =
+        lean == null
+            ? knownValues(oldKey, null)
+            : table().decode(lean.image(), 0, lean.image().length);
     if (known == null && doubt == null) {
       throw new SqlException(
           SqlState.INTERNAL_ERROR, "a row that was updated is not in the mirror");
@@ -296,7 +302,30 @@ final class MirroredTable {
     if (!newKey.equals(oldKey)) {
       delta.put(oldKey, null);
     }
-    delta.put(newKey, encode(after));
+    byte[] row = encode(after);
+    if (lean != null) {
+      LeanRow updated = new LeanRow(lean.owner(), lean.apart(), row);
+      requireFit(updated.wholeLength());
+      row = updated.encode();
+    }
+    delta.put(newKey, row);
+  }
+
+  /**
+   * The stored row, with only those values apart that an update leaves alone, so that they need not
+   * be read. Null if it is whole, or if an index needs one of them.
+   */
+  private @Nullable LeanRow leanRowKept(RowKey key, @Nullable Object[] after) {
+    byte[] stored = delta.covers(key) ? delta.row(key) : intake.storedRow(table(), key);
+    if (stored == null || !LeanRow.isLean(stored)) {
+      return null;
+    }
+    LeanRow lean = LeanRow.decode(stored);
+    lean.apart().keySet().removeIf(slot -> !Change.UNCHANGED.equals(after[slot]));
+    boolean isIndexed =
+        storedIndexes().stream()
+            .anyMatch(index -> !Collections.disjoint(index.columns(), lean.apart().keySet()));
+    return isIndexed || table().isGone(lean.image(), 0) ? null : lean;
   }
 
   private void applyToBag(
@@ -343,6 +372,9 @@ final class MirroredTable {
 
   byte @Nullable [] row(RowKey key) {
     byte[] row = delta.covers(key) ? delta.row(key) : intake.row(table(), key);
+    if (row != null && LeanRow.isLean(row)) {
+      row = LeanRow.decode(row).wholeAfter(Objects.requireNonNull(intake.row(table(), key)));
+    }
     return row == null || table().isGone(row, 0) ? null : row;
   }
 
@@ -385,11 +417,15 @@ final class MirroredTable {
 
   static byte[] encode(@Nullable Object[] values) {
     byte[] row = Rows.encode(values);
-    if (row.length > MAX_ROW_BYTES) {
+    requireFit(row.length);
+    return row;
+  }
+
+  private static void requireFit(int rowBytes) {
+    if (rowBytes > MAX_ROW_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is larger than " + (MAX_ROW_BYTES >> 20) + " MB");
     }
-    return row;
   }
 
   RowKey key(@Nullable Object[] values) {

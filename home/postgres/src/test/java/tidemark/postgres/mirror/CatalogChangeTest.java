@@ -103,7 +103,10 @@ class CatalogChangeTest extends MirrorTest {
     after.inherit(before);
     planned
         .entrySet()
-        .removeIf(each -> !each.getValue().equals(after.plan(new Shape(queries.get(each.getKey()), List.of()))));
+        .removeIf(
+            each ->
+                !each.getValue()
+                    .equals(after.plan(new Shape(queries.get(each.getKey()), List.of()))));
     assertEquals(Set.of(names), planned.keySet(), sql);
   }
 

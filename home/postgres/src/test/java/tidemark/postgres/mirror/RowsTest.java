@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.log.Frame;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.stream.StreamLimits;
 
@@ -65,6 +66,38 @@ class RowsTest extends MirrorTest {
         "UPDATE long_key SET n = 5");
     assertStillMirrored(index, "SELECT * FROM t ORDER BY id");
     assertStillMirrored(keyIndex, "SELECT * FROM long_key");
+  }
+
+  @Test
+  void anUpdateBesideLongValuesNeitherStoresNorLogsThem() throws Exception {
+    String all = "SELECT * FROM t ORDER BY id";
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, a text, b text)",
+        "CREATE INDEX ON t (n)",
+        "INSERT INTO t SELECT g, 0, g || %1$s, -g || %1$s FROM generate_series(1, 9) g"
+            .formatted(LARGE));
+    startHome();
+    assertMirrored(all);
+    int index = indexOf("t");
+    long startTs = home.prove();
+    app.run("UPDATE t SET n = id");
+    long countedTs = home.prove();
+    String counted = app.select(all);
+    Frame log = home.ask((database, reply) -> database.readLog(startTs, 1 << 20, reply));
+    assertTrue(log.closedTs() >= countedTs && log.encoded().length < 2_000);
+    for (String change :
+        List.of(
+            "UPDATE t SET a = 'new' || a WHERE id = 1; UPDATE t SET n = 10 WHERE id = 1",
+            "UPDATE t SET n = 11 WHERE id = 2; UPDATE t SET b = NULL WHERE id = 2",
+            "UPDATE t SET n = 12 WHERE id = 3; UPDATE t SET id = 30 WHERE id = 3",
+            "DELETE FROM t WHERE id = 4; UPDATE t SET id = 4 WHERE id = 5",
+            "ALTER TABLE t DROP a, ADD m int DEFAULT 1; UPDATE t SET n = -n WHERE id > 6",
+            "UPDATE t SET n = 2 * n")) {
+      app.run(change);
+      assertStillMirrored(index, all);
+      assertStillMirrored(index, "SELECT * FROM t WHERE n > -100 ORDER BY n");
+    }
+    assertEquals(counted, home.selectAt(countedTs, all));
   }
 
   @Test

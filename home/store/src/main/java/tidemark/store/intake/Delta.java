@@ -29,7 +29,7 @@ public final class Delta {
     }
   }
 
-  /** A null row is a deletion. */
+  /** A null row is a deletion. A {@code LeanRow} keeps the long values that the key has stored. */
   public void put(RowKey key, byte @Nullable [] row) {
     byte[] stored = row == null ? Layer.DELETED : row;
     byte[] replaced = rows.put(key, stored);

@@ -35,6 +35,7 @@ import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StorageKeys;
@@ -135,6 +136,9 @@ public final class Intake {
             break;
           }
           id = StorageKeys.indexId(rows.key());
+          if (StorageKeys.isOfLongValues(id)) {
+            break;
+          }
           ids.add(id);
         }
       }
@@ -174,6 +178,13 @@ public final class Intake {
   public byte @Nullable [] row(Table table, RowKey key) {
     try (Head head = new Head()) {
       return head.row(table, key);
+    }
+  }
+
+  /** Likewise, but it may be a {@link LeanRow}. */
+  public byte @Nullable [] storedRow(Table table, RowKey key) {
+    try (Head head = new Head()) {
+      return head.storedRow(table, key);
     }
   }
 
@@ -280,7 +291,7 @@ public final class Intake {
         if (isLogged && delta.startsEmpty()) {
           delta.table().indexes().forEach(index -> emptyIndexes.add(index.id()));
         }
-        writes.add(delta, key -> head.row(id, key), isLogged);
+        writes.add(delta, head, isLogged);
       }
     }
     List<Long> runIds =
@@ -472,7 +483,16 @@ public final class Intake {
     }
 
     public byte @Nullable [] row(Table table, RowKey key) {
-      return row(table.primaryKey().id(), key);
+      return row(table.primaryKey().id(), key, 0);
+    }
+
+    /** It may be a {@link LeanRow}. */
+    byte @Nullable [] storedRow(Table table, RowKey key) {
+      int id = table.primaryKey().id();
+      int holder = holder(id, key, 0);
+      return holder < 0
+          ? Layer.first(durable.layers(), StorageKeys.of(id, key.bytes()))
+          : newestFirst.get(holder).row(key);
     }
 
     /** Gives each key with its row, or null. Keys that are close together cost less. */
@@ -487,7 +507,7 @@ public final class Intake {
           for (Delta delta : unstored) {
             isWalked &= !delta.covers(key);
           }
-          action.accept(key, isWalked ? walk.row(key.bytes()) : row(id, key));
+          action.accept(key, isWalked ? walk.row(key.bytes()) : row(id, key, 0));
         }
       }
     }
@@ -535,20 +555,28 @@ public final class Intake {
       }
     }
 
-    byte @Nullable [] row(int primaryIndexId, RowKey key) {
-      for (Delta delta : newestFirst) {
-        if (delta.primaryIndexId() == primaryIndexId && delta.covers(key)) {
-          return delta.row(key);
+    /** The whole row, as it was before the newest few deltas. */
+    private byte @Nullable [] row(int primaryIndexId, RowKey key, int skipped) {
+      int holder = holder(primaryIndexId, key, skipped);
+      if (holder < 0) {
+        byte[] stored = Layer.first(durable.layers(), StorageKeys.of(primaryIndexId, key.bytes()));
+        return stored == null ? null : LeanRow.whole(stored, durable.layers());
+      }
+      byte[] row = newestFirst.get(holder).row(key);
+      return row == null || !LeanRow.isLean(row)
+          ? row
+          : LeanRow.decode(row)
+              .wholeAfter(Objects.requireNonNull(row(primaryIndexId, key, holder + 1)));
+    }
+
+    private int holder(int primaryIndexId, RowKey key, int skipped) {
+      for (int i = skipped; i < newestFirst.size(); i++) {
+        if (newestFirst.get(i).primaryIndexId() == primaryIndexId
+            && newestFirst.get(i).covers(key)) {
+          return i;
         }
       }
-      byte[] stored = StorageKeys.of(primaryIndexId, key.bytes());
-      for (Layer layer : durable.layers()) {
-        byte[] row = layer.get(stored);
-        if (row != null) {
-          return Layer.isDeleted(row) ? null : row;
-        }
-      }
-      return null;
+      return -1;
     }
 
     @Override

@@ -3,10 +3,11 @@ package tidemark.store.intake;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
@@ -15,11 +16,13 @@ import tidemark.core.Keys;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
+import tidemark.log.RowPatch;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Layer;
+import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
@@ -34,6 +37,33 @@ final class IntakeWrites {
 
   private record Write(byte[] key, byte[] row) {}
 
+  /**
+   * What happens to one row.
+   *
+   * @param change with nulls in both rows for the long values that it leaves alone
+   * @param kept those columns, as {@link Table#bit}s
+   * @param stored the new row as every index holds it
+   * @param longValues the writes and deletions of those that are stored apart
+   */
+  private record Step(
+      RowChange change, long kept, byte @Nullable [] stored, List<Write> longValues) {
+    RowChange asPatch() {
+      RowPatch patch =
+          new RowPatch(
+              kept,
+              Objects.requireNonNull(change.oldRow()),
+              Objects.requireNonNull(change.newRow()));
+      return new RowChange(
+          change.commitTs(),
+          change.partition(),
+          change.changedColumns(),
+          change.keys(),
+          null,
+          null,
+          patch);
+    }
+  }
+
   private final long commitTs;
   private final Allowance editBudget;
   private final long nowNanos;
@@ -42,6 +72,7 @@ final class IntakeWrites {
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
   private CompletableFuture<List<LogRecord>> outlined =
       CompletableFuture.completedFuture(List.of());
+  private final IdentityHashMap<LogRecord, LogRecord> patches = new IdentityHashMap<>();
   private long writtenBytes;
   private long listedBytes;
 
@@ -59,8 +90,9 @@ final class IntakeWrites {
     for (RowKey key : delta.keys()) {
       byte[] row = Objects.requireNonNull(delta.row(key));
       List<byte[]> keys = keys(table, key, row);
+      byte[] stored = stored(table, key, row, (at, value) -> Chunk.append(out, at, value));
       for (int i = 0; i < indexes.size(); i++) {
-        Chunk.append(out, StorageKeys.of(indexes.get(i).id(), keys.get(i)), row);
+        Chunk.append(out, StorageKeys.of(indexes.get(i).id(), keys.get(i)), stored);
       }
     }
     return out.toBytes();
@@ -72,27 +104,47 @@ final class IntakeWrites {
     for (RowKey key : delta.keys()) {
       byte[] row = delta.row(key);
       if (row != null) {
-        byte[] indexKey = delta.table().key(index, row, 0, row.length);
-        Chunk.append(out, StorageKeys.of(index.id(), indexKey), row);
+        byte[] image = LeanRow.isLean(row) ? LeanRow.decode(row).image() : row;
+        byte[] indexKey = delta.table().key(index, image, 0, image.length);
+        byte[] stored = stored(delta.table(), key, row, (_, _) -> {});
+        Chunk.append(out, StorageKeys.of(index.id(), indexKey), stored);
       }
     }
     return out.toBytes();
   }
 
-  /** Any thread may be asked for the old rows. */
-  void add(Delta delta, Function<RowKey, byte @Nullable []> oldRows, boolean isLogged) {
+  private static byte[] stored(
+      Table table, RowKey key, byte[] row, BiConsumer<byte[], byte[]> onLongValue) {
+    return row.length < LeanRow.LONG_BYTES
+        ? row
+        : lean(table, key, row).leaner(onLongValue).encode();
+  }
+
+  private static LeanRow lean(Table table, RowKey key, byte[] row) {
+    return LeanRow.of(row, StorageKeys.of(table.primaryKey().id(), key.bytes()));
+  }
+
+  /** Any thread may use the head. */
+  void add(Delta delta, Intake.Head head, boolean isLogged) {
     List<RowKey> keys = List.copyOf(delta.keys());
-    List<RowChange> changes =
+    List<Step> steps =
         (keys.size() < PARALLEL_ROWS ? keys.stream() : keys.parallelStream())
-            .map(key -> change(delta.table(), key, oldRows.apply(key), delta.row(key)))
+            .map(key -> step(delta.table(), key, head, delta.row(key)))
             .filter(Objects::nonNull)
             .toList();
+    List<RowChange> changes = new ArrayList<>(steps.size());
     long bytes = 0;
-    for (RowChange change : changes) {
+    for (Step step : steps) {
+      RowChange change = step.change;
+      changes.add(change);
       bytes += length(change.oldRow()) + length(change.newRow());
       for (IndexKeys moved : change.keys()) {
         bytes += 8 + length(moved.newKey());
-        write(moved, change.newRow());
+        write(moved, step.stored);
+      }
+      step.longValues.forEach(write -> write(write.key, write.row));
+      if (step.kept != 0) {
+        patches.put(change, step.asPatch());
       }
     }
     if (isLogged && changes.isEmpty()) {
@@ -140,7 +192,50 @@ final class IntakeWrites {
   List<LogRecord> records() {
     List<LogRecord> all = new ArrayList<>(records);
     all.addAll(outlined.join());
+    if (!patches.isEmpty()) {
+      all.replaceAll(record -> patches.getOrDefault(record, record));
+    }
     return all;
+  }
+
+  private @Nullable Step step(Table table, RowKey key, Intake.Head head, byte @Nullable [] newRow) {
+    byte[] oldRow = head.storedRow(table, key);
+    if (isShort(oldRow) && isShort(newRow)) {
+      RowChange change = change(table, key, oldRow, newRow);
+      return change == null ? null : new Step(change, 0, newRow, List.of());
+    }
+    LeanRow old = oldRow == null ? null : lean(table, key, oldRow);
+    LeanRow now = newRow == null ? null : lean(table, key, newRow);
+    byte[] oldImage = null;
+    if (old != null && now != null && old.apart().keySet().equals(now.apart().keySet())) {
+      oldImage = old.image();
+    } else if (old != null) {
+      byte[] whole = Objects.requireNonNull(head.row(table, key));
+      oldImage = now == null ? whole : now.imageOf(whole);
+    }
+    RowChange change = change(table, key, oldImage, now == null ? null : now.image());
+    if (change == null) {
+      return null;
+    }
+    List<Write> longValues = new ArrayList<>();
+    LeanRow stored =
+        now == null ? null : now.leaner((at, value) -> longValues.add(new Write(at, value)));
+    if (old != null) {
+      for (int column : old.leaner((_, _) -> {}).apart().keySet()) {
+        if (stored == null || !stored.apart().containsKey(column)) {
+          longValues.add(new Write(old.keyOf(column), Layer.DELETED));
+        }
+      }
+    }
+    long kept =
+        now == null
+            ? 0
+            : now.apart().keySet().stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
+    return new Step(change, kept, stored == null ? null : stored.encode(), longValues);
+  }
+
+  private static boolean isShort(byte @Nullable [] row) {
+    return row == null || (row.length < LeanRow.LONG_BYTES && !LeanRow.isLean(row));
   }
 
   private @Nullable RowChange change(

@@ -20,7 +20,8 @@ final class MergedCursor implements Cursor {
   private boolean started;
 
   /** Only the bottom cursor holds anything that needs closing. It is handed back at the end. */
-  MergedCursor(List<Cursor> cursors, boolean descending, List<Layer> layers, Consumer<Cursor> onClose) {
+  MergedCursor(
+      List<Cursor> cursors, boolean descending, List<Layer> layers, Consumer<Cursor> onClose) {
     this.layers = layers;
     this.onClose = onClose;
     this.cursors = cursors;

@@ -98,7 +98,8 @@ public final class Queries {
     byte[] newRow = change.newRow();
     RowPatch patch = change.patch();
     if (patch != null) {
-      byte[] key = StorageKeys.of(change.table(), Objects.requireNonNull(change.keys().getFirst().oldKey()));
+      byte[] key =
+          StorageKeys.of(change.table(), Objects.requireNonNull(change.keys().getFirst().oldKey()));
       newRow = patch.apply(LeanRow.whole(Objects.requireNonNull(Layer.first(layers, key)), layers));
     }
     for (RowChange.IndexKeys keys : change.keys()) {
@@ -106,8 +107,7 @@ public final class Queries {
         rows.put(StorageKeys.of(keys.indexId(), keys.oldKey()), Layer.DELETED);
       }
       if (keys.newKey() != null) {
-        rows.put(
-            StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(newRow));
+        rows.put(StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(newRow));
       }
     }
   }

@@ -145,7 +145,7 @@ class GeneratedMigrationsTest {
   }
 
   private static String brief(String rows) {
-    return rows.replace("x".repeat(3_000), "...");
+    return rows.replace("x".repeat(6_000), "...");
   }
 
   private String story() {

@@ -48,11 +48,14 @@ final class Migrations {
           EXECUTE format('DELETE FROM %s WHERE id = %s', target, row_id);
         ELSIF n % 11 = 1 THEN
           EXECUTE format('UPDATE %s SET id = %s WHERE id = %s', target, n % 300, row_id);
+        ELSIF n % 11 = 2 AND n > 11 THEN
+          EXECUTE format('UPDATE %s SET body = repeat(''x'', %s) || %s WHERE id = %s',
+            target, n % 2 * 6000, n, row_id);
         ELSE
           EXECUTE format(
             'INSERT INTO %s (id, body%s) VALUES (%s, repeat(''x'', %s)%s)'
               || ' ON CONFLICT (id) DO UPDATE SET (id%s) = ROW(%s%s)',
-            target, names, row_id, 1 + row_id % 10 / 9 * 3000, written, names, row_id, written);
+            target, names, row_id, 1 + row_id % 5 / 4 * 6000, written, names, row_id, written);
         END IF;
       END $$ LANGUAGE plpgsql;
       SELECT scribble('item', g, 2 + g % 9) FROM generate_series(0, 299) g;
