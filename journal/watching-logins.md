@@ -46,3 +46,16 @@ A reload, a restart or a change to the database's row has every login in use tri
   `CONNECT` after the limit, so `CONNECTION LIMIT 0` hid every other refusal. That allowance now holds only while nothing
   about the role has changed since a login last succeeded.
 - The pool showed home's certificate for every client, so a password alone passed `clientcert=verify-ca`. It now shows none.
+
+## SCRAM at the node
+
+A node asked for the password in clear, so `require_auth=scram-sha-256` and `channel_binding=require` could not connect. If home's role may read
+`pg_authid`, each look now reads the verifiers too, and a node runs SCRAM itself, bound to its own certificate. The client's proof yields the key with
+which the pool logs in. We did not have `setup` make a function that reads them: it would hand every password's hash to home's role unasked, and whoever may make it
+can grant two columns instead.
+
+A node's verifier is up to a second old, and fetching it for each login would cost a round trip. So when a proof fails, the node asks for the password in clear, and
+PostgreSQL decides. libpq and pgjdbc follow that, so a new password works at once. A client that demands channel binding refuses, and gets in a second later.
+
+One fault came from the watch itself. A role that was made just before its first login seemed to have changed since, and at its connection limit it was then locked out. Each try now
+waits for a look that began after it was asked for.

@@ -23,6 +23,7 @@ import tidemark.passthrough.wire.PostgresLogin;
 /** The client's side of PostgreSQL's password exchanges: in clear, MD5 and SCRAM (RFC 5802). */
 final class Authentication {
   static final int OK = 0;
+
   private static final int CLEAR = 3;
   private static final int MD5 = 5;
   private static final int SASL = 10;
@@ -58,6 +59,19 @@ final class Authentication {
     return wasAsked;
   }
 
+  /** The failure of a login with no password, if PostgreSQL asks for SCRAM. */
+  private static SqlException scramWanted() {
+    return new SqlException(Note.PasswordWanted.error().state(), "no password was given for SCRAM");
+  }
+
+  static boolean wantsScram(SqlException failure) {
+    return failure.getMessage().equals(scramWanted().getMessage());
+  }
+
+  boolean usedScram() {
+    return !mechanisms.isEmpty();
+  }
+
   /** If so, PostgreSQL may have had another service check it, as with LDAP. */
   boolean sentPasswordInClear() {
     return wasInClear;
@@ -79,8 +93,8 @@ final class Authentication {
     if (kind == CLEAR || kind == MD5 || kind == SASL) {
       wasAsked = true;
       wasInClear |= kind == CLEAR;
-      if (login.password().isEmpty()) {
-        throw Note.PasswordWanted.error();
+      if (login.password().isEmpty() || (kind != SASL && login.keys() != null)) {
+        throw kind == SASL ? scramWanted() : Note.PasswordWanted.error();
       }
     }
     FramedMessage answer =
@@ -113,7 +127,7 @@ final class Authentication {
 
   private FramedMessage startScram(List<String> offered) throws GeneralSecurityException {
     mechanisms = offered;
-    ScramClient client = newClient(new byte[1]);
+    ScramClient client = newClient(new byte[1], 1);
     scram = client;
     isBound = client.getScramMechanism().isPlus();
     byte[] first = bytes(client.clientFirstMessage().toString());
@@ -130,21 +144,22 @@ final class Authentication {
     ServerFirstMessage parts = ServerFirstMessage.parseFrom(challenge, nonce);
     require(parts.getIterationCount() <= MAX_ITERATIONS, "asks for too many iterations");
     byte[] salt = Base64.getDecoder().decode(parts.getSalt());
-    ScramClient client =
-        newClient(PasswordHash.of(login.password(), salt, parts.getIterationCount()));
+    ScramClient client = newClient(salt, parts.getIterationCount());
     scram = client;
     client.clientFirstMessage();
     client.serverFirstMessage(challenge);
     return FramedMessage.of('p', out -> out.raw(bytes(client.clientFinalMessage().toString())));
   }
 
-  private ScramClient newClient(byte[] saltedPassword) throws GeneralSecurityException {
+  private ScramClient newClient(byte[] salt, int iterations) throws GeneralSecurityException {
+    ScramClient.PasswordBuildStage named =
+        ScramClient.builder().advertisedMechanisms(mechanisms).username("*");
+    PostgresLogin.Keys keys = login.keys();
     ScramClient.FinalBuildStage client =
-        ScramClient.builder()
-            .advertisedMechanisms(mechanisms)
-            .username("*")
-            .saltedPassword(saltedPassword)
-            .nonceSupplier(() -> nonce);
+        keys != null
+            ? named.clientAndServerKey(keys.client(), keys.server())
+            : named.saltedPassword(PasswordHash.of(login.password(), salt, iterations));
+    client.nonceSupplier(() -> nonce);
     if (certificate != null) {
       client.channelBinding(
           TlsServerEndpoint.TLS_SERVER_END_POINT,

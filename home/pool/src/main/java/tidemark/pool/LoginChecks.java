@@ -37,7 +37,8 @@ final class LoginChecks {
       long startedNanos,
       boolean neededPassword,
       long mark,
-      boolean isWatched) {}
+      boolean isWatched,
+      String verifier) {}
 
   private final Pool pool;
   private final RoleWatch roles;
@@ -88,7 +89,12 @@ final class LoginChecks {
 
   private Note admitted(Passed check) {
     return new Note.Admitted(
-        check.profile, ageOf(check), check.neededPassword, check.mark, check.isWatched);
+        check.profile,
+        ageOf(check),
+        check.neededPassword,
+        check.mark,
+        check.isWatched,
+        check.verifier);
   }
 
   private long ageOf(Passed check) {
@@ -107,6 +113,7 @@ final class LoginChecks {
     private final long startedNanos = pool.scheduler.nowNanos();
     private final long mark = roles.mark();
     private boolean isWatched;
+    private String verifier = "";
     private boolean isAuthenticated;
     private boolean neededPassword;
     private boolean isOver;
@@ -123,6 +130,7 @@ final class LoginChecks {
     private void onAuthenticated(Authentication exchange) {
       isAuthenticated = true;
       neededPassword = exchange.wasAskedForPassword();
+      verifier = exchange.usedScram() ? roles.verifierOf(login.user()) : "";
       isWatched &= !exchange.sentPasswordInClear();
     }
 
@@ -143,7 +151,9 @@ final class LoginChecks {
           Reply.of(
               profile -> {
                 connection.leave(() -> {});
-                admit(new Passed(profile, server, startedNanos, neededPassword, mark, isWatched));
+                admit(
+                    new Passed(
+                        profile, server, startedNanos, neededPassword, mark, isWatched, verifier));
               },
               error -> {
                 connection.leave(() -> {});
@@ -171,7 +181,13 @@ final class LoginChecks {
         if (isAuthenticated && before != null && roles.spares(login.user(), before.mark)) {
           admit(
               new Passed(
-                  before.profile, before.server, startedNanos, neededPassword, mark, isWatched));
+                  before.profile,
+                  before.server,
+                  startedNanos,
+                  neededPassword,
+                  mark,
+                  isWatched,
+                  verifier));
           return;
         }
         if (isAuthenticated) {
@@ -182,7 +198,9 @@ final class LoginChecks {
         passed.remove(login);
         pool.retire(login);
       }
-      finish(Note.PasswordWanted.is(error) ? new Note.PasswordWanted() : Note.Refused.of(error));
+      String wanted = Authentication.wantsScram(error) ? roles.verifierOf(login.user()) : "";
+      finish(
+          Note.PasswordWanted.is(error) ? new Note.PasswordWanted(wanted) : Note.Refused.of(error));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -27,7 +28,9 @@ final class RoleReader {
           (SELECT sum(xmin::text::bigint) FROM pg_db_role_setting
             WHERE setrole = 0 AND setdatabase IN (0, d.oid))),
         current_setting('track_counts')::boolean
-          AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login')
+          AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login'),
+        has_column_privilege('pg_authid', 'rolname', 'SELECT')
+          AND has_column_privilege('pg_authid', 'rolpassword', 'SELECT')
       FROM pg_database d WHERE datname = current_database()
       """;
 
@@ -53,15 +56,23 @@ final class RoleReader {
         array_agg(roleid::bigint) AS groups FROM pg_auth_members GROUP BY 1) m ON member = r.oid
       """;
 
+  private static final String VERIFIERS =
+      "SELECT rolname, rolpassword FROM pg_authid WHERE rolpassword LIKE 'SCRAM-SHA-256$%'";
+
   /**
    * What one look found.
    *
    * @param changed new and dropped roles too, and the members of those that changed
    * @param watched the roles of which no change can escape the next look
+   * @param verifiers by role; none unless home's role may read them
    */
-  record Look(boolean allChanged, Set<String> changed, Set<String> watched) {}
+  record Look(
+      boolean allChanged,
+      Set<String> changed,
+      Set<String> watched,
+      Map<String, String> verifiers) {}
 
-  private record Server(String stamp, boolean showsEverything) {}
+  private record Server(String stamp, boolean showsEverything, boolean showsVerifiers) {}
 
   private record Role(
       String name, String stamp, boolean wasScanned, boolean isOurs, long oid, List<Long> groups) {
@@ -79,7 +90,7 @@ final class RoleReader {
   }
 
   private final Link link;
-  private Server server = new Server("", false);
+  private Server server = new Server("", false, false);
   private Map<String, String> stamps = Map.of();
 
   /** The roles for which a scan has been seen, which shows that the method works here. */
@@ -91,8 +102,13 @@ final class RoleReader {
 
   Look look() throws SQLException {
     Server before = server;
-    server = link.one(SERVER, row -> new Server(row.getString(1), row.getBoolean(2)));
+    server =
+        link.one(SERVER, row -> new Server(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
     List<Role> roles = link.list(ROLES, Role::read);
+    List<Map.Entry<String, String>> verifiers =
+        server.showsVerifiers
+            ? link.list(VERIFIERS, row -> Map.entry(row.getString(1), row.getString(2)))
+            : List.of();
     Set<String> changed = new HashSet<>(stamps.keySet());
     Map<String, String> found = new HashMap<>();
     ArrayDeque<Role> spreading = new ArrayDeque<>();
@@ -112,7 +128,10 @@ final class RoleReader {
     stamps = found;
     addWithMembers(spreading, roles, changed);
     return new Look(
-        !server.equals(before), changed, server.showsEverything ? Set.copyOf(proved) : Set.of());
+        !server.equals(before),
+        changed,
+        server.showsEverything ? Set.copyOf(proved) : Set.of(),
+        verifiers.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
   /** Membership decides the right to connect, and which line of {@code pg_hba.conf} applies. */

@@ -30,6 +30,7 @@ final class RoleWatch implements AutoCloseable {
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
+  private Map<String, String> verifiers = Map.of();
   private long mark = new SecureRandom().nextLong(1, 1L << 62);
   private long allChanged = mark + 1;
   private long lookedNanos;
@@ -54,6 +55,11 @@ final class RoleWatch implements AutoCloseable {
 
   boolean watches(String role) {
     return watched.contains(role);
+  }
+
+  /** Empty if it is not known. */
+  String verifierOf(String role) {
+    return verifiers.getOrDefault(role, "");
   }
 
   /** Whether no look has found a change to a role since an earlier one. */
@@ -137,6 +143,7 @@ final class RoleWatch implements AutoCloseable {
       mark++;
       lookedNanos = startNanos;
       watched = look.watched();
+      verifiers = look.verifiers();
       look.changed().forEach(role -> changed.put(role, mark));
       if (look.allChanged() || changed.size() > MAX_CHANGED) {
         allChanged = mark;

@@ -26,9 +26,15 @@ public sealed interface Note {
    * @param neededPassword false if it took the login on trust, whatever password that has
    * @param mark where {@link RoleNews} stood by then
    * @param isWatched whether it goes on taking the login for as long as that news spares the role
+   * @param verifier as in {@link PasswordWanted}
    */
   record Admitted(
-      Profile profile, long ageNanos, boolean neededPassword, long mark, boolean isWatched)
+      Profile profile,
+      long ageNanos,
+      boolean neededPassword,
+      long mark,
+      boolean isWatched,
+      String verifier)
       implements Note {}
 
   /** Asks, as a stream's only message, which roles have changed since a mark. */
@@ -37,8 +43,12 @@ public sealed interface Note {
   /** The answer. */
   record Roles(RoleNews news) implements Note {}
 
-  /** It wants a password, and the login has none. */
-  record PasswordWanted() implements Note {
+  /**
+   * It wants a password, and the login has none.
+   *
+   * @param verifier the role's, if PostgreSQL asks it for SCRAM and home may read that; else empty
+   */
+  record PasswordWanted(String verifier) implements Note {
     /** No error of PostgreSQL's has this SQLSTATE. */
     private static final String STATE = "28T01";
 
@@ -181,11 +191,11 @@ public sealed interface Note {
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
-        out.int64(admitted.mark).bool(admitted.isWatched);
+        out.int64(admitted.mark).bool(admitted.isWatched).string(admitted.verifier);
       }
       case AskRoles ask -> out.int8('N').int64(ask.since);
       case Roles roles -> roles.news.writeTo(out.int8('R'));
-      case PasswordWanted _ -> out.int8('w');
+      case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
       case Open open -> {
         open.login.writeTo(out.int8('o'));
         writeMap(open.defaults, out.int64(open.session));
@@ -228,10 +238,11 @@ public sealed interface Note {
     return switch (in.int8()) {
       case 'c' -> new Check(PostgresLogin.readFrom(in));
       case 'a' ->
-          new Admitted(Profile.readFrom(in), in.varLong(), in.bool(), in.int64(), in.bool());
+          new Admitted(
+              Profile.readFrom(in), in.varLong(), in.bool(), in.int64(), in.bool(), in.string());
       case 'N' -> new AskRoles(in.int64());
       case 'R' -> new Roles(RoleNews.readFrom(in));
-      case 'w' -> new PasswordWanted();
+      case 'w' -> new PasswordWanted(in.string());
       case 'o' ->
           new Open(
               PostgresLogin.readFrom(in),

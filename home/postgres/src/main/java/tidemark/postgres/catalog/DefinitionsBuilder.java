@@ -63,7 +63,7 @@ final class DefinitionsBuilder {
           new PassedThrough(
               verdict instanceof TableVerdict.PassedThrough refused
                   ? refused.reason()
-                  : "it has not been copied yet"));
+                  : PassedThrough.FOR_NOW));
     }
     server.views().forEach(view -> put(view.name(), view(view)));
     for (Stored stored : served) {

@@ -2,7 +2,6 @@ package tidemark.frontend.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +46,13 @@ final class Admissions {
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
+  private record Asked(long untilNanos, long triedNanos, String verifier) {
+    Asked and(Asked other) {
+      Asked newer = other.triedNanos >= triedNanos ? other : this;
+      return new Asked(Math.max(untilNanos, other.untilNanos), newer.triedNanos, newer.verifier);
+    }
+  }
+
   private record Waiter(Runnable onEnd, Reply<LoginShare> reply) {}
 
   private final Gateway gateway;
@@ -55,8 +61,8 @@ final class Admissions {
   /** The least recently used first. */
   private final SequencedMap<PostgresLogin, Known> logins = new LinkedHashMap<>();
 
-  /** When PostgreSQL last asked each role for its password. */
-  private final Map<Role, Long> passwordsSeen = new HashMap<>();
+  /** The roles that PostgreSQL has lately asked for their passwords. Any thread may read it. */
+  private final Map<Role, Asked> passwordsSeen = new ConcurrentHashMap<>();
 
   private int newsAwaited;
 
@@ -90,13 +96,18 @@ final class Admissions {
     logins.put(login, known);
   }
 
+  String verifierOf(Role role) {
+    Asked asked = passwordsSeen.get(role);
+    return asked == null ? "" : asked.verifier;
+  }
+
   private static Role roleOf(PostgresLogin login) {
     return new Role(login.user(), login.database());
   }
 
   private void tick() {
     long nowNanos = scheduler.nowNanos();
-    passwordsSeen.values().removeIf(seenNanos -> nowNanos - seenNanos > GOOD_NANOS);
+    passwordsSeen.values().removeIf(asked -> nowNanos > asked.untilNanos);
     int unused = 0;
     for (Known known : List.copyOf(logins.reversed().values())) {
       if (!known.sessions.isEmpty() || !known.waiters.isEmpty()) {
@@ -156,6 +167,7 @@ final class Admissions {
     private long mark;
     private boolean isWatched;
     private boolean neededPassword;
+    private String verifier = "";
     private boolean isInDoubt;
     private boolean isBeingChecked;
 
@@ -187,6 +199,7 @@ final class Admissions {
         }
       } else if (news.mark() != since) {
         isInDoubt = true;
+        passwordsSeen.remove(roleOf(login));
         if (!sessions.isEmpty()) {
           check();
         }
@@ -196,7 +209,8 @@ final class Admissions {
     private void confirm(long asOfNanos) {
       acceptedNanos = Math.max(acceptedNanos, asOfNanos);
       if (neededPassword) {
-        passwordsSeen.merge(roleOf(login), acceptedNanos, Math::max);
+        Asked asked = new Asked(acceptedNanos + GOOD_NANOS, triedNanos, verifier);
+        passwordsSeen.merge(roleOf(login), asked, Asked::and);
       }
     }
 
@@ -213,7 +227,11 @@ final class Admissions {
       triedNanos = scheduler.nowNanos();
       switch (answer) {
         case Note.Admitted admitted -> accept(admitted, askedNanos);
-        case Note.PasswordWanted _ -> refuse(Note.PasswordWanted.error(), true);
+        case Note.PasswordWanted wanted -> {
+          Asked asked = new Asked(triedNanos + Scheduler.SECONDS, triedNanos, wanted.verifier());
+          passwordsSeen.merge(roleOf(login), asked, Asked::and);
+          refuse(Note.PasswordWanted.error(), true);
+        }
         case Note.Refused refused -> {
           isInDoubt |= !refused.reason().state().startsWith("57");
           refuse(refused.reason(), refused.endsLogin());
@@ -239,6 +257,7 @@ final class Admissions {
       mark = answer.mark();
       isWatched = answer.isWatched();
       neededPassword = answer.neededPassword();
+      verifier = answer.verifier();
       isInDoubt = false;
       if (!answer.profile().equals(profile)) {
         profile = answer.profile();

@@ -137,6 +137,11 @@ public final class Gateway {
     scheduler.execute(() -> admissions.logIn(login, () -> loop.execute(onEnd), onLoop));
   }
 
+  /** For SCRAM, just after a login has been told that it needs a password. Empty if unknown. */
+  public String verifierOf(String user, String database) {
+    return admissions.verifierOf(new Role(user, database));
+  }
+
   /** Only a pool answers, so that settles the mode too. */
   private void onReachable() {
     mode = Mode.POSTGRES;

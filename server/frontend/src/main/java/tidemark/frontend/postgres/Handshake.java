@@ -5,12 +5,16 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.Router;
+import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
@@ -30,6 +35,7 @@ import tidemark.frontend.session.Identity;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
 
 /**
  * Takes a connection up to its first ReadyForQuery, and then makes way for a {@link Connection}.
@@ -39,8 +45,8 @@ import tidemark.passthrough.wire.Note;
  * [SSLRequest -> S, TLS | N]  CancelRequest
  * </pre>
  *
- * <p>In front of PostgreSQL it asks for the password itself instead, which only PostgreSQL can
- * check, and makes way for a {@link RoutedConnection}.
+ * <p>A client may also start with TLS itself. In front of PostgreSQL, SCRAM takes the role's
+ * verifier. Where home cannot read that, it asks for the password, which only PostgreSQL can check.
  */
 final class Handshake extends ByteToMessageDecoder implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
@@ -51,6 +57,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
+  private static final int TLS_HANDSHAKE = 22;
   private static final int CLEAR_PASSWORD = 3;
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
@@ -82,6 +89,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (startsTls(in)) {
+      shakeHandsDirectly(in.readBytes(in.readableBytes()));
+      return;
+    }
     try {
       byte[] body = over || awaitsHome ? null : nextBody(in);
       if (body != null && startup == null) {
@@ -97,6 +108,32 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     } else if (awaitsHome && in.readableBytes() > MAX_EARLY_BYTES) {
       Sockets.close(channel);
     }
+  }
+
+  /** No start-up message is long enough to begin with this byte. */
+  private boolean startsTls(ByteBuf in) {
+    return port.security != null
+        && !over
+        && startup == null
+        && encryptionRequests.isEmpty()
+        && in.getByte(in.readerIndex()) == TLS_HANDSHAKE;
+  }
+
+  /** libpq's {@code sslnegotiation=direct}, which insists on the protocol's name. */
+  private void shakeHandsDirectly(ByteBuf hello) {
+    encryptionRequests.add(SSL_REQUEST);
+    SSLEngine engine = startTls().engine();
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {"postgresql"});
+    engine.setSSLParameters(parameters);
+    channel.pipeline().fireChannelRead(hello);
+  }
+
+  private SslHandler startTls() {
+    SslHandler handler = Objects.requireNonNull(port.security).newTlsHandler(channel.alloc());
+    channel.pipeline().addFirst(handler);
+    encrypted = true;
+    return handler;
   }
 
   private void refuse(SqlException refusal) {
@@ -153,8 +190,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       throw Fields.violation("received unencrypted data after the SSL request");
     }
     send(out.int8('S'));
-    channel.pipeline().addFirst(security.newTlsHandler(channel.alloc()));
-    encrypted = true;
+    startTls();
   }
 
   private void onStartup(StartupOptions options, int minorVersion) {
@@ -174,12 +210,18 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     } else if (security == null) {
       logIn(true);
     } else if (encrypted) {
-      scram = security.users().newExchange(options.user);
-      out.begin('R').int32(SASL).string(ScramExchange.MECHANISM).int8(0).end();
-      send(out);
+      offer(security.users().newExchange(options.user));
     } else {
       throw new SqlException("28000", "this node requires TLS: connect with sslmode=verify-full");
     }
+  }
+
+  private void offer(ScramExchange exchange) {
+    scram = exchange;
+    out.begin('R').int32(SASL);
+    exchange.mechanisms().forEach(out::string);
+    out.int8(0).end();
+    send(out);
   }
 
   /** A node that has not heard from home goes by the database's name. */
@@ -197,11 +239,16 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     Objects.requireNonNull(port.routing)
         .open(
             options.user,
-            options.database.isEmpty() ? options.user : options.database,
+            database(),
             password,
             options.settings,
             connection::wake,
             Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
+  }
+
+  private String database() {
+    StartupOptions options = Objects.requireNonNull(startup);
+    return options.database.isEmpty() ? options.user : options.database;
   }
 
   private void onAdmitted(Connection connection, Router session) {
@@ -225,12 +272,32 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void onNotAdmitted(SqlException refusal) {
     awaitsHome = false;
     if (Note.PasswordWanted.is(refusal)) {
-      out.begin('R').int32(CLEAR_PASSWORD).end();
-      send(out);
+      String verifier =
+          Objects.requireNonNull(port.routing)
+              .gateway()
+              .verifierOf(Objects.requireNonNull(startup).user, database());
+      if (verifier.isEmpty() || scram != null) {
+        askInClear();
+      } else {
+        offer(ScramExchange.ofRole(verifier, certificate()));
+      }
     } else {
       LOG.info("No login on {}: {}", this, refusal.state());
       refuse(refusal);
     }
+  }
+
+  private void askInClear() {
+    scram = null;
+    out.begin('R').int32(CLEAR_PASSWORD).end();
+    send(out);
+  }
+
+  private @Nullable X509Certificate certificate() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null
+        ? null
+        : (X509Certificate) tls.engine().getSession().getLocalCertificates()[0];
   }
 
   private void onPassword(Fields fields) {
@@ -244,22 +311,37 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       return;
     }
     if (!exchange.hasChallenged()) {
-      if (!fields.string().equals(ScramExchange.MECHANISM)
-          || fields.int32() != fields.remaining()) {
+      String mechanism = fields.string();
+      if (fields.int32() != fields.remaining()) {
         throw Fields.violation("expected the first message of " + ScramExchange.MECHANISM);
       }
-      sendSasl(SASL_CONTINUE, exchange.challenge(rest(fields)));
+      sendSasl(SASL_CONTINUE, exchange.challenge(mechanism, rest(fields)));
       return;
     }
     String signature = exchange.verify(rest(fields));
+    Login login = exchange.login();
+    if (login == null) {
+      onRoleProof(exchange, signature);
+      return;
+    }
     if (signature == null) {
       LOG.info("Wrong user or password on {}", this);
       throw Users.wrongPassword(Objects.requireNonNull(startup).user);
     }
     Users users = Objects.requireNonNull(port.security).users();
-    users.admit(exchange.login(), channel, Objects.requireNonNull(account)::evict);
+    users.admit(login, channel, Objects.requireNonNull(account)::evict);
     sendSasl(SASL_FINAL, signature);
-    logIn(exchange.login().mayWrite());
+    logIn(login.mayWrite());
+  }
+
+  private void onRoleProof(ScramExchange exchange, @Nullable String signature) {
+    if (signature == null) {
+      // The password may have changed in the last second, which only PostgreSQL can tell.
+      askInClear();
+    } else {
+      sendSasl(SASL_FINAL, signature);
+      logInToPostgres(PostgresLogin.passwordOf(exchange.keys()));
+    }
   }
 
   private static String rest(Fields fields) {

@@ -78,6 +78,10 @@ public final class Routing {
     this.kept = kept;
   }
 
+  public Gateway gateway() {
+    return gateway;
+  }
+
   public Gateway.Mode mode() {
     return gateway.mode();
   }

@@ -1,0 +1,95 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.FreePorts;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** Clients that will not send a password in clear, at a node whose home may read verifiers. */
+class StrictLoginsTest {
+  private static final String BOUND = "&channelBinding=require";
+
+  @TempDir private static Path dir;
+  private static Postgres server;
+  private static Process node;
+  private static int port;
+
+  @BeforeAll
+  static void start() throws Exception {
+    server = Postgres.startLogical(Postgres.versions().getLast());
+    direct("CREATE ROLE ann LOGIN PASSWORD 'sécret'; CREATE ROLE bob LOGIN PASSWORD 'old'");
+    port = FreePorts.block();
+    Programs.run(Programs.tidemark("init", "--dir=" + dir.resolve("secrets"), "db-1=127.0.0.1"))
+        .requireSuccess();
+    node =
+        Programs.start(
+            Programs.tidemark(
+                "db",
+                "--name=db-1",
+                "--sql-port=" + port,
+                "--http-port=" + (port + 1),
+                "--node-port=" + (port + 2),
+                "--db=db-1=127.0.0.1:" + (port + 2),
+                "--memory=64m",
+                "--data-dir=" + dir.resolve("data"),
+                "--secrets=" + dir.resolve("secrets/nodes/db-1"),
+                "--postgres=postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres"),
+            dir.resolve("db-1.log"));
+    Eventually.expect("the node to take logins", () -> roleAfter("ann", "sécret", "") != null);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    Programs.kill(node);
+    server.close();
+  }
+
+  private static void direct(String sql) throws SQLException {
+    try (Session admin = new Session(Fronted.connect(server.port(), "postgres", "tidemark", ""))) {
+      admin.jdbc().createStatement().execute(sql);
+    }
+  }
+
+  /** Logs in, and asks PostgreSQL itself who that was. */
+  private static String roleAfter(String role, String password, String options)
+      throws SQLException {
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/postgres?sslmode=verify-full&sslrootcert=%s%s"
+            .formatted(port, dir.resolve("secrets/ca.crt"), options);
+    try (Session session = new Session(DriverManager.getConnection(url, role, password))) {
+      return session.read("SELECT usename FROM pg_stat_activity WHERE pid = pg_backend_pid()");
+    }
+  }
+
+  @Test
+  void scramIsBoundToTheNodesCertificate() throws Exception {
+    assertEquals("ann", roleAfter("ann", "sécret", BOUND));
+    assertEquals("ann", roleAfter("ann", "sécret", BOUND + "&sslNegotiation=direct"));
+    assertEquals("ann", roleAfter("ann", "sécret", "&channelBinding=disable"));
+    assertThrows(SQLException.class, () -> roleAfter("ann", "wrong", BOUND));
+    assertEquals(
+        "28P01",
+        assertThrows(SQLException.class, () -> roleAfter("ann", "wrong", "")).getSQLState());
+  }
+
+  @Test
+  void aChangedPasswordReplacesTheOldOne() throws Exception {
+    assertEquals("bob", roleAfter("bob", "old", BOUND));
+    direct("ALTER ROLE bob PASSWORD 'new'");
+    assertEquals("bob", roleAfter("bob", "new", ""));
+    Eventually.expect("the new verifier", () -> roleAfter("bob", "new", BOUND) != null);
+    assertThrows(SQLException.class, () -> roleAfter("bob", "old", BOUND));
+  }
+}
