@@ -51,6 +51,20 @@ to 20 ms. During a long stall, reads got this share of the processor time that t
 
 Under 1% of the refusals came from home.
 
+## On real processes
+
+PostgreSQL had two cores, 3,000 direct writes a second and `max_connections = 1000`, and two sites each answered 4,000 searches a second. The
+machine was busy with other work, those two cores too, so these show what happens and are no measure of speed.
+
+| event | runs | all reads local again after | direct writes that failed |
+|---|---|---|---|
+| The home node frozen for 3 s | 2 | 1.0 s | 0 |
+| The WAL sender stopped for 7 s | 2 | 1.3 and 1.5 s | 0 |
+
+In the last 3 s of the second event PostgreSQL answered 220 and 570 reads a second, and the rest got `53000`. The limit stood at 1 when we looked, and PostgreSQL used 1.35
+of its cores. The direct writes' p99 went from 2.7 to 7.6 ms in one run and from 4.2 to 15.8 ms in the other, where the aim is that it at most doubles. Whether the other
+work or the reads did that needs a quiet machine, and so does how much room goes unused.
+
 ## Long transfers
 
 Forty exports of 10 MB put 160 MB into a queue that holds 128. The tunnel took what was only queued for lost, and sent it again every
