@@ -29,6 +29,8 @@ statement should do, or even whether it is valid. Its vocabulary is a text file 
 | The place of a tuple, and the numbers of temporary tables | They differ between any two runs. |
 | When a parameter is reported within a reply | Its value at each ReadyForQuery is compared. |
 | The tables that a cursor's columns come from | Lost when a cursor moves from the site to PostgreSQL. |
+| The case of a custom setting's name in the heading of `SHOW` | PostgreSQL keeps the first spelling, and a site does not. |
+| `currval` and `lastval` after a full pool has taken the session's connection | They fail, and nothing can set them again without moving the sequence. |
 | A schema change while another session is in a transaction | A site's reads neither take nor wait for locks on tables. |
 
 ## What went wrong with it

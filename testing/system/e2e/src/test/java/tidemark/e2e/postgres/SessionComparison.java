@@ -59,6 +59,7 @@ final class SessionComparison implements AutoCloseable {
   private final Session admin;
   private final long lastOid;
   private int runs;
+  private boolean needsSequences;
   private boolean isSchemaChanged;
   int stepsCompared;
   int readsInSite;
@@ -80,6 +81,7 @@ final class SessionComparison implements AutoCloseable {
 
   Optional<Difference> compare(List<SessionStep> program) throws Exception {
     runs++;
+    needsSequences = program.toString().matches(".*(lastval|currval).*");
     List<SessionStep> steps = new ArrayList<>();
     List<List<String>> expected = new ArrayList<>();
     try (Run direct = new Run(fronted.server().port())) {
@@ -191,7 +193,7 @@ final class SessionComparison implements AutoCloseable {
       List<SessionPlayer> others = players.values().stream().filter(it -> it != player).toList();
       return (migrating == null || migrating.equals(step.session()))
           && !(step.changesSchema() && others.stream().anyMatch(SessionPlayer::isInTransaction))
-          && others.stream().filter(SessionPlayer::mayHoldConnection).count() < POOL_SIZE;
+          && others.stream().filter(it -> it.mayHoldConnection(needsSequences)).count() < POOL_SIZE;
     }
 
     List<String> play(SessionStep step, @Nullable List<String> expected) throws Exception {

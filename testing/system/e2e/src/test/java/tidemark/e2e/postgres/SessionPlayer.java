@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import tidemark.passthrough.wire.FramedMessage;
@@ -24,6 +25,7 @@ final class SessionPlayer implements AutoCloseable {
   int stepsSinceFailure;
   private boolean mayBePinned;
   private boolean mayBePinnedForGood;
+  private boolean mayHaveUsedSequence;
   private List<String> seen = new ArrayList<>();
   private boolean fetches;
   private int awaitedReady;
@@ -48,8 +50,9 @@ final class SessionPlayer implements AutoCloseable {
     return client.status == 'E';
   }
 
-  boolean mayHoldConnection() {
-    return mayBePinned || mayBePinnedForGood || isInTransaction();
+  /** A session that loses its connection to a full pool is documented to lose {@code currval}. */
+  boolean mayHoldConnection(boolean needsSequences) {
+    return (needsSequences && mayHaveUsedSequence) || mayBePinned || mayBePinnedForGood || isInTransaction();
   }
 
   boolean wasAnsweredInSite() {
@@ -59,6 +62,7 @@ final class SessionPlayer implements AutoCloseable {
   List<String> play(SessionStep step) throws IOException {
     seen = new ArrayList<>();
     fetches = step.toString().contains("FETCH");
+    mayHaveUsedSequence |= step.toString().matches(".*(INSERT|nextval|CALL).*");
     mayBePinnedForGood |= step.mayPinForGood();
     List<FramedMessage> unsent = new ArrayList<>();
     for (String message : step.messages()) {
@@ -144,7 +148,9 @@ final class SessionPlayer implements AutoCloseable {
   private String columns(ByteBuffer body) {
     StringBuilder line = new StringBuilder("T");
     for (int left = body.getShort(); left > 0; left--) {
-      line.append(' ').append(FramedMessage.string(body));
+      String name = FramedMessage.string(body);
+      // SHOW heads a custom setting as it was first spelt on the connection.
+      line.append(' ').append(name.contains(".") ? name.toLowerCase(Locale.ROOT) : name);
       int table = body.getInt();
       int column = body.getShort();
       // A cursor that moves from the site to PostgreSQL is documented to lose its columns' origin.
