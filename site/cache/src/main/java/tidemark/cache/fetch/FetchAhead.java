@@ -44,9 +44,9 @@ final class FetchAhead {
   /**
    * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
    */
-  private static final int SITE_RANGES = 3072;
+  private static final int SITE_RANGES = 1024;
 
-  private static final int MAX_HOME_REQUESTS = 512;
+  private static final int MAX_HOME_REQUESTS = 256;
 
   private static final int RANGES_PER_REQUEST = 4;
   private static final int MAX_RANGE_BYTES = 192 << 10;
@@ -142,22 +142,33 @@ final class FetchAhead {
     workLeft = isBusy() ? stride * BUSY_WORK : idleWork;
     advance(fetching ? Long.MAX_VALUE : parts.scheduler().nowNanos() + QUIET_STEP_NANOS);
     sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
+    askOwners();
   }
 
-  private void advance(long untilNanos) {
-    rows.takeWork();
-    int window = stride * MAX_NEIGHBOUR_REQUESTS;
+  private void askOwners() {
     while (!awaited.isEmpty()
         && awaited.getFirst().dueNanos <= parts.scheduler().nowNanos()
         && copiesLeft > 0
         && !stock.isBusy()
-        && neighbourRequests < window) {
+        && mayAskNeighbour()) {
       askOwner(awaited.removeFirst());
     }
+  }
+
+  private boolean mayAskNeighbour() {
+    return neighbourRequests < stride * MAX_NEIGHBOUR_REQUESTS;
+  }
+
+  /** Whether the site is cold, so that this node's own blocks have to come from home. */
+  private boolean isBringing(IndexPlan index) {
+    return homeRequests > 0 && index.backedUp.areBad();
+  }
+
+  private void advance(long untilNanos) {
+    rows.takeWork();
     while (workLeft > 0
         && copiesLeft > 0
         && !stock.isBusy()
-        && neighbourRequests < window
         && forHome.size() < MAX_QUEUED
         && parts.scheduler().nowNanos() < untilNanos) {
       if (position >= route.size()) {
@@ -172,8 +183,10 @@ final class FetchAhead {
       if (block >= blocks.count()) {
         position++;
         block = 0;
-      } else {
+      } else if (mayAskNeighbour() || isBringing(index)) {
         visit(index, blocks, block++);
+      } else {
+        return;
       }
       workLeft -= 1 + rows.takeWork();
     }
@@ -204,7 +217,9 @@ final class FetchAhead {
     boolean owned = parts.placement().owner(hash) == null;
     Odds odds = owned ? index.backedUp : index.atOwners;
     Peer neighbour = parts.placement().bestNeighbour(hash);
-    if (neighbour != null && odds.isWorthTrying()) {
+    // A copy only saves a hop, and must not hold up a block that the whole site lacks.
+    boolean mayAsk = mayAskNeighbour() && (owned || !isBringing(index));
+    if (neighbour != null && mayAsk && odds.isWorthTrying()) {
       underWay.add(end(gap));
       askNeighbour(neighbour, gap, owned, odds);
     } else if (owned) {

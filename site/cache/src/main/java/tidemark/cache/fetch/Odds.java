@@ -8,8 +8,12 @@ final class Odds {
   private int failuresInARow;
   private int skipped;
 
+  boolean areBad() {
+    return failuresInARow >= FAILURES_TO_GIVE_UP;
+  }
+
   boolean isWorthTrying() {
-    return failuresInARow < FAILURES_TO_GIVE_UP || ++skipped % TRY_ONE_IN == 0;
+    return !areBad() || ++skipped % TRY_ONE_IN == 0;
   }
 
   void record(boolean succeeded) {
