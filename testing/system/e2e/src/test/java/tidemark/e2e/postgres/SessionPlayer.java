@@ -52,7 +52,10 @@ final class SessionPlayer implements AutoCloseable {
 
   /** A session that loses its connection to a full pool is documented to lose {@code currval}. */
   boolean mayHoldConnection(boolean needsSequences) {
-    return (needsSequences && mayHaveUsedSequence) || mayBePinned || mayBePinnedForGood || isInTransaction();
+    return (needsSequences && mayHaveUsedSequence)
+        || mayBePinned
+        || mayBePinnedForGood
+        || isInTransaction();
   }
 
   boolean wasAnsweredInSite() {
