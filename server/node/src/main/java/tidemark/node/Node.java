@@ -121,7 +121,6 @@ public final class Node {
   private Gateway newGateway() {
     EventLoopScheduler own = new EventLoopScheduler("gateway");
     Supplier<Peer> leader = sampled(role::leader);
-    Supplier<Gateway.Mode> mode = sampled(role::mode);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     EventLoopScheduler node = wiring.scheduler();
     SharedTokens sharedTokens =
@@ -136,7 +135,7 @@ public final class Node {
                 wiring.network().on(own),
                 settings.replicas(),
                 leader,
-                mode,
+                role::mode,
                 sharedTokens,
                 random));
   }

@@ -13,7 +13,7 @@ interface Role extends Observed {
   /** How many event loops serve SQL connections, beside the scheduler's thread. */
   int sqlLoops();
 
-  /** On the scheduler thread. */
+  /** On any thread. */
   default Gateway.Mode mode() {
     Catalog catalog = backend().catalogAt(0);
     if (catalog == null) {

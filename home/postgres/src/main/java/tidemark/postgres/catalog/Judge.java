@@ -51,7 +51,7 @@ final class Judge {
 
   TableVerdict judge(Relation table) {
     try {
-      require(table.isIncluded(), "it is excluded");
+      require(table.isIncluded(), TableFilter.EXCLUDED);
       require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
       require(!server.labelled().contains(table.oid()), "it has a security label");
       require(!table.inherits(), "it has a parent or a child by inheritance");

@@ -50,7 +50,7 @@ public final class Gateway {
   /**
    * Call it on the scheduler's thread, where it also asks the suppliers.
    *
-   * @param knownMode what the node has learnt in other ways
+   * @param knownMode what the node has learnt in other ways. Any thread may ask that one.
    */
   public Gateway(
       Scheduler scheduler,
@@ -71,7 +71,7 @@ public final class Gateway {
   }
 
   public Mode mode() {
-    return mode;
+    return mode == Mode.UNKNOWN ? knownMode.get() : mode;
   }
 
   /** Whether the pool has answered lately, whatever the log is doing. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
@@ -91,6 +92,23 @@ class GatewayTest {
     some.forEach(session -> gateway.open(node, 4 * SECONDS, session, need, listener));
     world.runFor(MILLIS);
     return refusals;
+  }
+
+  @Test
+  void aNodeKnowsItsDatabaseTheMomentThatItHasJoinedTheLog() {
+    SimNode starting = world.start("eu-2", "eu");
+    AtomicReference<Gateway.Mode> known = new AtomicReference<>(Gateway.Mode.UNKNOWN);
+    Gateway fresh =
+        new Gateway(
+            starting,
+            starting,
+            List.of(),
+            home::self,
+            known::get,
+            new SharedTokens(starting, starting, List::of, () -> null),
+            world.newRandom());
+    known.set(Gateway.Mode.POSTGRES);
+    assertEquals(Gateway.Mode.POSTGRES, fresh.mode());
   }
 
   @Test
