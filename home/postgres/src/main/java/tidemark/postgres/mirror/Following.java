@@ -40,6 +40,7 @@ final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final long EMPTY_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final Duration WRONG_SHOWN = Duration.ofHours(1);
 
   /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
   private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
@@ -74,12 +75,15 @@ final class Following implements Upstream.Follower {
   private boolean isNewest;
 
   private int fruitlessStreams;
+  private long wrongRows;
+  private long wrongUntilNanos = System.nanoTime();
   private long confirmedNanos = System.nanoTime();
 
   Following(MirrorSettings settings, Intake intake, Mirror.Counters counters) {
     this.settings = settings;
     this.intake = intake;
     this.counters = counters;
+    wrongRows = counters.wrongRows().sum();
     keeper = new Keeper(settings.url(), settings.filter());
     streamName = Requirements.streamName(intake.lineage());
   }
@@ -127,8 +131,18 @@ final class Following implements Upstream.Follower {
         : new MirrorStatus(
             why,
             demands.lagNanos() / Scheduler.MILLIS,
+            wasWrong(),
             keeper.usage(),
             current == null ? List.of() : current.status());
+  }
+
+  private synchronized boolean wasWrong() {
+    long rows = counters.wrongRows().sum();
+    if (rows != wrongRows) {
+      wrongRows = rows;
+      wrongUntilNanos = System.nanoTime() + WRONG_SHOWN.toNanos();
+    }
+    return System.nanoTime() - wrongUntilNanos < 0;
   }
 
   @Nullable Verification verify() {
@@ -199,6 +213,7 @@ final class Following implements Upstream.Follower {
       }
       control = link;
     }
+    int fruitlessBefore = fruitlessStreams;
     try (ChangeStream stream =
             ChangeStream.open(
                 settings.url(),
@@ -228,7 +243,12 @@ final class Following implements Upstream.Follower {
         startOver("the server's history is not the one that was followed");
       }
     } catch (SQLException e) {
-      if (anchor == null || !UNREADABLE_SLOT.contains(String.valueOf(e.getSQLState()))) {
+      String code = String.valueOf(e.getSQLState());
+      // An internal error, or one of the server's files, counts even if no stream came of it.
+      if (fruitlessStreams == fruitlessBefore && (code.startsWith("XX") || code.startsWith("58"))) {
+        fruitlessStreams++;
+      }
+      if (anchor == null || !UNREADABLE_SLOT.contains(code)) {
         throw e;
       }
       startOver(Link.describe(e));

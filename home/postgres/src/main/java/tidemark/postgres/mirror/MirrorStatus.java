@@ -12,9 +12,15 @@ import tidemark.postgres.admin.Slot;
  *
  * @param trouble why nothing is being sealed, or null
  * @param lagMillis the age of the newest heartbeat that has been sealed
+ * @param wasWrong whether a served table has been found to differ from PostgreSQL's in the last
+ *     hour
  */
 public record MirrorStatus(
-    @Nullable String trouble, long lagMillis, Slot.Usage slot, List<TableStatus> tables) {
+    @Nullable String trouble,
+    long lagMillis,
+    boolean wasWrong,
+    Slot.Usage slot,
+    List<TableStatus> tables) {
   public enum State {
     SERVED,
     COPYING,
@@ -25,7 +31,7 @@ public record MirrorStatus(
   public record TableStatus(String name, State state, String detail) {}
 
   public void writeTo(ByteWriter out) {
-    out.string(Objects.requireNonNullElse(trouble, "")).varLong(lagMillis);
+    out.string(Objects.requireNonNullElse(trouble, "")).varLong(lagMillis).bool(wasWrong);
     out.int64(slot.lagBytes()).int64(slot.retainedBytes()).int64(slot.limitBytes());
     out.list(
         tables,
@@ -37,6 +43,7 @@ public record MirrorStatus(
     return new MirrorStatus(
         trouble.isEmpty() ? null : trouble,
         in.varLong(),
+        in.bool(),
         new Slot.Usage(in.int64(), in.int64(), in.int64()),
         in.list(
             from -> new TableStatus(from.string(), State.valueOf(from.string()), from.string())));

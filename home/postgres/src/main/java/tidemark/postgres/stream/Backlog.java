@@ -23,6 +23,7 @@ final class Backlog {
   private long windowPosition;
   private long windowNanos;
   private double nanosPerByte;
+  private double windowNanosPerByte;
   private long windowServerPosition;
   private int pressedWindows;
 
@@ -37,7 +38,10 @@ final class Backlog {
     if (nowNanos - windowNanos < WINDOW_NANOS || readPosition == windowPosition) {
       return false;
     }
-    nanosPerByte = (double) (nowNanos - windowNanos) / (readPosition - windowPosition);
+    // One slow window, as for a pause of this process, must not cost a table its place.
+    double latest = (double) (nowNanos - windowNanos) / (readPosition - windowPosition);
+    nanosPerByte = Math.min(latest, windowNanosPerByte);
+    windowNanosPerByte = latest;
     long serverPosition = server.position;
     boolean isPressed =
         serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;

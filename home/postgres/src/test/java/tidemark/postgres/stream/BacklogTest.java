@@ -35,6 +35,15 @@ class BacklogTest {
   }
 
   @Test
+  void oneSlowMomentRestsNothing() {
+    written = 30_000;
+    stream(1, 1_000, true);
+    nanos += 500 * Scheduler.MILLIS;
+    stream(1, 1_000, true);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
   void oneThatHasCommittedIsFollowedHoweverFarBehindTheStreamIs() {
     written = 1_000_000;
     stream(0, 3_000, false);

@@ -30,6 +30,13 @@ final class MirrorProblems {
   static List<Problem> of(MirrorStatus mirror) {
     MirrorProblems problems = new MirrorProblems();
     problems.findLag(mirror);
+    if (mirror.wasWrong()) {
+      problems.add(
+          "mirror wrong",
+          CRITICAL,
+          "In the last hour, rows of the mirror were found to differ from PostgreSQL's.",
+          "Sites may have given wrong answers. The repair is automatic, and the leader's log names the table.");
+    }
     problems.findSlotTrouble(mirror.slot());
     problems.findTables(mirror.tables());
     return problems.found;

@@ -164,7 +164,8 @@ class StatusExchangeTest {
 
   @Test
   void eachTroubleOfTheMirrorIsPutInWords() {
-    home.mirror = new MirrorStatus(null, 40, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
+    home.mirror =
+        new MirrorStatus(null, 40, false, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
     world.runFor(2 * SECOND);
     assertEquals(List.of(), home.problems());
 
@@ -172,6 +173,7 @@ class StatusExchangeTest {
         new MirrorStatus(
             null,
             61_000,
+            false,
             new Slot.Usage(3L << 30, 9L << 30, 10L << 30),
             List.of(
                 new TableStatus("a", MirrorStatus.State.COPYING, ""),

@@ -54,6 +54,9 @@ class RepairedRowsTest {
     assertEquals(
         outcome.output().contains("item: equal") ? 0 : 1, outcome.exitCode(), outcome.output());
     awaitEqualInSite(List.of(sum));
+    ProcessBuilder status = Programs.tidemark("status", "--dir=" + fronted.cluster().dir());
+    Eventually.expect(
+        "status to say so", () -> Programs.run(status).output().contains("found to differ"));
   }
 
   @Test
