@@ -30,8 +30,8 @@ is missing 0 times of 40.
 
 So home holds such a reply, with all that follows it, until a connection of its own has read the position
 (`Replies`, `Positions`). If that fails the session ends, as a commit that cannot be covered must not be
-confirmed. The token is not reported with a notification, since JDBC's loop for notifications is, as far as
-we recall its source, not ready for a ParameterStatus. It comes with the next answer.
+confirmed. The token is not reported with a notification, since JDBC's wait for notifications
+(`processNotifies`) fails on a ParameterStatus. It comes with the next answer.
 
 ## `READ COMMITTED` after a miss
 

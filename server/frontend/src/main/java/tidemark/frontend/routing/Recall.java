@@ -63,7 +63,7 @@ final class Recall {
     if (text == null || footprint == null) {
       return false;
     }
-    run.admitQuery(text);
+    run.planner.admitQuery(text);
     if (statement != null) {
       statement.requireReadAsUnder(state.settings);
     }
@@ -78,7 +78,7 @@ final class Recall {
     } else {
       run.admitPortal(request.portal);
       portals.put(request.portal, new Portal(statement, footprint, state.settings, request));
-      run.steps.add(Step.of(out -> out.signal('2')));
+      run.steps.add(Step.signal('2'));
     }
     return true;
   }
@@ -88,7 +88,7 @@ final class Recall {
       throw missing();
     }
     RoutedStatement statement = portal.statement;
-    run.admitQuery(statement.text);
+    run.planner.admitQuery(statement.text);
     if (request.type == 'E') {
       portals.remove(request.portal);
       state.portals = new SpentPortal(request.portal, null, "SELECT", state.portals);
@@ -116,7 +116,7 @@ final class Recall {
       WaitingMessage request) {
     run.takeToken(footprint.token());
     if (part.hasRows()) {
-      run.requireSnapshotFor(footprint.tables());
+      run.queries.requireSnapshotFor(footprint.tables());
       run.reads.shareToken(footprint.tables(), request.fetch(1));
     }
     LogSight sight = sight();
@@ -192,7 +192,7 @@ final class Recall {
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }
-    run.admitKeptRows(text);
+    run.queries.admitKeptRows(text);
     run.onCommit.add(routing.kept.hits::increment);
     send(answer);
   }

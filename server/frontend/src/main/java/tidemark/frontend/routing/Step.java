@@ -18,6 +18,14 @@ interface Step {
     };
   }
 
+  /** A message that has nothing but its type. */
+  static Step signal(char type) {
+    return out -> {
+      out.signal(type);
+      return true;
+    };
+  }
+
   /** A result's rows, no faster than the client takes them. */
   static Step rows(ResultRows result, RowFormat format) {
     ByteReader rows = new ByteReader(result.bytes());
