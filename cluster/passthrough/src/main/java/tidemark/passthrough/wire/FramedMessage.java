@@ -22,6 +22,12 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
   public static final FramedMessage SYNC = of('S', _ -> {});
   public static final FramedMessage FLUSH = of('H', _ -> {});
 
+  /** Of the unnamed portal, and for all of its rows. */
+  public static final FramedMessage EXECUTE = of('E', out -> out.raw(new byte[1 + Integer.BYTES]));
+
+  /** Of the unnamed portal. */
+  public static final FramedMessage DESCRIBE = about('D', 'P', "");
+
   public static FramedMessage of(char type, Consumer<ByteWriter> body) {
     ByteWriter out = new ByteWriter().int8(type).bigEndian(0, Integer.BYTES);
     body.accept(out);

@@ -1,6 +1,9 @@
 package tidemark.passthrough.wire;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,8 @@ import tidemark.core.SqlState;
 /** Cuts bytes into {@link FramedMessage}s. */
 public final class Splitter {
   private static final int PIECE_BYTES = 32 << 10;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final String streamedTypes;
   private final int maxBytes;
@@ -64,9 +69,20 @@ public final class Splitter {
     if (queuedBytes < FramedMessage.HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(peek(FramedMessage.HEADER_BYTES));
-    type = (char) (header.get() & 0xFF);
-    long length = 1L + header.getInt();
+    byte[] chunk = chunks.getFirst();
+    boolean isTorn = chunk.length - offset < FramedMessage.HEADER_BYTES;
+    byte[] header = isTorn ? peek(FramedMessage.HEADER_BYTES) : chunk;
+    int start = isTorn ? 0 : offset;
+    type = (char) (header[start] & 0xFF);
+    long length = 1L + (int) INTS.get(header, start + 1);
+    FramedMessage usual = usualOf(type);
+    if (usual != null
+        && length == usual.bytes().length
+        && length <= header.length - start
+        && Arrays.equals(header, start, start + (int) length, usual.bytes(), 0, (int) length)) {
+      skip((int) length);
+      return usual;
+    }
     if (length < FramedMessage.HEADER_BYTES) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
     }
@@ -80,6 +96,16 @@ public final class Splitter {
           "a message of %d bytes is over the limit of %d MiB".formatted(length, maxBytes >> 20));
     }
     return queuedBytes < length ? null : new FramedMessage(type, take((int) length), true, true);
+  }
+
+  /** These make up three quarters of what most clients send, and need no copy. */
+  private static @Nullable FramedMessage usualOf(char type) {
+    return switch (type) {
+      case 'S' -> FramedMessage.SYNC;
+      case 'E' -> FramedMessage.EXECUTE;
+      case 'D' -> FramedMessage.DESCRIBE;
+      default -> null;
+    };
   }
 
   private @Nullable FramedMessage nextPiece(boolean isFirst) {
@@ -101,12 +127,20 @@ public final class Splitter {
   }
 
   private byte[] take(int length) {
-    byte[] bytes = peek(length);
+    byte[] chunk = chunks.getFirst();
+    byte[] bytes =
+        length <= chunk.length - offset
+            ? Arrays.copyOfRange(chunk, offset, offset + length)
+            : peek(length);
+    skip(length);
+    return bytes;
+  }
+
+  private void skip(int length) {
     queuedBytes -= length;
     offset += length;
     while (!chunks.isEmpty() && offset >= chunks.peek().length) {
       offset -= chunks.remove().length;
     }
-    return bytes;
   }
 }

@@ -23,11 +23,13 @@ interface Dialogue {
   /** Ends the start-up. */
   void greet(int processId, int secretKey);
 
-  /** Whether it is idle and has nothing queued, so that the next bytes start a group. */
-  boolean isAtRest();
+  /** Whether it has a shortcut, is idle and has nothing queued, so that the next bytes start a group. */
+  default boolean isAtRest() {
+    return false;
+  }
 
   /** While at rest, answers what it can straight from the front of the bytes, and skips that. */
-  void takeShortcut(ByteBuf in, Turn turn);
+  default void takeShortcut(ByteBuf in, Turn turn) {}
 
   /** Queues the client's messages. It may leave the start of one for the next call. */
   void take(ByteBuf in);

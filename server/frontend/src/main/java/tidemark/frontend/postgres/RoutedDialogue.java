@@ -32,14 +32,6 @@ final class RoutedDialogue implements Dialogue {
   }
 
   @Override
-  public boolean isAtRest() {
-    return false;
-  }
-
-  @Override
-  public void takeShortcut(ByteBuf in, Turn turn) {}
-
-  @Override
   public void take(ByteBuf in) {
     router.offer(ByteBufUtil.getBytes(in));
     in.skipBytes(in.readableBytes());

@@ -12,6 +12,7 @@ import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 
 /**
@@ -28,9 +29,9 @@ final class Shortcut {
   private static final int MAX_STEPS = 256;
   private static final int HEADER_BYTES = 5;
 
-  private static final byte[] DESCRIBE = {'D', 0, 0, 0, 6, 'P', 0};
-  private static final byte[] EXECUTE = {'E', 0, 0, 0, 9, 0, 0, 0, 0, 0};
-  private static final byte[] SYNC = {'S', 0, 0, 0, 4};
+  private static final byte[] DESCRIBE = FramedMessage.DESCRIBE.bytes();
+  private static final byte[] EXECUTE = FramedMessage.EXECUTE.bytes();
+  private static final byte[] SYNC = FramedMessage.SYNC.bytes();
 
   /** One statement, whose messages end at {@code end}. A Sync follows the last of a group. */
   private record Step(

@@ -48,6 +48,7 @@ final class LocalRun {
 
 
 
+  private static final int MAX_UNEXECUTED = 16;
   private static final List<Step> SIGNALS = List.of(Step.signal('1'), Step.signal('2'), Step.signal('3'));
 
 
@@ -80,7 +81,8 @@ final class LocalRun {
   /** The statements that the group makes, and as null those that it closes. */
   private final Map<String, @Nullable RoutedStatement> changed = new HashMap<>();
 
-  private final Map<String, Portal> unexecuted = new HashMap<>();
+  /** Nearly always one at most. */
+  private final List<Portal> unexecuted = new ArrayList<>(1);
 
   private @Nullable Recall recall;
 
@@ -147,7 +149,9 @@ final class LocalRun {
    */
   void commit(long startNanos) {
     queries.tally(startNanos);
-    changed.forEach(namespace::changeHere);
+    if (!changed.isEmpty()) {
+      changed.forEach(namespace::changeHere);
+    }
     onCommit.forEach(Runnable::run);
   }
 
@@ -265,7 +269,7 @@ final class LocalRun {
     if (!name.isEmpty() && passage.isOpen()) {
       throw because("PostgreSQL may have a portal of that name");
     }
-    if (unexecuted.containsKey(name) || state.cursors.containsKey(name)) {
+    if (unexecuted.size() == MAX_UNEXECUTED || findPortal(name) != null || state.cursors.containsKey(name)) {
       throw because("a portal is bound and not run");
     }
     if (name.isEmpty()) {
@@ -293,7 +297,7 @@ final class LocalRun {
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(planned.columns().size(), "result columns");
-    unexecuted.put(request.portal, new Portal(statement, planned, arguments, formats, request));
+    unexecuted.add(new Portal(statement, planned, arguments, formats, request));
     steps.add(SIGNALS.get(1));
   }
 
@@ -340,8 +344,17 @@ final class LocalRun {
     return routing.formats.of(planned.columns(), formats, zone());
   }
 
+  private @Nullable Portal findPortal(String name) {
+    for (int i = 0; i < unexecuted.size(); i++) {
+      if (unexecuted.get(i).bind.portal.equals(name)) {
+        return unexecuted.get(i);
+      }
+    }
+    return null;
+  }
+
   private Portal portal(String name) {
-    Portal portal = unexecuted.get(name);
+    Portal portal = findPortal(name);
     if (portal == null) {
       throw because("its portal was bound earlier");
     }
@@ -359,7 +372,7 @@ final class LocalRun {
       return;
     }
     Portal portal = portal(request.portal);
-    unexecuted.remove(request.portal);
+    unexecuted.removeIf(each -> each.bind.portal.equals(request.portal));
     Planned planned = portal.planned;
     String tag =
         planned.phrase() instanceof Phrase.FetchRows
@@ -398,7 +411,7 @@ final class LocalRun {
       changed.put(request.statement, null);
     } else if (SpentPortal.find(state.portals, request.portal) != null) {
       state.portals = SpentPortal.without(state.portals, request.portal);
-    } else if (unexecuted.remove(request.portal) == null
+    } else if (!unexecuted.removeIf(each -> each.bind.portal.equals(request.portal))
         && (passage.isOpen() || state.cursors.containsKey(request.portal))) {
       throw because("PostgreSQL may have the portal");
     }

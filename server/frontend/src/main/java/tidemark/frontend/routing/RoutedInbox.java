@@ -52,7 +52,7 @@ final class RoutedInbox {
     } catch (SqlException malformed) {
       violation = malformed;
     }
-    return requests.subList(head, requests.size());
+    return head == 0 ? requests : requests.subList(head, requests.size());
   }
 
   /** Why nothing follows the requests that are left, or null if more may. */
@@ -65,7 +65,10 @@ final class RoutedInbox {
       bytes -= requests.get(head).heldBytes();
       requests.get(head).dropFetches();
     }
-    if (head * 2 >= requests.size()) {
+    if (head == requests.size()) {
+      requests.clear();
+      head = 0;
+    } else if (head * 2 >= requests.size()) {
       requests.subList(0, head).clear();
       head = 0;
     }

@@ -55,7 +55,7 @@ final class RoutedNamespace {
   }
 
   @Nullable RoutedStatement get(String name) {
-    ArrayDeque<Change> changes = unanswered.get(name);
+    ArrayDeque<Change> changes = unanswered.isEmpty() ? null : unanswered.get(name);
     return changes != null ? changes.getLast().statement : statements.get(name);
   }
 

@@ -2,6 +2,7 @@ package tidemark.frontend.routing;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -39,11 +40,20 @@ final class WaitingMessage {
   private @Nullable Fetch<?>[] fetches = NO_FETCHES;
 
   /** Throws 08P01 if the message is malformed. */
+  @SuppressWarnings("ReferenceEquality") // A splitter gives these very objects.
   WaitingMessage(FramedMessage message, Routing routing) {
     this.message = message;
     type = message.type();
     try {
-      if (message.isFirst()) {
+      if (message == FramedMessage.EXECUTE || message == FramedMessage.DESCRIBE) {
+        isOfPortal = type == 'D';
+        maxRows = Long.MAX_VALUE;
+      } else if (type == 'B') {
+        Fields fields = new Fields(message.bytes(), FramedMessage.HEADER_BYTES, message.bytes().length);
+        portal = fields.name(StandardCharsets.ISO_8859_1);
+        statement = fields.name(StandardCharsets.ISO_8859_1);
+        valuesStart = fields.position();
+      } else if (message.isFirst() && message != FramedMessage.SYNC) {
         read(message.body(), routing);
       }
     } catch (BufferUnderflowException _) {
@@ -60,12 +70,6 @@ final class WaitingMessage {
         Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
         Arrays.setAll(types, _ -> body.getInt());
         text = routing.textOf(sql, List.of(types));
-      }
-      case 'B' -> {
-        portal = name(body);
-        statement = name(body);
-        valuesStart = body.position();
-        return;
       }
       case 'D', 'C' -> {
         byte kind = body.get();

@@ -3,6 +3,7 @@ package tidemark.frontend.wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
@@ -76,17 +77,21 @@ public final class Fields {
 
   /** The name of a statement or a portal, which is mostly empty. */
   public String name() {
+    return name(StandardCharsets.UTF_8);
+  }
+
+  public String name(Charset charset) {
     int start = position;
     int length = Math.min(skipString(), MAX_NAME_BYTES);
-    return length == 0 ? "" : sharedName(start, length);
+    return length == 0 ? "" : sharedName(start, length, charset);
   }
 
   /** Connections use the same names, and one string for them all stays in the CPU's cache. */
-  private String sharedName(int start, int length) {
+  private String sharedName(int start, int length, Charset charset) {
     int slot = (int) Keys.hash(body, start, length) & (NAMES.length - 1);
     String name = NAMES[slot];
     if (name == null || !spells(name, start, length)) {
-      name = new String(body, start, length, StandardCharsets.UTF_8);
+      name = new String(body, start, length, charset);
       NAMES[slot] = name;
     }
     return name;
