@@ -124,11 +124,14 @@ final class LocalPlanner {
         Verdict verdict = verdictOn(query, text, prepared);
         yield new Planned(parsed, verdict, verdict.query.columns());
       }
-      case Statement.Show(String name) when name != null ->
-          new Planned(
+      case Statement.Show(String name) when name != null -> {
+        // PostgreSQL refuses an unknown name as early as the Parse.
+        var _ = run.session.show(name);
+        yield new Planned(
               parsed,
               null,
               List.of(new ResultColumn(SessionStatements.heading(name), SqlType.TEXT)));
+      }
       case Statement.Show _, Statement.Explain _, Statement.CopyIn _, Statement.CopyOut _ ->
           throw because("it is no plain read");
       default -> {

@@ -7,6 +7,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
+import tidemark.sql.syntax.Lexeme;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -43,9 +45,6 @@ import tidemark.sql.syntax.Statement;
  * on their answers. It throws {@link LocalRun#because} if that takes PostgreSQL.
  */
 final class LocalQueries {
-  private static final Pattern MAY_MAKE_NAN =
-      Pattern.compile("(?i)[-/^]|(?<!selec)[\\w')\\]]\\s*[*+]|\\b(sum|avg)\\b");
-
   /** For so long after one has failed with 40001, transactions get PostgreSQL's snapshots. */
   private static final long REST_NANOS = 300 * Scheduler.SECONDS;
 
@@ -144,7 +143,7 @@ final class LocalQueries {
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
-    if (format.hasBinaryNan(rows) && run.current != null && MAY_MAKE_NAN.matcher(run.current.sql).find()) {
+    if (format.hasBinaryNan(rows) && run.current != null && hasArithmetic(run.current)) {
       throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
     }
     reportLabels();
@@ -155,6 +154,20 @@ final class LocalQueries {
     hasSuspended |= rows.count() == maxRows;
     run.steps.add(
         rows.count() == maxRows ? Step.signal('s') : Step.of(out -> out.commandComplete(tag, count)));
+  }
+
+  /** Only that gives a NaN other bits than the usual ones. */
+  private static boolean hasArithmetic(Text text) {
+    List<Lexeme> words = Lexeme.of(FramedMessage.toText(text.sql));
+    for (int i = 1; i < words.size(); i++) {
+      Lexeme before = words.get(i - 1);
+      boolean followsValue = Stream.of("select", ",", ".", "(").noneMatch(before::is);
+      if (Stream.of("-", "/", "^", "sum", "avg").anyMatch(words.get(i)::is)
+          || (followsValue && Stream.of("*", "+").anyMatch(words.get(i)::is))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void admitKeptRows(Text text) {

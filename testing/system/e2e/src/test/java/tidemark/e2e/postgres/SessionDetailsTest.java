@@ -206,6 +206,7 @@ class SessionDetailsTest {
         (client, lines) -> {
           client.exchange(parse("two", "SELECT id FROM moment"), SYNC);
           lines.addAll(client.run("EXPLAIN (COSTS OFF) EXECUTE two"));
+          lines.addAll(client.exchange(parse("", "SHOW app.unknown"), SYNC));
           lines.addAll(client.run("PREPARE two AS SELECT 2"));
           lines.addAll(client.run("PREPARE three AS SELECT 3"));
           lines.addAll(client.exchange(parse("three", "SELECT id FROM moment"), SYNC));
