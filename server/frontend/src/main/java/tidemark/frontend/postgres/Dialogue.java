@@ -23,7 +23,10 @@ interface Dialogue {
   /** Ends the start-up. */
   void greet(int processId, int secretKey);
 
-  /** Whether it has a shortcut, is idle and has nothing queued, so that the next bytes start a group. */
+  /**
+   * Whether it has a shortcut, is idle and has nothing queued, so that the next bytes start a
+   * group.
+   */
   default boolean isAtRest() {
     return false;
   }

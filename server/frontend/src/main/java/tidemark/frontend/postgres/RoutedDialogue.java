@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 

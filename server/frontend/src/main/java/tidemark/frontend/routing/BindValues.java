@@ -3,42 +3,17 @@ package tidemark.frontend.routing;
 import static tidemark.frontend.routing.LocalRun.because;
 
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
-import tidemark.core.Rows;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.core.SqlType;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
-import tidemark.frontend.queries.QueriesView;
-import tidemark.frontend.session.Answer;
 import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
-import tidemark.frontend.wire.RowFormat;
-import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.Call;
-import tidemark.sql.ResultColumn;
-import tidemark.sql.ResultRows;
-import tidemark.sql.Shape;
-import tidemark.sql.plan.Latitude;
-import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Served;
-import tidemark.sql.syntax.Statement;
 
-/** Reads a Bind's values as one row. It throws {@link LocalRun#because} if that takes PostgreSQL. */
+/**
+ * Reads a Bind's values as one row. It throws {@link LocalRun#because} if that takes PostgreSQL.
+ */
 final class BindValues {
   private static final int LONG_VALUES_BYTES = 16 << 10;
 

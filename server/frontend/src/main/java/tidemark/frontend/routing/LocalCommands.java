@@ -2,40 +2,16 @@ package tidemark.frontend.routing;
 
 import static tidemark.frontend.routing.LocalRun.because;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
-import tidemark.core.SqlType;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
-import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.session.Answer;
-import tidemark.frontend.wire.ArgumentBounds;
-import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
-import tidemark.frontend.wire.RowFormat;
-import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.Call;
-import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
-import tidemark.sql.Shape;
-import tidemark.sql.plan.Latitude;
-import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -194,7 +170,8 @@ final class LocalCommands {
         return end(statement instanceof Statement.Commit);
       }
       case Statement.SetParameter set -> run.session.set(set.name(), set.value(), set.local());
-      case Statement.SetTransaction set when set.forSession() -> run.session.setDefaults(set.modes());
+      case Statement.SetTransaction set when set.forSession() ->
+          run.session.setDefaults(set.modes());
       case Statement.SetTransaction set -> run.session.transaction.setModes(set.modes());
       case Statement.Reset(String name) -> {
         if (name == null) {

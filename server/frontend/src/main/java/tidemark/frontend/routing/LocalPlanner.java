@@ -2,40 +2,14 @@ package tidemark.frontend.routing;
 
 import static tidemark.frontend.routing.LocalRun.because;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
-import tidemark.core.Rows;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.core.SqlType;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
-import tidemark.frontend.session.Answer;
-import tidemark.frontend.wire.ArgumentBounds;
-import tidemark.frontend.wire.Fields;
-import tidemark.frontend.wire.Formats;
-import tidemark.frontend.wire.RowFormat;
-import tidemark.passthrough.wire.Awaited;
-import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
-import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
-import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -128,9 +102,7 @@ final class LocalPlanner {
         // PostgreSQL refuses an unknown name as early as the Parse.
         var _ = run.session.show(name);
         yield new Planned(
-              parsed,
-              null,
-              List.of(new ResultColumn(SessionStatements.heading(name), SqlType.TEXT)));
+            parsed, null, List.of(new ResultColumn(SessionStatements.heading(name), SqlType.TEXT)));
       }
       case Statement.Show _, Statement.Explain _, Statement.CopyIn _, Statement.CopyOut _ ->
           throw because("it is no plain read");

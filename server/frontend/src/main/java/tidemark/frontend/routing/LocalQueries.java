@@ -2,47 +2,29 @@ package tidemark.frontend.routing;
 
 import static tidemark.frontend.routing.LocalRun.because;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
-import tidemark.sql.syntax.Lexeme;
-import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
-import tidemark.core.Rows;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
-import tidemark.core.SqlType;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
-import tidemark.frontend.session.Answer;
-import tidemark.frontend.wire.ArgumentBounds;
-import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
-import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
-import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
-import tidemark.sql.Shape;
 import tidemark.sql.plan.Latitude;
-import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Served;
-import tidemark.sql.syntax.Statement;
+import tidemark.sql.syntax.Lexeme;
 
 /**
- * Runs the queries of one {@link LocalRun} at a snapshot that their transaction may see, and settles
- * on their answers. It throws {@link LocalRun#because} if that takes PostgreSQL.
+ * Runs the queries of one {@link LocalRun} at a snapshot that their transaction may see, and
+ * settles on their answers. It throws {@link LocalRun#because} if that takes PostgreSQL.
  */
 final class LocalQueries {
   /** For so long after one has failed with 40001, transactions get PostgreSQL's snapshots. */
@@ -115,7 +97,7 @@ final class LocalQueries {
       return;
     }
     if (state.sharesSnapshot()) {
-      if (passage.isOpen()) {
+      if (passage.isPinned()) {
         // A failed check gives up the connection, with whatever it holds.
         throw because("its session is pinned to a connection");
       }
@@ -137,8 +119,7 @@ final class LocalQueries {
     mustBeAlone |= !isolation.startsWith("read ");
   }
 
-  void answer(
-      ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {
+  void answer(ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {
     long maxRows = request.type == 'E' ? request.maxRows : Long.MAX_VALUE;
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
@@ -153,7 +134,9 @@ final class LocalQueries {
     run.steps.add(Step.rows(rows, format));
     hasSuspended |= rows.count() == maxRows;
     run.steps.add(
-        rows.count() == maxRows ? Step.signal('s') : Step.of(out -> out.commandComplete(tag, count)));
+        rows.count() == maxRows
+            ? Step.signal('s')
+            : Step.of(out -> out.commandComplete(tag, count)));
   }
 
   /** Only that gives a NaN other bits than the usual ones. */
@@ -225,7 +208,12 @@ final class LocalQueries {
     byte[] all = verdict.served.withSettings(arguments, state.settings::get);
     Audit.Question question =
         new Audit.Question(
-            admission.login(), state.settings, messages, verdict, all, run.format(planned, formats));
+            admission.login(),
+            state.settings,
+            messages,
+            verdict,
+            all,
+            run.format(planned, formats));
     long label = state.snapshot;
     run.onCommit.add(() -> Audit.start(routing, question, rows, label));
   }

@@ -7,50 +7,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
-import tidemark.core.Rows;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.core.SqlType;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.queries.Figures;
-import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
-import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.session.Answer;
-import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
-import tidemark.sql.Shape;
-import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Statement;
 
 /**
- * Tries to answer a group of messages in the site. It follows the protocol, and leaves the statements to its
- * {@link LocalPlanner}, {@link LocalCommands} and {@link LocalQueries}. Nothing that it does shows until {@link
- * #commit}, so at the first doubt the group can still be passed through untouched. A run that has
- * to wait is dropped, and made again when the session is woken.
+ * Tries to answer a group of messages in the site. It follows the protocol, and leaves the
+ * statements to its {@link LocalPlanner}, {@link LocalCommands} and {@link LocalQueries}. Nothing
+ * that it does shows until {@link #commit}, so at the first doubt the group can still be passed
+ * through untouched. A run that has to wait is dropped, and made again when the session is woken.
  */
 final class LocalRun {
 
-
-
-
-
   private static final int MAX_UNEXECUTED = 16;
-  private static final List<Step> SIGNALS = List.of(Step.signal('1'), Step.signal('2'), Step.signal('3'));
-
+  private static final List<Step> SIGNALS =
+      List.of(Step.signal('1'), Step.signal('2'), Step.signal('3'));
 
   private record Portal(
       RoutedStatement statement,
@@ -58,7 +39,6 @@ final class LocalRun {
       byte[] arguments,
       Formats formats,
       WaitingMessage bind) {}
-
 
   final State state;
   final LocalReads reads;
@@ -77,7 +57,6 @@ final class LocalRun {
   private final Passage passage;
   private final ParameterReporter reporter;
 
-
   /** The statements that the group makes, and as null those that it closes. */
   private final Map<String, @Nullable RoutedStatement> changed = new HashMap<>();
 
@@ -85,9 +64,6 @@ final class LocalRun {
   private final List<Portal> unexecuted = new ArrayList<>(1);
 
   private @Nullable Recall recall;
-
-
-
 
   LocalRun(Router router, State before, @Nullable RuntimeException impatience) {
     routing = router.routing;
@@ -134,11 +110,12 @@ final class LocalRun {
       throw because("its portal outlasts its pipeline");
     }
     // After a Flush the transaction goes on, and may yet fail or have to go to PostgreSQL.
-    if (state.status == 'I' && !state.skipsToSync && (queries.mustBeAlone || commands.hasChangedSession())) {
+    if (state.status == 'I'
+        && !state.skipsToSync
+        && (queries.mustBeAlone || commands.hasChangedSession())) {
       throw because("its transaction outlasts its pipeline");
     }
   }
-
 
   private static boolean endsInSync(List<WaitingMessage> group) {
     return group.getLast().type == 'S';
@@ -218,7 +195,8 @@ final class LocalRun {
       }
       ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, request, i);
       if (rows != null && state.sharesSnapshot()) {
-        queries.pin(PinnedRead.partOf(request.text(), i), List.of(), null, planned, Formats.TEXT, rows);
+        queries.pin(
+            PinnedRead.partOf(request.text(), i), List.of(), null, planned, Formats.TEXT, rows);
       }
       if (rows != null && statements.size() == 1 && routing.audits.draws(routing.random)) {
         queries.audit(List.of(request.message), planned, arguments, Formats.TEXT, rows);
@@ -227,7 +205,6 @@ final class LocalRun {
     reads.endGroup(request);
     ready();
   }
-
 
   private void parse(WaitingMessage request) {
     planner.plan(prepare(request));
@@ -259,17 +236,13 @@ final class LocalRun {
     return statement;
   }
 
-
-
-
-
-
-
   void admitPortal(String name) {
     if (!name.isEmpty() && passage.isOpen()) {
       throw because("PostgreSQL may have a portal of that name");
     }
-    if (unexecuted.size() == MAX_UNEXECUTED || findPortal(name) != null || state.cursors.containsKey(name)) {
+    if (unexecuted.size() == MAX_UNEXECUTED
+        || findPortal(name) != null
+        || state.cursors.containsKey(name)) {
       throw because("a portal is bound and not run");
     }
     if (name.isEmpty()) {
@@ -285,8 +258,6 @@ final class LocalRun {
         new SqlException(sqlState, format.formatted(FramedMessage.toText(portal))));
   }
 
-
-
   private void bind(WaitingMessage request) {
     RoutedStatement statement = requireStatement(request.statement);
     Planned planned = planner.plan(statement);
@@ -300,8 +271,6 @@ final class LocalRun {
     unexecuted.add(new Portal(statement, planned, arguments, formats, request));
     steps.add(SIGNALS.get(1));
   }
-
-
 
   private ZoneId zone() {
     return Objects.requireNonNullElse(state.settings.view(routing.verdicts).zone, ZoneOffset.UTC);
@@ -389,10 +358,12 @@ final class LocalRun {
     if (verdict != null && !verdict.view.equals(state.settings.view(routing.verdicts))) {
       throw because("a setting changed after it was bound");
     }
-    ResultRows rows = commands.execute(portal.planned, portal.arguments, portal.formats, request, 0);
+    ResultRows rows =
+        commands.execute(portal.planned, portal.arguments, portal.formats, request, 0);
     if (rows != null && state.sharesSnapshot()) {
       RoutedStatement statement = portal.statement;
-      queries.pin(statement.text.sql, statement.types(), portal.bind, planned, portal.formats, rows);
+      queries.pin(
+          statement.text.sql, statement.types(), portal.bind, planned, portal.formats, rows);
     }
     if (rows != null && routing.audits.draws(routing.random)) {
       queries.audit(
@@ -403,8 +374,6 @@ final class LocalRun {
           rows);
     }
   }
-
-
 
   private void close(WaitingMessage request) {
     if (!request.isOfPortal) {
@@ -423,17 +392,6 @@ final class LocalRun {
     state.takeToken(routing.resolve(given, current == null ? "" : current.sql, state));
   }
 
-
-
-
-
-
-
-
-
-
-
-
   void deallocate(String name) {
     changed.put(requireStatement(name).name, null);
   }
@@ -445,5 +403,4 @@ final class LocalRun {
     namespace.names().forEach(name -> changed.put(name, null));
     changed.replaceAll((name, statement) -> name.isEmpty() ? statement : null);
   }
-
 }

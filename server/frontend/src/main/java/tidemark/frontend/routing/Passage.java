@@ -92,6 +92,10 @@ final class Passage implements Pipe.Listener {
     return isInGroup;
   }
 
+  boolean isPinned() {
+    return hold.isPinned();
+  }
+
   boolean isInTransaction() {
     return hold.isInTransaction();
   }

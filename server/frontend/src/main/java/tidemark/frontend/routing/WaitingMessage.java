@@ -49,7 +49,8 @@ final class WaitingMessage {
         isOfPortal = type == 'D';
         maxRows = Long.MAX_VALUE;
       } else if (type == 'B') {
-        Fields fields = new Fields(message.bytes(), FramedMessage.HEADER_BYTES, message.bytes().length);
+        Fields fields =
+            new Fields(message.bytes(), FramedMessage.HEADER_BYTES, message.bytes().length);
         portal = fields.name(StandardCharsets.ISO_8859_1);
         statement = fields.name(StandardCharsets.ISO_8859_1);
         valuesStart = fields.position();
