@@ -215,13 +215,20 @@ final class LocalRun {
     if (!request.statement.isEmpty() && statement(request.statement) != null) {
       throw because("the statement's name is taken");
     }
-    if (!request.statement.isEmpty() && namespace.hasPreparedBySql && passage.isOpen()) {
-      throw because("PostgreSQL may have a statement of that name");
-    }
+    requireOwnName(request.statement);
     RoutedStatement statement = namespace.create(request.statement, request.text());
     statement.literals = state.settings.literals();
     changed.put(statement.name, statement);
     return statement;
+  }
+
+  private void requireOwnName(String name) {
+    if (!name.isEmpty()
+        && namespace.hasPreparedBySql
+        && passage.isOpen()
+        && statement(name) == null) {
+      throw because("PostgreSQL may have a statement of that name");
+    }
   }
 
   @Nullable RoutedStatement statement(String name) {
@@ -377,6 +384,7 @@ final class LocalRun {
 
   private void close(WaitingMessage request) {
     if (!request.isOfPortal) {
+      requireOwnName(request.statement);
       changed.put(request.statement, null);
     } else if (SpentPortal.find(state.portals, request.portal) != null) {
       state.portals = SpentPortal.without(state.portals, request.portal);

@@ -210,6 +210,12 @@ class SessionDetailsTest {
           lines.addAll(client.run("PREPARE two AS SELECT 2"));
           lines.addAll(client.run("PREPARE three AS SELECT 3"));
           lines.addAll(client.exchange(parse("three", "SELECT id FROM moment"), SYNC));
+          lines.addAll(client.exchange(FramedMessage.about('C', 'S', "three"), SYNC));
+          lines.addAll(client.run("EXECUTE three"));
+          client.exchange(parse("four", "SELECT id FROM moment"), SYNC);
+          FramedMessage named = parse("", "EXECUTE four");
+          lines.addAll(
+              client.exchange(named, bind("", ""), FramedMessage.DESCRIBE, execute("", 0), SYNC));
         });
   }
 
