@@ -28,13 +28,11 @@ final class LocalCommands {
   private boolean hasLeftPostgres;
 
   private final LocalRun run;
-  private final Routing routing;
   private final State state;
   private final Passage passage;
 
   LocalCommands(LocalRun run, Router router) {
     this.run = run;
-    routing = router.routing;
     passage = router.passage;
     state = run.state;
     onTransactionEnd();
