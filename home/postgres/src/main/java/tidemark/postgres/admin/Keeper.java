@@ -13,9 +13,9 @@ import tidemark.core.Scheduler;
 import tidemark.postgres.admin.Publisher.Step;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
-import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -33,6 +33,7 @@ public final class Keeper implements AutoCloseable {
   private final TableFilter filter;
   private final Thread thread =
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
+  private final Judgements judgements = new Judgements();
   private final Semaphore nudges = new Semaphore(0);
 
   /** The steps that failed when they were last tried, the one that has waited longest first. */
@@ -90,7 +91,7 @@ public final class Keeper implements AutoCloseable {
       watch(slot);
       nudges.drainPermits();
       ServerCatalog server = catalog.read();
-      List<Step> steps = Publisher.steps(link, server, TableVerdict.on(server), resting);
+      List<Step> steps = Publisher.steps(link, server, judgements.on(server), resting);
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();
       }

@@ -57,7 +57,14 @@ final class DefinitionsBuilder {
   private void addRelations(List<Stored> served) {
     Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
     server.relations().forEach(name -> put(name, other));
-    for (TableVerdict verdict : TableVerdict.on(server)) {
+    Set<Long> servedIds =
+        served.stream().map(stored -> stored.source().table().oid()).collect(Collectors.toSet());
+    Judge judge = new Judge(server, /* isSetUp= */ false);
+    for (Relation unserved : server.tables().values()) {
+      if (unserved.parent() != 0 || servedIds.contains(unserved.oid())) {
+        continue;
+      }
+      TableVerdict verdict = judge.judge(unserved);
       put(
           verdict.table().name(),
           new PassedThrough(

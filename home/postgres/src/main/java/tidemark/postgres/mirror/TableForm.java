@@ -64,7 +64,11 @@ final class TableForm {
   }
 
   /** The stored rows must be of use for it. */
+  @SuppressWarnings("ReferenceEquality") // A table that has not changed keeps its verdict.
   void expect(Followable source, Link link) throws SQLException {
+    if (source == stored.source() && isSettled) {
+      return;
+    }
     if (!source.footing().equals(missingFor)) {
       Succession succession = successionTo(source);
       missing =

@@ -36,8 +36,8 @@ public final class Sealer {
 
   private static final int MAX_HEARTBEATS = 20;
 
-  /** After so many and so long the catalog is changing steadily, and those tables are let go. */
-  private static final int MAX_ATTEMPTS = 3;
+  /** After so many and so long the catalog is changing steadily, and those tables miss a seal. */
+  private static final int MAX_ATTEMPTS = 2;
 
   private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
 
@@ -62,6 +62,10 @@ public final class Sealer {
 
   private @Nullable Snapshot lastSnapshot;
   private boolean isServerQuiet;
+
+  /** The last seal gave up on confirming the catalog, so trying again would hold up every table. */
+  private boolean isChangingSteadily;
+
   private long lookNanos;
   private long readNanos;
   private long beatNanos;
@@ -118,16 +122,20 @@ public final class Sealer {
       lastSnapshot = sighting.snapshot();
       StreamedCommit last = takeInUpTo(heartbeat, sighting.snapshot());
       sighting = awaitVisible(sighting);
-      if (!sighting.hash().equals(target.fingerprint().hash())) {
+      boolean hasChanged = !sighting.hash().equals(target.fingerprint().hash());
+      if (hasChanged) {
         sent.clear();
         long startNanos = source.nanos();
-        boolean isLast = attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS;
+        boolean isLast =
+            isChangingSteadily
+                || (attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS);
         target.readCatalog(isLast);
         readNanos += source.nanos() - startNanos;
         if (!isLast) {
           continue;
         }
       }
+      isChangingSteadily = hasChanged;
       close(last, oldest);
       return;
     }
