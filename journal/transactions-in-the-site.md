@@ -11,8 +11,13 @@ stayed, and each new connection paid for its `SET`s and a look at the catalog.
 | `BEGIN READ ONLY`, a read, a miss, two reads, `COMMIT` | 4 | 1 |
 | `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`, two reads, `COMMIT` | 3 | 0 |
 
-The first column is counted from the old rules. The second was seen at 200 ms. The two applications
-themselves have not been run again.
+The first column is counted from the old rules. The second was seen at 200 ms. 
+
+MediaWiki 1.39, freshly installed on PostgreSQL 18 and with no object cache, now passes 6 statements through for
+a warm view of its main page, recent changes, a history or a search (7 once in twelve views). One reads
+`user_newtalk`, which has no key and is not mirrored. The others are its own: it takes an advisory lock, deletes
+and inserts a row of `objectcache`, commits and unlocks. The pages were not timed, nor counted before, and Tryton
+has not been run again.
 
 ## A token without a query on the session's connection
 

@@ -244,7 +244,7 @@ final class LocalRun {
   }
 
   void admitPortal(String name) {
-    if (!name.isEmpty() && passage.isOpen()) {
+    if (!name.isEmpty() && passage.isOpen() && SpentPortal.find(state.portals, name) == null) {
       throw because("PostgreSQL may have a portal of that name");
     }
     if (unexecuted.size() == MAX_UNEXECUTED

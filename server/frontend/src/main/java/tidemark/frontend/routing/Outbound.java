@@ -231,19 +231,38 @@ final class Outbound {
     awaited.add('E', running(statement.text, changes, why));
   }
 
-  /** It closes its statement first as well, since an error skips the closing afterwards. */
+  /** Has PostgreSQL refuse a Bind to the name of a portal that the site has run. */
+  void handOverPortal(WaitingMessage request, State state) {
+    if (request.type == 'B'
+        && !request.portal.isEmpty()
+        && SpentPortal.find(state.portals, request.portal) != null) {
+      sendUnseen("", request.portal, List.of());
+    }
+    state.portals = SpentPortal.after(state.portals, request, textOf(request));
+  }
+
   private void runUnseen(String sql) {
     String name = OwnSettings.UPDATE;
-    FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
-    for (FramedMessage message :
+    sendUnseen(
+        sql,
+        name,
         List.of(
-            closeStatement,
-            FramedMessage.parse(name, sql, List.of()),
-            FramedMessage.of(
-                'B', out -> FramedMessage.put(FramedMessage.put(out, name), name).raw(new byte[6])),
             FramedMessage.of('E', out -> FramedMessage.put(out, name).bigEndian(0, Integer.BYTES)),
-            FramedMessage.about('C', 'P', name),
-            closeStatement)) {
+            FramedMessage.about('C', 'P', name)));
+  }
+
+  /** It closes its statement first as well, since an error skips the closing afterwards. */
+  private void sendUnseen(String sql, String portal, List<FramedMessage> afterBind) {
+    String name = OwnSettings.UPDATE;
+    FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
+    List<FramedMessage> messages = new ArrayList<>(List.of(closeStatement));
+    messages.add(FramedMessage.parse(name, sql, List.of()));
+    messages.add(
+        FramedMessage.of(
+            'B', out -> FramedMessage.put(FramedMessage.put(out, portal), name).raw(new byte[6])));
+    messages.addAll(afterBind);
+    messages.add(closeStatement);
+    for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
       awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
     }
@@ -306,7 +325,9 @@ final class Outbound {
 
   /** PostgreSQL looks for what an {@code EXECUTE} names as soon as it parses that. */
   private void ensureExecuted(Text text) {
-    text.traits().executed.forEach(name -> ensure(name, Use.NAMED));
+    Traits traits = text.traits();
+    (traits.listsPrepared ? namespace.names() : traits.executed)
+        .forEach(name -> ensure(name, Use.NAMED));
   }
 
   private @Nullable RoutedStatement ensure(String name, Use use) {

@@ -157,7 +157,6 @@ final class Passage implements Pipe.Listener {
     }
     sentNanos = isBusy() ? sentNanos : System.nanoTime();
     transaction.onNews(null);
-    state.portals = null;
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
@@ -180,6 +179,7 @@ final class Passage implements Pipe.Listener {
         beginGroup(requests, state);
         isInGroup = true;
       }
+      outbound.handOverPortal(request, state);
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
         descriptions.onRun(outbound.textOf(request));
         reckoning.writes.add(request, router.namespace);
@@ -399,10 +399,6 @@ final class Passage implements Pipe.Listener {
     return isUnseen;
   }
 
-  static void remember(RoutedStatement statement, FramedMessage reply) {
-    statement.remember(reply);
-  }
-
   private void heed(Note note, Output out) {
     switch (note) {
       case Note.Settled settled when hold == Hold.ENDING ->
@@ -441,6 +437,7 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     state.status = status;
     state.cursors = Map.of();
+    state.portals = status == 'T' ? state.portals : null;
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     groupHasFailed = false;
     wasCancelled = false;

@@ -185,7 +185,7 @@ final class Recall {
 
   void describe(Answer answer, RoutedStatement statement) {
     send(answer);
-    run.onCommit.add(() -> messagesOf(answer).forEach(each -> Passage.remember(statement, each)));
+    run.onCommit.add(() -> messagesOf(answer).forEach(statement::remember));
   }
 
   private void sendRows(Answer answer, Text text, WaitingMessage request) {

@@ -29,6 +29,17 @@ record SpentPortal(
     return new SpentPortal(all.name, all.format, all.tag, without(all.earlier, name));
   }
 
+  /** Those that are left once a message has been passed through. */
+  static @Nullable SpentPortal after(
+      @Nullable SpentPortal all, WaitingMessage request, @Nullable Text text) {
+    if (all == null || (text != null && (text.traits().rollsBack || text.traits().commits))) {
+      return null;
+    }
+    boolean replaces =
+        request.type == 'B' || request.type == 'Q' || (request.type == 'C' && request.isOfPortal);
+    return replaces ? without(all, request.portal) : all;
+  }
+
   static void requireRoom(@Nullable SpentPortal all) {
     int count = 0;
     for (SpentPortal each = all; each != null; each = each.earlier) {

@@ -181,7 +181,6 @@ final class State {
     // After a query, PostgreSQL refuses another isolation level.
     String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
     forgetTransaction(false);
-    portals = null;
     return sql;
   }
 

@@ -95,6 +95,7 @@ public final class Traits {
   boolean discardsAll;
   final List<String> deallocated = new ArrayList<>(0);
   boolean prepares;
+  boolean listsPrepared;
 
   /** The prepared statements that it may run, explain or clash with. */
   final List<String> executed = new ArrayList<>(0);
@@ -240,6 +241,7 @@ public final class Traits {
       } else if (token.equals("(")) {
         takeCall();
       }
+      traits.listsPrepared |= token.equals("pg_prepared_statements");
       if (last.equals("execute") && traits.executed.size() < MAX_NAMES) {
         traits.executed.add(token);
       }

@@ -213,6 +213,10 @@ class SessionDetailsTest {
           lines.addAll(client.exchange(FramedMessage.about('C', 'S', "three"), SYNC));
           lines.addAll(client.run("EXECUTE three"));
           client.exchange(parse("four", "SELECT id FROM moment"), SYNC);
+          lines.addAll(client.run("SELECT name FROM pg_prepared_statements WHERE name = 'four'"));
+          client.exchange(
+              parse("", "PREPARE five AS SELECT 5"), bind("", ""), execute("", 0), SYNC);
+          lines.addAll(client.exchange(parse("five", "SHOW statement_timeout"), SYNC));
           FramedMessage named = parse("", "EXECUTE four");
           lines.addAll(
               client.exchange(named, bind("", ""), FramedMessage.DESCRIBE, execute("", 0), SYNC));
@@ -227,9 +231,12 @@ class SessionDetailsTest {
             (client, lines) -> {
               client.run("BEGIN");
               lines.addAll(client.exchange(parse("", sql), bind(name, ""), execute(name, 0), SYNC));
+              if (!name.isEmpty()) {
+                lines.addAll(client.run(MISS));
+              }
               lines.addAll(client.exchange(FramedMessage.about('D', 'P', name), SYNC));
               lines.addAll(client.exchange(execute(name, 0), SYNC));
-              lines.addAll(client.exchange(bind(name, ""), execute(name, 0), SYNC));
+              lines.addAll(client.exchange(parse("", sql), bind(name, ""), execute(name, 0), SYNC));
               lines.addAll(client.run("ROLLBACK"));
               lines.addAll(client.exchange(execute(name, 0), SYNC));
             });
