@@ -30,10 +30,11 @@ public final class Installation {
    */
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
+    CatalogReader catalog = new CatalogReader(link, filter);
     Set<Step> tried = new HashSet<>();
     for (int before = -1; tried.size() > before; ) {
       before = tried.size();
-      ServerCatalog server = CatalogReader.read(link, filter);
+      ServerCatalog server = catalog.read();
       List<Step> steps = Publisher.steps(link, server, TableVerdict.afterSetUp(server), Set.of());
       for (List<Step> group : Steps.inGroups(steps.stream().filter(tried::add).toList())) {
         if (Steps.tryTogether(link, group)) {

@@ -39,7 +39,7 @@ final class RoutineReader {
         UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
         UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
         UNION ALL SELECT DISTINCT reltype, atttypid FROM pg_class c
-          JOIN pg_attribute ON attrelid = c.oid WHERE attnum > 0 AND reltype IN (
+          JOIN pg_attribute ON attrelid = c.oid WHERE attnum > 0 AND reltype >= 16384 AND reltype IN (
             SELECT unnest(ARRAY[oid, typelem]) FROM pg_type WHERE oid IN (SELECT refobjid FROM pg_depend
               WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))),
       marked (type, mark) AS (

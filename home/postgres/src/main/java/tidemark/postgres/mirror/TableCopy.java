@@ -1,5 +1,11 @@
 package tidemark.postgres.mirror;
 
+import tidemark.core.SqlState;
+import tidemark.core.SqlException;
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,6 +23,11 @@ import tidemark.store.intake.RowKey;
  * range at a time, and lastly the rows that the stream has left incomplete.
  */
 final class TableCopy {
+  /** Few rows wait for their seal without a worker, or each small table would take a whole seal. */
+  private static final int MAX_PARKED_BYTES = 64 << 10;
+
+  private static final Semaphore PARKED = new Semaphore(256);
+
   private final Copier copier;
   private final MirroredTable table;
   private final Intake intake;
@@ -57,7 +68,7 @@ final class TableCopy {
   }
 
   private void readAtOnce(Link link) throws SQLException, InterruptedException {
-    onRead(0, copy(link, Selection.all(leaves.getFirst())));
+    copy(link, Selection.all(leaves.getFirst()), count -> onRead(0, count));
   }
 
   private void divide(Link link) throws SQLException {
@@ -78,10 +89,10 @@ final class TableCopy {
       copier.schedule(
           merge,
           0,
-          link -> {
-            onRead(1, copy(link, range));
+          link -> copy(link, range, count -> {
+            onRead(1, count);
             readNext();
-          });
+          }));
     }
   }
 
@@ -99,35 +110,83 @@ final class TableCopy {
     merge.onRead();
     List<RowKey> keys = merge.lacking(Selection.MAX_KEYS);
     if (!keys.isEmpty()) {
-      for (Selection selection : Selection.keys(leaves, table.table(), keys)) {
-        copy(link, selection);
+      List<Selection> selections = Selection.keys(leaves, table.table(), keys);
+      AtomicInteger left = new AtomicInteger(selections.size());
+      for (Selection selection : selections) {
+        copy(
+            link,
+            selection,
+            _ -> {
+              if (left.decrementAndGet() == 0) {
+                copier.schedule(merge, 0, this::complete);
+              }
+            });
       }
-      copier.schedule(merge, 0, this::complete);
+    }
+  }
+
+  /** Gives the number of rows once they have been stored, which may be after it has returned. */
+  private void copy(Link link, Selection selection, LongConsumer onStored)
+      throws SQLException, InterruptedException {
+    Merge.Window window = merge.open();
+    boolean isParked = false;
+    try {
+      PageReader.lock(link, selection.leaf());
+      if (table.isKeyless()) {
+        table.postponed().onRead(Snapshot.read(link));
+      }
+      List<Delta> last = new ArrayList<>();
+      long count =
+          reader.read(
+              link,
+              selection,
+              (pieces, isLocked) -> {
+                if (isLocked) {
+                  store(window, pieces, true);
+                } else {
+                  last.addAll(pieces);
+                }
+              });
+      copiedRows.add(count);
+      isParked =
+          last.stream().mapToLong(Delta::bytes).sum() < MAX_PARKED_BYTES && PARKED.tryAcquire();
+      if (isParked) {
+        Thread.ofVirtual().start(() -> storeParked(window, last, () -> onStored.accept(count)));
+      } else {
+        store(window, last, false);
+        onStored.accept(count);
+      }
+    } finally {
+      if (!isParked) {
+        window.close();
+      }
+    }
+  }
+
+  private void storeParked(Merge.Window window, List<Delta> pieces, Runnable onStored) {
+    try (window) {
+      store(window, pieces, false);
+      onStored.run();
+    } catch (SQLException | InterruptedException _) {
+      merge.abandon();
+    } catch (SqlException e) {
+      merge.fail(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      merge.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
+    } finally {
+      PARKED.release();
     }
   }
 
   /**
    * The seal takes the stream past the snapshot, and abandons the copy if the table has changed.
    */
-  private long copy(Link link, Selection selection) throws SQLException, InterruptedException {
-    try (Merge.Window window = merge.open()) {
-      PageReader.lock(link, selection.leaf());
-      if (table.isKeyless()) {
-        table.postponed().onRead(Snapshot.read(link));
-      }
-      long count =
-          reader.read(
-              link,
-              selection,
-              (pieces, isLocked) -> {
-                copier.awaitSeal(merge, /* isUrgent= */ true, isLocked);
-                for (Delta piece : pieces) {
-                  intake.awaitRoomToCopy();
-                  merge.store(window, piece);
-                }
-              });
-      copiedRows.add(count);
-      return count;
+  private void store(Merge.Window window, List<Delta> pieces, boolean isLocked)
+      throws SQLException, InterruptedException {
+    copier.awaitSeal(merge, /* isUrgent= */ true, isLocked);
+    for (Delta piece : pieces) {
+      intake.awaitRoomToCopy();
+      merge.store(window, piece);
     }
   }
 }
