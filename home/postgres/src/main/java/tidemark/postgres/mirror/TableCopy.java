@@ -1,16 +1,16 @@
 package tidemark.postgres.mirror;
 
-import tidemark.core.SqlState;
-import tidemark.core.SqlException;
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Semaphore;
-import java.util.ArrayList;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.Link;
@@ -89,10 +89,14 @@ final class TableCopy {
       copier.schedule(
           merge,
           0,
-          link -> copy(link, range, count -> {
-            onRead(1, count);
-            readNext();
-          }));
+          link ->
+              copy(
+                  link,
+                  range,
+                  count -> {
+                    onRead(1, count);
+                    readNext();
+                  }));
     }
   }
 
