@@ -71,7 +71,7 @@ public final class DateTimes {
 
   /** How many seconds the zone's clocks are ahead of UTC at an instant. */
   static int offsetSeconds(long instant, ZoneId zone) {
-    return zone.getRules().getOffset(Instant.ofEpochSecond(ruleSecond(instant))).getTotalSeconds();
+    return DifferingZones.rulesOf(zone).getOffset(Instant.ofEpochSecond(ruleSecond(instant))).getTotalSeconds();
   }
 
   /** What the zone's clocks read at an instant. */
@@ -85,7 +85,7 @@ public final class DateTimes {
    */
   public static long toInstant(long local, ZoneId zone) {
     LocalDateTime clock = LocalDateTime.ofEpochSecond(ruleSecond(local), 0, ZoneOffset.UTC);
-    ZoneRules rules = zone.getRules();
+    ZoneRules rules = DifferingZones.rulesOf(zone);
     ZoneOffsetTransition change = rules.getTransition(clock);
     ZoneOffset offset;
     if (change == null) {

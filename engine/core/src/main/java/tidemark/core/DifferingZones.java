@@ -1,30 +1,142 @@
 package tidemark.core;
 
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time zones whose rules a PostgreSQL server has otherwise than Tidemark, or lacks. Whatever
- * uses one of them is left to the server.
- *
- * @param names in upper case
+ * The time zones whose rules a PostgreSQL server has otherwise than Tidemark. Nodes follow the
+ * server's, and leave to it whatever uses a zone whose rules there are unknown.
  */
-public record DifferingZones(Set<String> names) {
-  public static final DifferingZones NONE = new DifferingZones(Set.of());
+public final class DifferingZones {
+  /** For what has no server behind it. */
+  public static final DifferingZones NONE = new DifferingZones(List.of(), Map.of());
 
-  public static final String REASON = "PostgreSQL has other rules than Tidemark for ";
+  public static final String REASON = "sites do not have PostgreSQL's rules for ";
+
+  /** No zone changes its offset before the first, and all follow a yearly rule by the end. */
+  public static final long FIRST_SECOND = Instant.parse("1830-01-01T00:00:00Z").getEpochSecond();
+
+  public static final long END_SECOND = Instant.parse("2129-01-01T00:00:00Z").getEpochSecond();
 
   private static final Pattern WORD = Pattern.compile("[A-Za-z]{2}[\\w/+-]*");
+  private static final Comparator<Offset> IN_ORDER =
+      Comparator.comparingLong(Offset::fromSecond).thenComparingInt(Offset::seconds);
 
-  public static DifferingZones of(Collection<String> names) {
-    return new DifferingZones(
-        names.stream().map(Comparisons::upper).collect(Collectors.toUnmodifiableSet()));
+  /** A process serves one database, and times are read and written in too many places to be told. */
+  private static volatile DifferingZones followed = NONE;
+
+  /** How far a zone's clocks are ahead of UTC from one second on. */
+  public record Offset(long fromSecond, int seconds) {}
+
+  /** In upper case. */
+  private final Set<String> unknown;
+
+  /** By zone, the offsets that only one of the two has. */
+  private final Map<String, List<Offset>> corrections;
+
+  private final Map<ZoneId, ZoneRules> rules = new ConcurrentHashMap<>();
+  private final byte[] encoded;
+  private final long digest;
+
+  private DifferingZones(Collection<String> unknown, Map<String, List<Offset>> corrections) {
+    this.unknown = unknown.stream().map(Comparisons::upper).collect(Collectors.toUnmodifiableSet());
+    this.corrections = corrections;
+    encoded =
+        new ByteWriter()
+            .list(new TreeSet<>(this.unknown), (name, to) -> to.string(name))
+            .list(
+                new TreeMap<>(corrections).entrySet(),
+                (zone, to) -> to.string(zone.getKey()).list(zone.getValue(), DifferingZones::write))
+            .toBytes();
+    digest = Keys.hash(encoded, 0, encoded.length);
   }
 
-  /** Throws 0A000 if a zone's name, or the text of a time, names one of them. */
+  /** Takes all of the server's offsets for each zone that differs. */
+  public static DifferingZones of(Collection<String> unknown, Map<String, List<Offset>> theirs) {
+    Map<String, List<Offset>> corrections = new HashMap<>();
+    theirs.forEach((name, offsets) -> corrections.put(name, inOnlyOne(shipped(name), offsets)));
+    return new DifferingZones(unknown, corrections);
+  }
+
+  /** A zone's offsets by Tidemark's own rules, from {@link #FIRST_SECOND} on. */
+  public static List<Offset> shipped(String name) {
+    ZoneRules own = ZoneDatabase.zone(name).getRules();
+    List<Offset> offsets = new ArrayList<>();
+    offsets.add(
+        new Offset(
+            FIRST_SECOND, own.getOffset(Instant.ofEpochSecond(FIRST_SECOND)).getTotalSeconds()));
+    own.getTransitions().stream()
+        .filter(change -> change.toEpochSecond() < END_SECOND)
+        .map(change -> new Offset(change.toEpochSecond(), change.getOffsetAfter().getTotalSeconds()))
+        .forEach(offsets::add);
+    return offsets;
+  }
+
+  private static List<Offset> inOnlyOne(List<Offset> one, List<Offset> other) {
+    Set<Offset> either = new TreeSet<>(IN_ORDER);
+    either.addAll(one);
+    for (Offset offset : other) {
+      if (!either.remove(offset)) {
+        either.add(offset);
+      }
+    }
+    return List.copyOf(either);
+  }
+
+  /** Has this process follow the server's rules from now on. */
+  @SuppressWarnings("ReferenceEquality") // A server that agrees in everything is still a server.
+  public void follow() {
+    if (this != NONE && followed.digest != digest) {
+      followed = this;
+    }
+  }
+
+  static ZoneRules rulesOf(ZoneId zone) {
+    DifferingZones server = followed;
+    if (zone instanceof ZoneOffset || server.corrections.isEmpty()) {
+      return zone.getRules();
+    }
+    ZoneRules known = server.rules.get(zone);
+    return known != null ? known : server.rules.computeIfAbsent(zone, server::corrected);
+  }
+
+  private ZoneRules corrected(ZoneId zone) {
+    String name = ZoneDatabase.nameOf(zone);
+    List<Offset> differing = corrections.get(name);
+    if (differing == null) {
+      return zone.getRules();
+    }
+    List<Offset> offsets = inOnlyOne(shipped(name), differing);
+    List<ZoneOffsetTransition> changes = new ArrayList<>();
+    ZoneOffset first = ZoneOffset.ofTotalSeconds(offsets.getFirst().seconds);
+    for (int i = 1; i < offsets.size(); i++) {
+      ZoneOffset before = ZoneOffset.ofTotalSeconds(offsets.get(i - 1).seconds);
+      LocalDateTime clock = LocalDateTime.ofEpochSecond(offsets.get(i).fromSecond, 0, before);
+      changes.add(
+          ZoneOffsetTransition.of(clock, before, ZoneOffset.ofTotalSeconds(offsets.get(i).seconds)));
+    }
+    return ZoneRules.of(first, first, List.of(), changes, List.of());
+  }
+
+  /** Throws 0A000 if a zone's name, or the text of a time, names a zone that is unknown. */
   public void requireNoneIn(CharSequence text) {
     if (isAnyIn(text)) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, REASON + "a time zone that it names");
@@ -32,18 +144,43 @@ public record DifferingZones(Set<String> names) {
   }
 
   public boolean isAnyIn(CharSequence text) {
-    return !names.isEmpty()
+    return !unknown.isEmpty()
         && WORD.matcher(text)
             .results()
-            .anyMatch(word -> names.contains(Comparisons.upper(word.group())));
+            .anyMatch(word -> unknown.contains(Comparisons.upper(word.group())));
   }
 
   public void writeTo(ByteWriter out) {
-    out.list(new TreeSet<>(names), (name, to) -> to.string(name));
+    out.raw(encoded);
+  }
+
+  private static void write(Offset offset, ByteWriter out) {
+    out.varLong(offset.fromSecond - FIRST_SECOND).varLong(offset.seconds + 86_400L);
   }
 
   /** A catalog that an earlier release stored ends before them, and vouches for no zone. */
   public static DifferingZones readFrom(ByteReader in) {
-    return of(in.remaining() == 0 ? TimeZones.names() : in.list(ByteReader::string));
+    if (in.remaining() == 0) {
+      return new DifferingZones(TimeZones.names(), Map.of());
+    }
+    List<String> unknown = in.list(ByteReader::string);
+    Map<String, List<Offset>> corrections = new HashMap<>();
+    in.list(zone -> Map.entry(zone.string(), zone.list(DifferingZones::read)))
+        .forEach(zone -> corrections.put(zone.getKey(), zone.getValue()));
+    return new DifferingZones(unknown, corrections);
+  }
+
+  private static Offset read(ByteReader in) {
+    return new Offset(in.varLong() + FIRST_SECOND, in.varInt() - 86_400);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DifferingZones zones && Arrays.equals(encoded, zones.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(digest);
   }
 }

@@ -52,6 +52,10 @@ final class ZoneDatabase extends ZoneRulesProvider {
     return ZoneId.of(PREFIX + name).normalized();
   }
 
+  static String nameOf(ZoneId zone) {
+    return zone.getId().startsWith(PREFIX) ? zone.getId().substring(PREFIX.length()) : "";
+  }
+
   /** The second itself, or one with the same offsets if it is past the listed changes. */
   static long withinRules(long unixSecond) {
     if (unixSecond < END_SECOND) {

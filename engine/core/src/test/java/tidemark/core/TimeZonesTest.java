@@ -1,5 +1,8 @@
 package tidemark.core;
 
+import tidemark.core.DifferingZones.Offset;
+import java.util.ArrayList;
+import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -62,13 +65,30 @@ class TimeZonesTest {
 
   @Test
   void aZoneThatTheServerHasOtherwiseIsFoundInAnyText() {
-    DifferingZones zones = DifferingZones.of(List.of("America/Port-au-Prince", "Cuba"));
+    DifferingZones zones = DifferingZones.of(List.of("America/Port-au-Prince", "Cuba"), Map.of());
     for (String text : List.of("cuba", "2020-01-01 1:00 America/Port-au-Prince", "[1:00Cuba]")) {
       assertThrows(SqlException.class, () -> zones.requireNoneIn(text));
     }
     zones.requireNoneIn("2020-01-01 12:00 America/Porto_Velho");
     DifferingZones released = DifferingZones.readFrom(new ByteReader(new byte[0]));
     assertThrows(SqlException.class, () -> released.requireNoneIn("Europe/Berlin"));
+  }
+
+  @Test
+  void aServersOwnRulesAreFollowed() {
+    List<Offset> theirs = new ArrayList<>(DifferingZones.shipped("Antarctica/Syowa"));
+    theirs.add(new Offset(Instant.parse("2030-01-01T00:00:00Z").getEpochSecond(), -1800));
+    ByteWriter sent = new ByteWriter();
+    DifferingZones.of(List.of(), Map.of("Antarctica/Syowa", theirs)).writeTo(sent);
+    ZoneId zone = TimeZones.parse("antarctica/syowa");
+    Object instant = TextFormat.parse(SqlType.TIMESTAMPTZ, "2030-01-01Z", zone);
+    try {
+      DifferingZones.readFrom(new ByteReader(sent.toBytes())).follow();
+      assertEquals("2029-12-31 23:30:00-00:30", TextFormat.format(SqlType.TIMESTAMPTZ, instant, zone));
+    } finally {
+      DifferingZones.of(List.of(), Map.of()).follow();
+    }
+    assertEquals("2030-01-01 03:00:00+03", TextFormat.format(SqlType.TIMESTAMPTZ, instant, zone));
   }
 
   @Test

@@ -104,6 +104,7 @@ public record Definitions(
    * @param indexedInOrder if it is large, the numbers of the columns that lead a B-tree
    * @param indexedOtherwise if it is large, those in any other kind of index, or in an expression's
    * @param security null if it has no row-level security
+   * @param statistics null until home has added them
    */
   public record Mirrored(
       String name,
@@ -112,8 +113,15 @@ public record Definitions(
       boolean hasPrimaryKey,
       Set<Long> indexedInOrder,
       Set<Long> indexedOtherwise,
-      @Nullable RowSecurity security)
-      implements Entry {}
+      @Nullable RowSecurity security, @Nullable TableStatistics statistics) implements Entry {
+    public Mirrored(String name, Set<Long> readers, List<ColumnSource> columns, boolean hasPrimaryKey, Set<Long> indexedInOrder, Set<Long> indexedOtherwise, @Nullable RowSecurity security) {
+      this(name, readers, columns, hasPrimaryKey, indexedInOrder, indexedOtherwise, security, null);
+    }
+
+    Mirrored with(TableStatistics figures) {
+      return new Mirrored(name, readers, columns, hasPrimaryKey, indexedInOrder, indexedOtherwise, security, figures);
+    }
+  }
 
   /**
    * A view.

@@ -14,7 +14,10 @@ public record TableStatistics(long rows, List<Spread> columns) {
   /** Every plan for a table that is smaller than this is cheap. */
   private static final long FEW_ROWS = 250;
 
-  private static final long FEW_VALUES = 10;
+  /** For a table that has not been counted yet. */
+ public static final TableStatistics SMALL = new TableStatistics(FEW_ROWS, List.of());
+
+private static final long FEW_VALUES = 10;
   private static final int FACTOR = 4;
 
   /**

@@ -101,7 +101,8 @@ public final class Run {
 
   public ZoneId zone() {
     if (zone == null) {
-      zone = TimeZones.parse(call.timeZone());
+      zones.follow();
+zone = TimeZones.parse(call.timeZone());
     }
     return zone;
   }

@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.catalog.Definitions.Mirrored;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -154,7 +155,8 @@ public final class Compilation {
   Relation relation(Table table, String alias) {
     List<ResultColumn> columns = table.columns().stream().map(Column::asResult).toList();
     Relation relation = new Relation(alias, newSlots(columns.size() + 1), columns, table);
-    TableStatistics known = assumed == null ? null : assumed.apply(table);
+    Mirrored mirrored = lookup.mirrored(table);
+TableStatistics known = assumed != null ? assumed.apply(table) : mirrored == null ? null : mirrored.statistics();
     if (known != null) {
       estimator.noteTable(relation, known);
     }

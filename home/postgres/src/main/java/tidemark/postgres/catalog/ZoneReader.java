@@ -1,93 +1,138 @@
 package tidemark.postgres.catalog;
 
+import static tidemark.core.DifferingZones.END_SECOND;
+import static tidemark.core.DifferingZones.FIRST_SECOND;
+
 import java.sql.SQLException;
-import java.time.Instant;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
+import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
+import tidemark.core.DifferingZones.Offset;
 import tidemark.core.TimeZones;
 import tidemark.postgres.connect.Link;
 
 /**
- * Has PostgreSQL check each of Tidemark's time zones against its own rules, of which it gives no
- * version. It looks at both sides of every change of offset that Tidemark knows, and every four
- * weeks in between for changes that only the server knows.
+ * Finds where PostgreSQL's rules of time zones differ from Tidemark's, since it gives no version of
+ * them. It looks at both sides of every change of offset that Tidemark knows, and every four weeks
+ * in between for changes that only the server knows.
  */
 final class ZoneReader {
-  private static final long FIRST_SECOND = Instant.parse("1800-01-01T00:00:00Z").getEpochSecond();
-  private static final long END_SECOND = Instant.parse("2129-01-01T00:00:00Z").getEpochSecond();
-
-  private static final String AGREES =
+  private static final String PROBES =
       """
-      WITH span (first, next, seconds) AS (SELECT * FROM unnest(?::int8[], ?::int8[], ?::int8[]))
-      SELECT NOT EXISTS (
-        SELECT FROM (
-          SELECT seconds, unnest(ARRAY[to_timestamp(first), to_timestamp(next - 1)]) FROM span
-          UNION ALL
-          SELECT seconds, generate_series(greatest(to_timestamp(first), '1910-01-01Z'),
-            least(to_timestamp(next - 1), now() + '15 years'), '672 hours') FROM span
-        ) probe (seconds, at) WHERE date_part('timezone', at) <> seconds)
+      span (first, next, seconds) AS (SELECT * FROM unnest(?::int8[], ?::int8[], ?::int8[])),
+      probe (seconds, at) AS (
+        SELECT seconds, unnest(ARRAY[first, next - 1]) FROM span
+        UNION ALL
+        SELECT seconds, generate_series(greatest(first, %d), least(next - 1, %s), 2419200) FROM span)
       """;
 
-  /** Asking takes about a second. The server's rules may be updated while it runs. */
-  private static final AtomicReference<@Nullable Answer> LATEST = new AtomicReference<>();
+  private static final String OFFSET = "date_part('timezone', to_timestamp(%s))::int";
 
-  private record Answer(String serverRunAndHour, DifferingZones zones) {}
+  /** Between the year 1910 and 15 years from now. Later changes follow a yearly rule. */
+  private static final String AGREES =
+      "WITH %s SELECT NOT EXISTS (SELECT FROM probe WHERE %s <> seconds)"
+          .formatted(
+              PROBES.formatted(-1_893_456_000L, "extract(epoch FROM now() + '15 years')::int8"),
+              OFFSET.formatted("at"));
+
+  /** Halves each stretch over which the offset changes, until it is one second long. */
+  private static final String CHANGES =
+      """
+      WITH RECURSIVE %s,
+      seen AS (
+        SELECT lag(at) OVER w low, lag(own) OVER w before, at high, own after
+        FROM (SELECT at, %s own FROM probe OFFSET 0) probed WINDOW w AS (ORDER BY at)),
+      stretch AS (
+        SELECT * FROM seen WHERE before IS DISTINCT FROM after
+        UNION ALL
+        SELECT half.* FROM stretch s,
+          LATERAL (SELECT (low + high) / 2, %s OFFSET 0) middle (at, own),
+          LATERAL (VALUES (low, before, at, own), (at, own, high, after)) half (l, b, h, a)
+        WHERE high - low > 1 AND b <> a)
+      SELECT high, after FROM stretch WHERE low IS NULL OR high - low = 1 ORDER BY high
+      """
+          .formatted(
+              PROBES.formatted(FIRST_SECOND, END_SECOND),
+              OFFSET.formatted("at"),
+              OFFSET.formatted("(low + high) / 2"));
+
+  private record Answer(String serverRun, DifferingZones zones) {}
+
+  /** Asking takes a second or two. */
+  private static volatile @Nullable Answer latest;
 
   private ZoneReader() {}
 
   /** The link must be in a transaction. */
   static DifferingZones read(Link link) throws SQLException {
-    String now =
-        link.one(
-            "SELECT extract(epoch FROM pg_postmaster_start_time()) || ' '"
-                + " || floor(extract(epoch FROM now() - pg_postmaster_start_time()) / 3600)",
-            row -> row.getString(1));
-    Answer answer = LATEST.get();
-    if (answer == null || !answer.serverRunAndHour.equals(now)) {
-      answer = new Answer(now, ask(link));
-      LATEST.set(answer);
+    String run = serverRun(link);
+    Answer answer = latest;
+    return answer != null && answer.serverRun.equals(run) ? answer.zones : askOnce(link, run);
+  }
+
+  private static synchronized DifferingZones askOnce(Link link, String run) throws SQLException {
+    Answer answer = latest;
+    if (answer == null || !answer.serverRun.equals(run)) {
+      answer = new Answer(run, ask(link));
+      latest = answer;
     }
     return answer.zones;
   }
 
+  /** The rules may be updated while the server runs, but a session keeps those that it has used. */
+  static void readAgain(Link fresh) throws SQLException {
+    fresh.execute("BEGIN READ ONLY");
+    latest = new Answer(serverRun(fresh), ask(fresh));
+    fresh.execute("COMMIT");
+  }
+
+  static DifferingZones latest(DifferingZones otherwise) {
+    Answer answer = latest;
+    return answer == null ? otherwise : answer.zones;
+  }
+
+  private static String serverRun(Link link) throws SQLException {
+    return link.one("SELECT extract(epoch FROM pg_postmaster_start_time())", row -> row.getString(1));
+  }
+
   private static DifferingZones ask(Link link) throws SQLException {
     String own = link.setting("timezone");
-    Set<String> differing = new HashSet<>(TimeZones.names());
-    for (String name : link.list("SELECT name FROM pg_timezone_names", row -> row.getString(1))) {
-      if (differing.contains(name) && agrees(link, name)) {
-        differing.remove(name);
+    Set<String> unknown = new HashSet<>(TimeZones.names());
+    Map<String, List<Offset>> theirs = new HashMap<>();
+    // The driver prints a warning when a session takes one of these three.
+ String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
+ for (String name : link.list(names, row -> row.getString(1))) {
+      if (!unknown.remove(name)) {
+        continue;
+      }
+      use(link, name);
+      Object[] spans = spans(DifferingZones.shipped(name));
+      if (link.one(AGREES, row -> row.getBoolean(1), spans)) {
+        continue;
+      }
+      if (TimeZones.parse(name) instanceof ZoneOffset) {
+        unknown.add(name);
+      } else {
+        theirs.put(name, link.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans));
       }
     }
     use(link, own);
-    return DifferingZones.of(differing);
+    return DifferingZones.of(unknown, theirs);
   }
 
-  private static boolean agrees(Link link, String name) throws SQLException {
-    ZoneRules rules = TimeZones.parse(name).getRules();
-    List<ZoneOffsetTransition> changes = rules.getTransitions();
-    long[] seconds =
-        changes.stream()
-            .mapToLong(ZoneOffsetTransition::toEpochSecond)
-            .filter(second -> second < END_SECOND)
-            .toArray();
-    long[] firsts =
-        LongStream.concat(LongStream.of(FIRST_SECOND), LongStream.of(seconds)).toArray();
-    use(link, name);
-    return link.one(
-        AGREES,
-        row -> row.getBoolean(1),
-        firsts,
-        LongStream.concat(LongStream.of(seconds), LongStream.of(END_SECOND)).toArray(),
-        LongStream.of(firsts)
-            .map(first -> rules.getOffset(Instant.ofEpochSecond(first)).getTotalSeconds())
-            .toArray());
+  private static Object[] spans(List<Offset> offsets) {
+    long[] firsts = offsets.stream().mapToLong(Offset::fromSecond).toArray();
+    return new Object[] {
+      firsts,
+      LongStream.concat(LongStream.of(firsts).skip(1), LongStream.of(END_SECOND)).toArray(),
+      offsets.stream().mapToLong(Offset::seconds).toArray()
+    };
   }
 
   private static void use(Link link, String zone) throws SQLException {

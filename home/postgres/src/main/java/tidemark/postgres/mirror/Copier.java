@@ -42,7 +42,7 @@ final class Copier implements AutoCloseable {
     void run(Link link) throws SQLException, InterruptedException;
   }
 
-  private final PostgresUrl url;
+  final PostgresUrl url;
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import tidemark.postgres.catalog.Survey;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -65,6 +66,7 @@ final class Tables {
   private final Intake intake;
   private final Link link;
   private final Copier copier;
+ private final Survey survey;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
   private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
@@ -99,6 +101,7 @@ final class Tables {
     this.intake = intake;
     this.link = link;
     this.copier = copier;
+ survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
     verdicts = TableVerdict.on(server);
@@ -210,7 +213,8 @@ final class Tables {
   }
 
   Batch gather(long walOffset) {
-    settleChanges();
+    isRearranged |= survey.poll(server);
+settleChanges();
     settleCopies();
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
@@ -325,12 +329,10 @@ final class Tables {
             .map(Index::id)
             .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
     Catalog catalog =
-        Translation.catalog(
-            server,
+        survey.informed(Translation.catalog(server,
             copied.stream().map(MirroredTable::stored).toList(),
             copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
-            walOffset,
-            nextId);
+            walOffset, nextId), current);
     byte[] kept = Kept.encode(copied.stream().map(MirroredTable::kept).toList());
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
         ? null

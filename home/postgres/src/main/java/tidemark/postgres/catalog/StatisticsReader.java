@@ -1,0 +1,79 @@
+package tidemark.postgres.catalog;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.TableStatistics.Spread;
+
+/** Reads what PostgreSQL has counted of its tables. It takes no lock, and reads no row's value. */
+final class StatisticsReader {
+  /** A partitioned table has the rows of its leaves. A crash resets the count of live rows. */
+  private static final String SIZES =
+      """
+      WITH RECURSIVE tree (root, member) AS (
+        SELECT id, id FROM unnest(?::oid[]) id
+        UNION ALL SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+      SELECT root, coalesce(sum(greatest(reltuples, pg_stat_get_live_tuples(member)))
+          FILTER (WHERE relkind = 'r'), 0)::int8,
+        sum(pg_stat_get_analyze_count(member) + pg_stat_get_autoanalyze_count(member))::int8
+      FROM tree JOIN pg_class ON oid = member GROUP BY root
+      """;
+
+  private static final String COLUMNS =
+      """
+      SELECT attnum, n_distinct, null_frac
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_attribute a ON attrelid = c.oid
+        JOIN pg_stats s ON (schemaname, tablename, s.attname) = (nspname, relname, a.attname)
+      WHERE c.oid = ?::oid AND inherited = (relkind = 'p')
+      """;
+
+  /**
+   * A column.
+   *
+   * @param distinct how many values it has or, if negative, minus their share of the rows
+   */
+  record Sampled(double distinct, double nullShare) {
+    Spread among(long rows) {
+      return new Spread(
+          Math.round(distinct < 0 ? -distinct * (double) rows : distinct),
+          (int) Math.round(100 * nullShare));
+    }
+  }
+
+  /** Its columns go by their numbers. */
+  record Counted(long rows, long analyses, Map<Integer, Sampled> columns) {}
+
+  private StatisticsReader() {}
+
+  /** The columns are read again only for tables that have been analyzed since. */
+  static Map<Long, Counted> read(Link link, long[] tables, Map<Long, Counted> earlier)
+      throws SQLException {
+    record Size(long table, long rows, long analyses) {}
+    List<Size> sizes =
+        link.list(
+            SIZES, row -> new Size(row.getLong(1), row.getLong(2), row.getLong(3)), (Object) tables);
+    Map<Long, Counted> counted = new HashMap<>();
+    for (Size size : sizes) {
+      Counted known = earlier.get(size.table);
+      Map<Integer, Sampled> columns =
+          known != null && known.analyses == size.analyses
+              ? known.columns
+              : size.rows == 0 ? Map.of() : columns(link, size.table);
+      counted.put(size.table, new Counted(size.rows, size.analyses, columns));
+    }
+    return counted;
+  }
+
+  private static Map<Integer, Sampled> columns(Link link, long table) throws SQLException {
+    Map<Integer, Sampled> columns = new HashMap<>();
+    link.list(
+            COLUMNS,
+            row -> Map.entry(row.getInt(1), new Sampled(row.getDouble(2), row.getDouble(3))),
+            table)
+        .forEach(each -> columns.put(each.getKey(), each.getValue()));
+    return columns;
+  }
+}

@@ -1,0 +1,123 @@
+package tidemark.postgres.catalog;
+
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.StatisticsReader.Counted;
+import tidemark.postgres.catalog.StatisticsReader.Sampled;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.sql.ColumnSource;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions.Mirrored;
+import tidemark.sql.catalog.Surveyed;
+import tidemark.sql.catalog.TableStatistics;
+import tidemark.sql.catalog.TableStatistics.Spread;
+
+/**
+ * Keeps up with what changes in PostgreSQL while its catalog does not: the tables' statistics, and
+ * the rules of time zones. It belongs to the sealer's thread, and reads on another.
+ *
+ * <p>Sites drop a table's plans and results when its statistics change. So they keep the old ones
+ * until a figure has moved so far that a plan might.
+ */
+public final class Survey {
+  private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
+ private static final long PERIOD_NANOS = 15 * Scheduler.SECONDS;
+  private static final long ZONES_PERIOD_NANOS = 3_600 * Scheduler.SECONDS;
+
+  private final PostgresUrl url;
+  private final AtomicBoolean hasNews = new AtomicBoolean();
+  private volatile Map<Long, Counted> counted = Map.of();
+
+  /** The catalog that was last informed. */
+  private volatile Catalog published = Catalog.EMPTY;
+
+  private volatile boolean isReading;
+  private long readNanos = System.nanoTime() - PERIOD_NANOS;
+  private long zonesReadNanos = System.nanoTime();
+
+  public Survey(PostgresUrl url) {
+    this.url = url;
+  }
+
+  /** Starts a reading if one is due. Gives whether a catalog made now might differ from the last. */
+  public boolean poll(ServerCatalog server) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - readNanos >= PERIOD_NANOS && !isReading) {
+      boolean readsZones = nowNanos - zonesReadNanos >= ZONES_PERIOD_NANOS;
+      zonesReadNanos = readsZones ? nowNanos : zonesReadNanos;
+      readNanos = nowNanos;
+      isReading = true;
+      Thread.ofVirtual().name("postgres-survey").start(() -> read(server, readsZones));
+    }
+    return hasNews.get() && hasNews.getAndSet(false);
+  }
+
+  private void read(ServerCatalog server, boolean readsZones) {
+    long[] tables =
+        server.tables().values().stream()
+            .filter(table -> table.isIncluded() && table.parent() == 0)
+            .mapToLong(ServerCatalog.Relation::oid)
+            .toArray();
+    try (Link link = Link.open(url)) {
+      counted = StatisticsReader.read(link, tables, counted);
+      if (readsZones) {
+        ZoneReader.readAgain(link);
+      }
+      if (readsZones
+          || Surveyed.tables(published).stream().anyMatch(table -> !isClose(fresh(table), table))) {
+        hasNews.set(true);
+      }
+    } catch (SQLException e) {
+      // The stream's own connection meets the same trouble, and reports it.
+      LOG.debug("Cannot read statistics", e);
+    } finally {
+      isReading = false;
+    }
+  }
+
+  /** A new catalog with the latest figures, or with those of the current one if they will do. */
+  public Catalog informed(Catalog newer, Catalog current) {
+    
+    published =
+        Surveyed.with(
+            newer,
+            current,
+            (table, earlier) -> {
+              TableStatistics fresh = fresh(table);
+              TableStatistics kept = earlier == null ? null : earlier.statistics();
+              return kept != null && (fresh == null || fresh.isCloseTo(kept))
+                  ? kept
+                  : fresh != null ? fresh : TableStatistics.SMALL;
+            }, ZoneReader::latest);
+    return published;
+  }
+
+  private static boolean isClose(@Nullable TableStatistics fresh, Mirrored table) {
+    return fresh == null || (table.statistics() != null && fresh.isCloseTo(table.statistics()));
+  }
+
+  private @Nullable TableStatistics fresh(Mirrored table) {
+    long oid = table.columns().stream().mapToLong(ColumnSource::table).max().orElse(0);
+    Counted known = counted.get(oid);
+    if (known == null || known.rows() == 0) {
+      return null;
+    }
+    List<Spread> columns =
+        table.columns().stream()
+            .map(
+                column -> {
+                  Sampled sampled = known.columns().get(column.number());
+                  return sampled == null ? Spread.UNKNOWN : sampled.among(known.rows());
+                })
+            .toList();
+    return new TableStatistics(known.rows(), columns);
+  }
+}
