@@ -20,6 +20,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)
+- [Whose rules of time zones](time-zones.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
@@ -70,6 +71,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 
 - [The parser, and keeping it off the hot path](parser.md)
 - [One executor, for the database and for the caches](executor.md)
+- [Planning by cost, and letting plans race](planning-by-cost.md)
 - [Widening the executor for applications written for PostgreSQL](wider-sql.md)
 - [How rows, keys and values are encoded](value-encodings.md)
 - [SQL that we do not know, or read in another way](unknown-sql.md)

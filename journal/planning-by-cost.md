@@ -1,0 +1,98 @@
+# Planning by cost, and letting plans race
+
+## The problem
+
+The planner took every table to have a million rows, used one index for each, and took conditions as they were written.
+That suited the booking workload. On three million orders, `id = ? OR customer = ?`, an `EXISTS` on a key, a join
+filtered on its second table and `max(created) WHERE id > ?` took PostgreSQL 1 to 10 ms and a site about 1,770 ms,
+every time: 1.5 s on a worker, and then the same plan again at home.
+
+Two things make this harder than it is for PostgreSQL. A site lifts literals out of a statement, so **one plan serves
+all values**. And a result carries the numbers of the scans that read its ranges, which another node checks against its
+own plan, so **every node must plan alike**.
+
+## The net
+
+A call carries how long it may be worked on. That is the time that a trip to PostgreSQL has taken for its shape, and at
+least 60 ms. A node that has worked longer, over at least 20,000 rows, gives up, and the session passes the query through.
+
+- A timer in the session would have needed no change to the protocol. But it cannot tell a slow plan from a wait for
+  the log or for rows, and `why_not_local` would have gone on blaming the wrong one.
+- The round trip alone is the wrong limit: a query that takes a site 400 ms may take PostgreSQL two seconds.
+- Sending the whole shape away punishes its cheap calls for its dear ones. So a shape that has lost still gets 5 ms.
+  The last 32 calls that lost get nothing, since their answers are probably kept and should stay as quick as any hit.
+- Running both and taking the first answer is not possible, as passing a statement through changes the session.
+
+So a shape's first slow call costs 60 ms more than passing it through, and one call a minute, on each event loop, up
+to twice as much.
+
+## Statistics
+
+| Where they could travel | Why, or why not |
+|---|---|
+| Beside the log, as hints | Nodes would plan differently for a while, so each result would have to name its plan, and each node keep old ones. |
+| Counted by each site from its rows | The same, and a site may hold only some rows. |
+| **In the catalog** | Plans stay a function of the catalog. A change drops the plans and results of that one table. |
+
+Home reads them every 15 s on a thread of its own, and replaces a table's only when its rows, or a column's distinct
+values, have moved fourfold. A table that grows from 250 rows to 100 million costs ten such changes, and an ordinary
+`ANALYZE` none.
+
+Only counts travel. Histograms and common values are of no use to a plan that does not know its values, and without
+them there is nothing that a role could learn.
+
+## The race
+
+Counts cannot choose for `WHERE seller = $1 ORDER BY created DESC LIMIT 20`. The index on `seller` reads 60,000 rows
+for the largest seller, and the one on `created` 400,000 for a small one. Planning for each call would cost more than
+most calls do, and would need the histograms.
+
+So the planner notes the three next best choices, and the rows decide. When the leading plan has read 1,024 rows, and
+again each time that has grown fourfold, each rival runs from the start with a quarter of that work. The first to end
+gives the result and its ranges, and leads the next call. Rivals are planned only when they are first needed, from the
+catalog alone, and their scans have numbers of their own, so any node can check any result.
+
+We first meant to run each plan in turn with a growing budget. That restarts the right plan too, and can waste over ten
+times its work. Running the rivals from within the leader wastes at most as much as the leader's own work, and an
+eighth of that once it has won three times. A rival that meets rows that the site does not hold just loses.
+
+## What the planner learned
+
+Rows and ranges read on 20,000 orders of 500 customers, as `InformedWorkTest` bounds them. Before, each read the whole table.
+
+| Change | Example | Now at most |
+|---|---|---|
+| Order of joins by cost | a filter on the second table | 600 |
+| A left join whose nulls are discarded is an inner one | the same, with `LEFT JOIN` | 600 |
+| Union of ranges | `id = ? OR customer = ?` | 30 |
+| `EXISTS` gives the keys to look up | `EXISTS (... c.id = o.customer AND c.id = ?)` | 80 |
+| `IN` looks for single values until the whole set would be cheaper | `id = ? AND id IN (SELECT customer FROM orders)` | 10 |
+| `min` and `max` through an index | `max(day) WHERE id > ?` | 10 |
+| The same, where the guess is wrong: first call, then later ones | `max(day) WHERE id < 7` | 1,400; 20 |
+| A bound from an `OR` | `day > ? OR (day = ? AND id > ?)` | 20 |
+| An index that gives the start of the order | `ORDER BY day, id DESC LIMIT 1` | 20 |
+| Groups in the order of an index | `GROUP BY day ORDER BY day LIMIT 1` | 20 |
+| Order, limit and `OR` go into views, and so into tables with policies | `(SELECT ...) o ORDER BY id DESC LIMIT 1` | 10 |
+| Filters that a call can leave out | `(? IS NULL OR customer = ?)` | 30 |
+| A left join by key that nothing reads is dropped | `count(*)` of a view | the first table only |
+
+A hash table replaces an index only if it saves half the cost and 4,000 rows' worth. It makes the result depend on
+rows that it does not use, and needs the whole table on one node.
+
+## Beside PostgreSQL
+
+Rows read here against those that `EXPLAIN ANALYZE` of PostgreSQL 18 counts, on the third call of each query. No answer differed.
+
+| Suite | Queries | Geometric mean | Over three times |
+|---|---|---|---|
+| Queries as applications write them, by us, on 1.9M skewed rows | 63 | 0.67 | 1: `row_number()` with a bound, which needs a window that stops early |
+| TPC-H at scale 0.1 | 22 | 0.94 | query 8, by 5.9; query 20 is not planned |
+| The Join Order Benchmark, on 1.5M made-up rows, as its data was not at hand | 113, of which 53 found rows | 1.03 | 6, by up to 11 |
+
+The first run found what the tests had not. A `LATERAL` subquery read 13 million rows, because a hash table that is
+kept for all outer rows had been costed as free, and beat an index. And TPC-H 21 ran its `EXISTS` on every row that
+went into a hash table, not on the few that came out.
+
+## Not done
+
+Indexes on expressions, and full-text search, are still left to PostgreSQL and to kept answers.
