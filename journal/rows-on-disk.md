@@ -129,7 +129,8 @@ Helpers also used to start only when reads averaged 80 µs. Just under that, a h
 
 The second run cannot be set beside the first: the generator itself was 30 ms late at its p99, against 0.4. Its calm
 seconds had a p99 of 5 to 7 ms, which is no better. The readers also used 18 s of CPU against 11, and we cannot say
-how much of that was the host's doing. Repeat the pair on a quiet machine, and take the change out if it does not win.
+how much of that was the host's doing. The pair was never repeated on a quiet machine with a real device, so the change
+has been taken out again. It is 68137a6a, for whoever can time it.
 
 The first run taught us more. The old figure of over 30 ms had 10 s of warming, and predates a mend to the claiming of
 the heap. Now the p99 fell from 15 ms to 5 over about 30 s, as hot rows came into memory, with no change to the disk's code.

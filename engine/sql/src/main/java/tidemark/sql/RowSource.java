@@ -18,11 +18,6 @@ public interface RowSource {
     return false;
   }
 
-  /** Whether each call of {@link #prefetch} may wait for a device, so that few calls are best. */
-  default boolean prefetchesSlowly() {
-    return false;
-  }
-
   /** A hint that these ranges will probably be scanned next. It does not count as reading them. */
   default void prefetch(List<KeyRange> ranges) {}
 

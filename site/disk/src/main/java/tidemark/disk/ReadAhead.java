@@ -20,8 +20,8 @@ import tidemark.rows.StoredRows;
 public final class ReadAhead implements StoredRows, AutoCloseable {
   /** How long a node's reads have lately taken. Threads may lose each other's counts. */
   static final class Pace {
-    /** Quicker reads come from the page cache, and a hundred in a row take under 5 ms. */
-    private static final long SLOW_NANOS = 45_000;
+    /** Quicker reads come from the page cache, and cost less than waking a thread for them. */
+    private static final long SLOW_NANOS = 80_000;
 
     /** One long pause is no sign of a slow disk. */
     private static final long MAX_COUNTED_NANOS = 1_000_000;
@@ -66,9 +66,6 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
   /** Waking a helper and opening its cursor cost about as much as a read from the page cache. */
   private static final int READS_PER_HELPER = 2;
 
-  /** One query leaves some of the readers to the others. */
-  private static final int MAX_HELPERS = 24;
-
   private final DiskReader reader;
   private final Executor helpers;
   private final Pace pace;
@@ -99,7 +96,7 @@ public final class ReadAhead implements StoredRows, AutoCloseable {
       }
     }
     // The query itself takes the first.
-    for (int i = Math.min(MAX_HELPERS, Math.ceilDiv(added - 1, READS_PER_HELPER)); i > 0; i--) {
+    for (int i = Math.ceilDiv(added - 1, READS_PER_HELPER); i > 0; i--) {
       helpers.execute(this::help);
     }
   }

@@ -137,11 +137,6 @@ public final class HeldSnapshot implements RowSource {
   }
 
   @Override
-  public boolean prefetchesSlowly() {
-    return stored.readsAhead();
-  }
-
-  @Override
   public void prefetch(List<KeyRange> ranges) {
     prefetched = rows.prefetch(ranges);
     if (stored.readsAhead()) {

@@ -183,7 +183,7 @@ abstract sealed class PageCursor implements RowCursor {
 
     @Override
     public @Nullable RowCursor preview() {
-      return source == null ? null : new Preview(source);
+      return source == null ? null : new Preview(source, entry.start, range, snapshot.ts);
     }
   }
 
@@ -223,44 +223,33 @@ abstract sealed class PageCursor implements RowCursor {
     }
   }
 
-  /**
-   * The entries of one page within the range, up to the first hole or the writer's next change. If
-   * a device waits for the hint, it goes on through the pages that follow in memory.
-   */
-  final class Preview implements RowCursor {
-    private final Entries ahead;
-    private Page rows;
-    private byte[] row = KeyChange.ABSENT;
+  /** The entries of one page within a range, up to the first hole or the writer's next change. */
+  private static final class Preview implements RowCursor {
+    private final Page page;
+    private final Entries entry;
+    private final KeyRange range;
+    private final long ts;
+    private byte[] copied = KeyChange.ABSENT;
 
-    Preview(Page rows) {
-      this.rows = rows;
-      this.ahead = Entries.of(rows.data, entry.start, rows.size);
+    Preview(Page page, int start, KeyRange range, long ts) {
+      this.page = page;
+      this.entry = Entries.of(page.data, start, page.size);
+      this.range = range;
+      this.ts = ts;
     }
 
     @Override
     public boolean next() {
-      if (!(ahead.next() || startsNextPage())
-          || ahead.isHole()
-          || ahead.compareKeyTo(range.high()) >= 0) {
+      if (!entry.next() || entry.isHole() || entry.compareKeyTo(range.high()) >= 0) {
         return false;
       }
-      row = ahead.copyRow(row);
-      return !rows.hasChangedAfter(snapshot.ts);
-    }
-
-    private boolean startsNextPage() {
-      Page next = snapshot.prefetchesSlowly() ? PageDirectory.after(rows) : null;
-      if (next == null || !PastPages.standsAt(next, index.id(), snapshot.log, snapshot.ts)) {
-        return false;
-      }
-      rows = next;
-      ahead.reset(next.data, 0, next.size);
-      return ahead.next();
+      copied = entry.copyRow(copied);
+      return !page.hasChangedAfter(ts);
     }
 
     @Override
     public byte[] array() {
-      return row;
+      return copied;
     }
 
     @Override
@@ -270,7 +259,7 @@ abstract sealed class PageCursor implements RowCursor {
 
     @Override
     public int length() {
-      return ahead.rowLength;
+      return entry.rowLength;
     }
   }
 }

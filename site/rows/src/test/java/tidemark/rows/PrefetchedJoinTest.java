@@ -67,50 +67,6 @@ class PrefetchedJoinTest {
   }
 
   @Test
-  void aSortedJoinTellsADeviceOfAllItsRangesAtOnce() {
-    assertEquals(List.of(100), batchesFromDevice("h.id <= 100 ORDER BY n.price, h.id LIMIT 5"));
-    assertEquals(List.of(128, 72), batchesFromDevice("h.id <= 200 ORDER BY n.price, h.id"));
-  }
-
-  @Test
-  void aJoinThatALimitEndsTellsADeviceOfFew() {
-    assertEquals(List.of(8), batchesFromDevice("h.id <= 100 ORDER BY h.id LIMIT 5"));
-  }
-
-  /** Checks a join's answer with nights on a device, and gives the size of each of its hints. */
-  private List<Integer> batchesFromDevice(String ending) {
-    for (long id = 0; id < 1000; id += 10) {
-      KeyRange range = new KeyRange(index("hotels", 0), Keys.of(id), Keys.of(id + 10));
-      held.install(slice(range), HeldRows.UNPLANNED);
-    }
-    List<Integer> batches = new ArrayList<>();
-    StoredRows device =
-        new StoredRows() {
-          @Override
-          public Slice read(KeyRange range, boolean descending, int maxBytes) {
-            return slice(range);
-          }
-
-          @Override
-          public boolean readsAhead() {
-            return true;
-          }
-
-          @Override
-          public void expect(List<KeyRange> ranges, int maxBytes) {
-            batches.add(ranges.size());
-          }
-        };
-    String sql =
-        "SELECT h.id, n.price FROM hotels h LEFT JOIN nights n ON n.hotel = h.id AND n.night = 2 WHERE h.id > 0 AND "
-            + ending;
-    HeldSnapshot snapshot = snapshot(false).backedBy(device);
-    assertEquals(TABLES.execute(sql), run(sql, snapshot, new ArrayList<>()));
-    assertTrue(snapshot.isComplete());
-    return batches;
-  }
-
-  @Test
   void anErrorInAKeyIsRaisedOnceTheJoinComesToItsRow() {
     hold(KeyRange.all(index("nights", 0)));
     SqlException error =
@@ -138,15 +94,11 @@ class PrefetchedJoinTest {
   private void hold(KeyRange nights) {
     for (KeyRange range :
         List.of(nights, KeyRange.all(index("hotels", 0)), KeyRange.all(index("hotels", 1)))) {
-      held.install(slice(range), HeldRows.UNPLANNED);
+      ByteWriter entries = new ByteWriter();
+      TABLES.entries(range).forEach((key, row) -> entries.bytes(key).bytes(row));
+      held.install(new Slice(range, 1, entries.toBytes()), HeldRows.UNPLANNED);
     }
     assertTrue(held.isLarge(nights.indexId()));
-  }
-
-  private static Slice slice(KeyRange range) {
-    ByteWriter entries = new ByteWriter();
-    TABLES.entries(range).forEach((key, row) -> entries.bytes(key).bytes(row));
-    return new Slice(range, 1, entries.toBytes());
   }
 
   private static int index(String table, int position) {

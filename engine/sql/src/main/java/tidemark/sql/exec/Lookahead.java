@@ -18,9 +18,6 @@ final class Lookahead {
 
   private static final int MAX_ROWS = 32;
 
-  /** A device takes little longer over this many reads at once than over a few. */
-  private static final int MAX_SLOW_ROWS = 128;
-
   private final Access next;
   private final RowLoader keyColumns;
 
@@ -51,12 +48,8 @@ final class Lookahead {
   int announce(RowCursor rows, boolean first, Run run) {
     List<KeyRange> ranges = new ArrayList<>(MAX_ROWS);
     RowCursor ahead = rows.preview();
-    int most =
-        run.isSorting && run.source.prefetchesSlowly()
-            ? MAX_SLOW_ROWS
-            : first ? FIRST_ROWS : MAX_ROWS;
     int count = 0;
-    while (ahead != null && count < most && ahead.next()) {
+    while (ahead != null && count < (first ? FIRST_ROWS : MAX_ROWS) && ahead.next()) {
       count++;
       keyColumns.load(ahead.array(), ahead.offset(), ahead.length(), run.slots);
       try {

@@ -58,9 +58,6 @@ public final class Run {
 
   public int drivingRows;
 
-  /** Whether the rows that are being read go to a sort, so that no limit can cut them short. */
-  boolean isSorting;
-
   private final List<Scanned> scanned;
   private final int[] rangeCounts;
   private int @Nullable [] overflowPositions;

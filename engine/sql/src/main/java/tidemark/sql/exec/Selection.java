@@ -180,8 +180,6 @@ public final class Selection {
     @Nullable Object[] row = new Object[values.length];
     Run.Memory memory = run.memory();
     Set<Object> seen = distinct ? new HashSet<>() : null;
-    boolean wasSorting = run.isSorting;
-    run.isSorting = sortKeys.length > 0 && presorted == 0;
     if (sortKeys.length == 0) {
       source.forEach(run, () -> !isNew(row, seen, run, memory) || window.accept(row));
     } else {
@@ -197,7 +195,6 @@ public final class Selection {
           });
       sorter.drain(window);
     }
-    run.isSorting = wasSorting;
     memory.release();
     return !window.stopped;
   }
