@@ -240,8 +240,10 @@ public final class HeldSnapshot implements RowSource {
   }
 
   private SqlException interrupt() {
-    interrupted = complete;
+    if (!isTentative) {
+interrupted = complete;
     complete = false;
+}
     return stop();
   }
 

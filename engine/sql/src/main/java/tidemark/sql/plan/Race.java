@@ -34,7 +34,7 @@ final class Race {
 
   private static final int GROWTH = 4;
 
-  /** After so many wins in a row, the leader's rivals get a smaller share of a long run. */
+  /** After so many wins in a row, the leader's rivals get a smaller share. */
   private static final int SURE_WINS = 3;
 
   private static final long LONG_RUN_ROWS = 16 * FIRST_ROWS;
@@ -125,8 +125,7 @@ final class Race {
   }
 
   private @Nullable Finish challenge(int leading, Call call, RowSource source, long rows) {
-    boolean isSure = wins >= SURE_WINS && rows > LONG_RUN_ROWS;
-    long allowed = rows / (isSure ? SHARE_AGAINST_SURE_LEADER : SHARE);
+    long allowed = rows / (wins >= SURE_WINS ? SHARE_AGAINST_SURE_LEADER : SHARE);
     for (int rival = 0; rival < size(); rival++) {
       Finish finish = rival == leading ? null : attempt(rival, call, source, allowed);
       if (finish != null) {
