@@ -71,7 +71,9 @@ public final class DateTimes {
 
   /** How many seconds the zone's clocks are ahead of UTC at an instant. */
   static int offsetSeconds(long instant, ZoneId zone) {
-    return DifferingZones.rulesOf(zone).getOffset(Instant.ofEpochSecond(ruleSecond(instant))).getTotalSeconds();
+    return DifferingZones.rulesOf(zone)
+        .getOffset(Instant.ofEpochSecond(ruleSecond(instant)))
+        .getTotalSeconds();
   }
 
   /** What the zone's clocks read at an instant. */

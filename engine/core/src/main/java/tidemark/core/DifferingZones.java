@@ -40,7 +40,9 @@ public final class DifferingZones {
   private static final Comparator<Offset> IN_ORDER =
       Comparator.comparingLong(Offset::fromSecond).thenComparingInt(Offset::seconds);
 
-  /** A process serves one database, and times are read and written in too many places to be told. */
+  /**
+   * A process serves one database, and times are read and written in too many places to be told.
+   */
   private static volatile DifferingZones followed = NONE;
 
   /** How far a zone's clocks are ahead of UTC from one second on. */
@@ -85,7 +87,8 @@ public final class DifferingZones {
             FIRST_SECOND, own.getOffset(Instant.ofEpochSecond(FIRST_SECOND)).getTotalSeconds()));
     own.getTransitions().stream()
         .filter(change -> change.toEpochSecond() < END_SECOND)
-        .map(change -> new Offset(change.toEpochSecond(), change.getOffsetAfter().getTotalSeconds()))
+        .map(
+            change -> new Offset(change.toEpochSecond(), change.getOffsetAfter().getTotalSeconds()))
         .forEach(offsets::add);
     return offsets;
   }
@@ -131,7 +134,8 @@ public final class DifferingZones {
       ZoneOffset before = ZoneOffset.ofTotalSeconds(offsets.get(i - 1).seconds);
       LocalDateTime clock = LocalDateTime.ofEpochSecond(offsets.get(i).fromSecond, 0, before);
       changes.add(
-          ZoneOffsetTransition.of(clock, before, ZoneOffset.ofTotalSeconds(offsets.get(i).seconds)));
+          ZoneOffsetTransition.of(
+              clock, before, ZoneOffset.ofTotalSeconds(offsets.get(i).seconds)));
     }
     return ZoneRules.of(first, first, List.of(), changes, List.of());
   }
@@ -181,6 +185,6 @@ public final class DifferingZones {
 
   @Override
   public int hashCode() {
-    return Long.hashCode(digest);
+    return Arrays.hashCode(encoded);
   }
 }

@@ -1,19 +1,19 @@
 package tidemark.core;
 
-import tidemark.core.DifferingZones.Offset;
-import java.util.ArrayList;
-import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.core.DifferingZones.Offset;
 
 class TimeZonesTest {
   @ParameterizedTest
@@ -84,7 +84,8 @@ class TimeZonesTest {
     Object instant = TextFormat.parse(SqlType.TIMESTAMPTZ, "2030-01-01Z", zone);
     try {
       DifferingZones.readFrom(new ByteReader(sent.toBytes())).follow();
-      assertEquals("2029-12-31 23:30:00-00:30", TextFormat.format(SqlType.TIMESTAMPTZ, instant, zone));
+      assertEquals(
+          "2029-12-31 23:30:00-00:30", TextFormat.format(SqlType.TIMESTAMPTZ, instant, zone));
     } finally {
       DifferingZones.of(List.of(), Map.of()).follow();
     }

@@ -241,9 +241,9 @@ public final class HeldSnapshot implements RowSource {
 
   private SqlException interrupt() {
     if (!isTentative) {
-interrupted = complete;
-    complete = false;
-}
+      interrupted = complete;
+      complete = false;
+    }
     return stop();
   }
 

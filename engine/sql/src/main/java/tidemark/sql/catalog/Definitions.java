@@ -113,13 +113,30 @@ public record Definitions(
       boolean hasPrimaryKey,
       Set<Long> indexedInOrder,
       Set<Long> indexedOtherwise,
-      @Nullable RowSecurity security, @Nullable TableStatistics statistics) implements Entry {
-    public Mirrored(String name, Set<Long> readers, List<ColumnSource> columns, boolean hasPrimaryKey, Set<Long> indexedInOrder, Set<Long> indexedOtherwise, @Nullable RowSecurity security) {
+      @Nullable RowSecurity security,
+      @Nullable TableStatistics statistics)
+      implements Entry {
+    public Mirrored(
+        String name,
+        Set<Long> readers,
+        List<ColumnSource> columns,
+        boolean hasPrimaryKey,
+        Set<Long> indexedInOrder,
+        Set<Long> indexedOtherwise,
+        @Nullable RowSecurity security) {
       this(name, readers, columns, hasPrimaryKey, indexedInOrder, indexedOtherwise, security, null);
     }
 
     Mirrored with(TableStatistics figures) {
-      return new Mirrored(name, readers, columns, hasPrimaryKey, indexedInOrder, indexedOtherwise, security, figures);
+      return new Mirrored(
+          name,
+          readers,
+          columns,
+          hasPrimaryKey,
+          indexedInOrder,
+          indexedOtherwise,
+          security,
+          figures);
     }
   }
 

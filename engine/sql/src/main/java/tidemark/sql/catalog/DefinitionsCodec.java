@@ -29,7 +29,7 @@ final class DefinitionsCodec {
   private static final int PASSED_THROUGH = 0;
   private static final int MIRRORED = 1;
   private static final int VIEW = 2;
- private static final int MIRRORED_WITH_STATISTICS = 3;
+  private static final int MIRRORED_WITH_STATISTICS = 3;
 
   private DefinitionsCodec() {}
 
@@ -106,8 +106,8 @@ final class DefinitionsCodec {
       case PassedThrough(String reason) -> out.int8(PASSED_THROUGH).string(reason);
       case Mirrored table -> {
         TableStatistics statistics = table.statistics();
- out.int8(statistics == null ? MIRRORED : MIRRORED_WITH_STATISTICS);
- writeIds(table.readers(), out.string(table.name()));
+        out.int8(statistics == null ? MIRRORED : MIRRORED_WITH_STATISTICS);
+        writeIds(table.readers(), out.string(table.name()));
         out.list(table.columns(), ColumnSource::writeTo).bool(table.hasPrimaryKey());
         writeIds(table.indexedOtherwise(), writeIds(table.indexedInOrder(), out));
         RowSecurity security = table.security();
@@ -115,7 +115,9 @@ final class DefinitionsCodec {
         if (security != null) {
           writeIds(security.exempt(), out).list(security.policies(), DefinitionsCodec::writePolicy);
         }
- if (statistics != null) { statistics.writeTo(out); }
+        if (statistics != null) {
+          statistics.writeTo(out);
+        }
       }
       case View view -> {
         writeIds(view.readers(), out.int8(VIEW).string(view.sql())).string(view.runsAs());
@@ -126,7 +128,8 @@ final class DefinitionsCodec {
 
   private static Entry readEntry(ByteReader in) {
     int kind = in.int8();
- return switch (kind) { case PASSED_THROUGH -> new PassedThrough(in.string());
+    return switch (kind) {
+      case PASSED_THROUGH -> new PassedThrough(in.string());
       case MIRRORED, MIRRORED_WITH_STATISTICS ->
           new Mirrored(
               in.string(),
@@ -136,7 +139,9 @@ final class DefinitionsCodec {
               readIds(in),
               readIds(in),
               in.bool()
-                  ? new RowSecurity(readIds(in), in.list(DefinitionsCodec::readPolicy)) : null, kind == MIRRORED ? null : TableStatistics.readFrom(in));
+                  ? new RowSecurity(readIds(in), in.list(DefinitionsCodec::readPolicy))
+                  : null,
+              kind == MIRRORED ? null : TableStatistics.readFrom(in));
       case VIEW ->
           new View(
               in.string(),

@@ -1,11 +1,11 @@
 package tidemark.sql.catalog;
 
-import java.util.function.UnaryOperator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.sql.catalog.Definitions.Entry;
@@ -62,7 +62,16 @@ public final class Surveyed {
         new Origin(
             origin.database(),
             origin.walOffset(),
-            new Definitions(definitions.serverVersion(), definitions.roles(), schemas, definitions.collations(), definitions.hasOwnCasts(), definitions.routines(), definitions.plainTypes(), zones.apply(definitions.zones()), definitions.serverStart())),
+            new Definitions(
+                definitions.serverVersion(),
+                definitions.roles(),
+                schemas,
+                definitions.collations(),
+                definitions.hasOwnCasts(),
+                definitions.routines(),
+                definitions.plainTypes(),
+                zones.apply(definitions.zones()),
+                definitions.serverStart())),
         catalog.nextId(),
         catalog.tables());
   }

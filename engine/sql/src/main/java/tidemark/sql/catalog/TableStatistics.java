@@ -15,9 +15,9 @@ public record TableStatistics(long rows, List<Spread> columns) {
   private static final long FEW_ROWS = 250;
 
   /** For a table that has not been counted yet. */
- public static final TableStatistics SMALL = new TableStatistics(FEW_ROWS, List.of());
+  public static final TableStatistics SMALL = new TableStatistics(FEW_ROWS, List.of());
 
-private static final long FEW_VALUES = 10;
+  private static final long FEW_VALUES = 10;
   private static final int FACTOR = 4;
 
   /**

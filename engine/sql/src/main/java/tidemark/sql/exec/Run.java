@@ -99,7 +99,7 @@ public final class Run {
   public ZoneId zone() {
     if (zone == null) {
       zones.follow();
-zone = TimeZones.parse(call.timeZone());
+      zone = TimeZones.parse(call.timeZone());
     }
     return zone;
   }

@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.catalog.Definitions.Mirrored;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Definitions.Mirrored;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.catalog.TableStatistics;
@@ -156,7 +156,8 @@ public final class Compilation {
     List<ResultColumn> columns = table.columns().stream().map(Column::asResult).toList();
     Relation relation = new Relation(alias, newSlots(columns.size() + 1), columns, table);
     Mirrored mirrored = lookup.mirrored(table);
-TableStatistics known = assumed != null ? assumed.apply(table) : mirrored == null ? null : mirrored.statistics();
+    TableStatistics known =
+        assumed != null ? assumed.apply(table) : mirrored == null ? null : mirrored.statistics();
     if (known != null) {
       estimator.noteTable(relation, known);
     }

@@ -53,7 +53,7 @@ final class Proof {
     this.catalog = catalog;
     this.definitions = origin.definitions();
     this.viewer = viewer;
- definitions.zones().follow();
+    definitions.zones().follow();
   }
 
   Served serve(Shape shape, Function<Shape, Plan> plans) {

@@ -54,7 +54,9 @@ final class StatisticsReader {
     record Size(long table, long rows, long analyses) {}
     List<Size> sizes =
         link.list(
-            SIZES, row -> new Size(row.getLong(1), row.getLong(2), row.getLong(3)), (Object) tables);
+            SIZES,
+            row -> new Size(row.getLong(1), row.getLong(2), row.getLong(3)),
+            (Object) tables);
     Map<Long, Counted> counted = new HashMap<>();
     for (Size size : sizes) {
       Counted known = earlier.get(size.table);

@@ -1,13 +1,12 @@
 package tidemark.postgres.catalog;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.StatisticsReader.Counted;
 import tidemark.postgres.catalog.StatisticsReader.Sampled;
@@ -29,7 +28,7 @@ import tidemark.sql.catalog.TableStatistics.Spread;
  */
 public final class Survey {
   private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
- private static final long PERIOD_NANOS = 15 * Scheduler.SECONDS;
+  private static final long PERIOD_NANOS = 15 * Scheduler.SECONDS;
   private static final long ZONES_PERIOD_NANOS = 3_600 * Scheduler.SECONDS;
 
   private final PostgresUrl url;
@@ -47,7 +46,9 @@ public final class Survey {
     this.url = url;
   }
 
-  /** Starts a reading if one is due. Gives whether a catalog made now might differ from the last. */
+  /**
+   * Starts a reading if one is due. Gives whether a catalog made now might differ from the last.
+   */
   public boolean poll(ServerCatalog server) {
     long nowNanos = System.nanoTime();
     if (nowNanos - readNanos >= PERIOD_NANOS && !isReading) {
@@ -85,7 +86,7 @@ public final class Survey {
 
   /** A new catalog with the latest figures, or with those of the current one if they will do. */
   public Catalog informed(Catalog newer, Catalog current) {
-    
+
     published =
         Surveyed.with(
             newer,
@@ -96,7 +97,8 @@ public final class Survey {
               return kept != null && (fresh == null || fresh.isCloseTo(kept))
                   ? kept
                   : fresh != null ? fresh : TableStatistics.SMALL;
-            }, ZoneReader::latest);
+            },
+            ZoneReader::latest);
     return published;
   }
 

@@ -98,7 +98,8 @@ final class ZoneReader {
   }
 
   private static String serverRun(Link link) throws SQLException {
-    return link.one("SELECT extract(epoch FROM pg_postmaster_start_time())", row -> row.getString(1));
+    return link.one(
+        "SELECT extract(epoch FROM pg_postmaster_start_time())", row -> row.getString(1));
   }
 
   private static DifferingZones ask(Link link) throws SQLException {
@@ -106,8 +107,8 @@ final class ZoneReader {
     Set<String> unknown = new HashSet<>(TimeZones.names());
     Map<String, List<Offset>> theirs = new HashMap<>();
     // The driver prints a warning when a session takes one of these three.
- String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
- for (String name : link.list(names, row -> row.getString(1))) {
+    String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
+    for (String name : link.list(names, row -> row.getString(1))) {
       if (!unknown.remove(name)) {
         continue;
       }
@@ -119,7 +120,8 @@ final class ZoneReader {
       if (TimeZones.parse(name) instanceof ZoneOffset) {
         unknown.add(name);
       } else {
-        theirs.put(name, link.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans));
+        theirs.put(
+            name, link.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans));
       }
     }
     use(link, own);

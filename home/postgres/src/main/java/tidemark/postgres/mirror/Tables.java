@@ -1,6 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.postgres.catalog.Survey;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +23,7 @@ import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Succession;
+import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.connect.Link;
@@ -66,7 +66,7 @@ final class Tables {
   private final Intake intake;
   private final Link link;
   private final Copier copier;
- private final Survey survey;
+  private final Survey survey;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
   private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
@@ -101,7 +101,7 @@ final class Tables {
     this.intake = intake;
     this.link = link;
     this.copier = copier;
- survey = new Survey(copier.url);
+    survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
     verdicts = TableVerdict.on(server);
@@ -214,7 +214,7 @@ final class Tables {
 
   Batch gather(long walOffset) {
     isRearranged |= survey.poll(server);
-settleChanges();
+    settleChanges();
     settleCopies();
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
@@ -329,10 +329,14 @@ settleChanges();
             .map(Index::id)
             .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
     Catalog catalog =
-        survey.informed(Translation.catalog(server,
-            copied.stream().map(MirroredTable::stored).toList(),
-            copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
-            walOffset, nextId), current);
+        survey.informed(
+            Translation.catalog(
+                server,
+                copied.stream().map(MirroredTable::stored).toList(),
+                copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
+                walOffset,
+                nextId),
+            current);
     byte[] kept = Kept.encode(copied.stream().map(MirroredTable::kept).toList());
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
         ? null

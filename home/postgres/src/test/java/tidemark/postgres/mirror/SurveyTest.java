@@ -27,9 +27,7 @@ class SurveyTest extends MirrorTest {
 
     app.run(
         "INSERT INTO a SELECT g, g % 70 FROM generate_series(2001, 3000) g",
-        "ANALYZE a",
-        "INSERT INTO b SELECT generate_series(2001, 30000)",
-        "ANALYZE b");
+        "ANALYZE a", "INSERT INTO b SELECT generate_series(2001, 30000)", "ANALYZE b");
     Wait.until("the figures of the table that has grown", () -> rows("b") >= 30_000);
     assertEquals(first, statistics("a"));
   }
