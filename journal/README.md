@@ -15,6 +15,10 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 ## In front of PostgreSQL
 
 - [The mirror and its seals](mirror-and-seals.md)
+- [Noticing a change to the catalog without reading it](tripwires.md)
+- [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
+- [Keeping the application's migrations working](doing-no-harm.md)
+- [Failovers, restores and the tokens that cross them](failover-and-restore.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)

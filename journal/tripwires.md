@@ -62,3 +62,18 @@ was one `NOT IN` over the row types of all tables with a date, which no longer f
 count only where something depends on them. Gathering the definitions was quadratic too, schemas by relations. A
 reader also keeps a hash for each relation, and reads again only those whose hash has moved. Together a reading
 after one `ALTER TABLE` took 0.23 to 0.40 s on that machine, still busier.
+
+## At 5,000 tables
+
+One run on a quiet machine of 32 cores, with PostgreSQL 18 and tables of seven columns and two indexes:
+
+| | |
+|---|---|
+| From starting `dev` until all are served | 29.6 s, of which 15.5 s until it was ready; 118 s before |
+| PostgreSQL's processor time, idle | 3.0% of a core |
+| With 200 direct writes a second, those included | 13.2% |
+| A read after its own write, p50 | 4.0 ms, against 2.8 with 200 tables, as each seal still walks every table |
+
+Of that start, 14 s were four workers each waiting a whole seal for every small table. Those now wait without a worker, and on
+a busy machine copying fell from 15 s to 3 s, and the start to 19.3 s. Five migrations a second left another table's reads in the
+site at 3,000 tables. At 5,000 they left it in 7 of 10 seconds, and in 2 once only changed tables were judged again.
