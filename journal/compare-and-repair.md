@@ -61,3 +61,52 @@ otherwise is there a new history, and even then home keeps its rows.
 An array of a type with no binary form ends the stream, and that position was retried for ever. Reading
 on in text would save the other tables a comparison, but mends only this one cause, and needs a second decoder for every type.
 Instead any five streams in a row that end before a seal, for whatever reason, lead to a new slot.
+
+## What it costs
+
+Three runs of each on 32 quiet cores, with PostgreSQL 15, a table of 4M rows and no sites. PostgreSQL sends that
+table in 2.3 s.
+
+| event | with a new copy | with a comparison |
+|---|---|---|
+| A lost slot, served again after | 5.6 to 6.7 s, the time of a first copy with its start | 3.4 to 3.9 s |
+| An update of 3M rows, served again after its commit | 3.8 to 4.7 s | 7.5 to 9.1 s |
+
+So where most rows have changed, repairing is slower at home than copying: each correction passes through
+the one thread that seals, and needs its old row. We took that for what it saves the sites. With a site 250 ms away
+that held all 3.65M rows, the same update fetched nothing again, and all that home sent the site during the repair
+came to 7 MB, where warming it had taken 62 MB. The table's reads are refused or passed through until the repair ends,
+and on a machine at three times its capacity that was 25 s after the commit.
+
+The self-check rests for 66 times as long as each query took. That came to 12,000 to 18,000 rows a second, for 0.8
+to 1.0% of a core, so a round of 100M rows takes about two hours. A first reading of 21% was the
+measurement's fault: the connection had made the first copy too.
+
+The first comparison was slower than a copy. It looked each row up by itself, and swept the store on one thread. It
+now walks a cursor while a page's keys are close together, and divides the sweep at keys that it met on the pages.
+Those two were not timed apart.
+
+## Bulk changes carry their values
+
+An update of 300,000 rows reached the sites as ranges. They dropped those pages, and 26% of one second's reads went
+home. The built-in database sends [the statement](bulk-updates-at-caches.md), but PostgreSQL does not tell it.
+
+| option | trouble |
+|---|---|
+| List every row | Old and new rows take about 15 MB, with every later commit behind them, and the cache applies them at once. |
+| Guess the statement from the rows | It works only for the simplest, and the guess must be checked against every row of the table. |
+| **Send each key with its changed values, as if that were the statement** | About three bytes a row before compression. Pages already repeat a bulk change when they are next used, in memory and on disk. |
+
+A seal also covers whatever else committed meanwhile, and one insert among them would have made the index count as
+reordered. So up to 1 MB of rows that arrive at a new key are listed after the edits, in the same commit.
+
+We expected that to keep every read in the site. On the same overloaded machine 14% of one second's reads still left it. Two causes
+were then found by reading and by a profile. A frame over 240 KB is not pushed but fetched, a round trip later, and that
+limit is applied before compression; so the edits are now compressed inside their record. And no seal closes while a large commit is
+decoded and stored. Decoding on every core, and drawing up the edits beside the staging, gained nothing that
+shows on 32 quiet cores: the oldest proof was 0.72 to 1.47 s, against 0.74 to 1.39 s before there were edits. It
+paid for the edits, and no more.
+
+Those runs showed something worse. In 3 of 18 the update was given up as outrunning the stream, although no proof
+was over 0.51 s old, and the table was served again only 5 to 6 s after it began. The stream's speed came from a single window of 150 ms. It is
+now the better of the last two, which a test of a single pause holds; the runs were not repeated.

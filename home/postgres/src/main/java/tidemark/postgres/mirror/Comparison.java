@@ -125,34 +125,42 @@ final class Comparison extends Reading {
    * On the sealer's thread, puts right the rows that were reported, and gives how many differed.
    */
   synchronized int settle(MirroredTable table, BulkBudget budget) {
-    int total = 0;
+    long before = correctedRows;
+    table.delta().expect(waiting.stream().mapToInt(findings -> findings.rows.size()).sum());
     for (Findings findings : waiting) {
       Delta rows = findings.rows;
       boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
-      for (RowKey key : rows.keys()) {
-        BitSet unwritten = findings.window.unwritten.get(key);
-        if (unwritten != null && unwritten.isEmpty()) {
-          continue;
-        }
-        // A row that differed when it was read, and has been left alone, needs no second look.
-        boolean isSure =
-            !suspects.remove(key) && !trustsStore && unwritten == null && rows.row(key) != null;
-        byte[] stored = isSure ? null : table.row(key);
-        byte[] right = unwritten == null ? rows.row(key) : patch(stored, rows.row(key), unwritten);
-        if (!table.isSameRow(stored, right)) {
-          total++;
-          table.delta().put(key, right);
-          if (!isListed) {
-            table.delta().countBulkRow();
-          }
-        }
-      }
+      rows.forEach(
+          (key, read) -> {
+            if (correct(table, key, read, findings.window.unwritten.get(key))) {
+              correctedRows++;
+              if (!isListed) {
+                table.delta().countBulkRow();
+              }
+            }
+          });
     }
     waiting.clear();
     settlements++;
-    correctedRows += total;
     notifyAll();
-    return total;
+    return (int) (correctedRows - before);
+  }
+
+  /** Whether the stored row was wrong. */
+  private boolean correct(
+      MirroredTable table, RowKey key, byte @Nullable [] read, @Nullable BitSet unwritten) {
+    if (unwritten != null && unwritten.isEmpty()) {
+      return false;
+    }
+    // A row that differed when it was read, and has been left alone, needs no second look.
+    boolean isSure = !suspects.remove(key) && !trustsStore && unwritten == null && read != null;
+    byte[] stored = isSure ? null : table.row(key);
+    byte[] right = unwritten == null ? read : patch(stored, read, unwritten);
+    boolean isWrong = !table.isSameRow(stored, right);
+    if (isWrong) {
+      table.delta().put(key, right);
+    }
+    return isWrong;
   }
 
   private static byte @Nullable [] patch(

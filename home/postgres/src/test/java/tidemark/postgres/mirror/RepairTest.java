@@ -94,13 +94,13 @@ class RepairTest extends MirrorTest {
         "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
         "CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0)",
         "CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1)",
-        "INSERT INTO t SELECT 2 * g, 0, repeat(md5(g::text), 100) FROM generate_series(0, 2999) g");
+        "INSERT INTO t SELECT 2 * g, 0, repeat(md5(g::text), 100 + g % 2 * 50) FROM generate_series(0, 2999) g");
     startHome();
     assertMirrored("SELECT count(*) FROM t");
     int index = indexOf("t");
     for (int round = 0; round < 2; round++) {
       Client holder = loseTheSlot();
-      app.run("UPDATE t SET body = repeat(md5(body), 100)");
+      app.run("UPDATE t SET body = repeat(md5(body), 100 + id % 3 * 25)");
       app.run("UPDATE t SET id = id # 1 WHERE id / 2 % 3 = 0");
       AtomicBoolean isOver = new AtomicBoolean();
       List<CompletableFuture<Void>> writers = new ArrayList<>();

@@ -3,6 +3,7 @@ package tidemark.store.intake;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Layer;
@@ -71,6 +72,11 @@ public final class Delta {
   public byte @Nullable [] row(RowKey key) {
     byte[] row = rows.get(key);
     return row == null || Layer.isDeleted(row) ? null : row;
+  }
+
+  /** A deleted row is null. */
+  public void forEach(BiConsumer<RowKey, byte @Nullable []> action) {
+    rows.forEach((key, row) -> action.accept(key, Layer.isDeleted(row) ? null : row));
   }
 
   public boolean covers(RowKey key) {

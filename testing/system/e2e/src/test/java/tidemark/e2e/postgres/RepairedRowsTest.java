@@ -21,6 +21,8 @@ class RepairedRowsTest {
       INSERT INTO item SELECT g, g FROM generate_series(1, 1000) g;
       CREATE TABLE offer (id int PRIMARY KEY, city int, price int, note text);
       INSERT INTO offer SELECT g, g % 10, g * 7 % 1000, 'rate ' || g FROM generate_series(1, 70000) g;
+      UPDATE offer SET note = (SELECT string_agg(md5(id || '.' || n), '') FROM generate_series(1, 200) n)
+      WHERE id % 1000 BETWEEN 11 AND 13;
       CREATE INDEX ON offer (city);
       """;
 
@@ -61,7 +63,8 @@ class RepairedRowsTest {
 
   @Test
   void aSiteKeepsItsRowsThroughABulkChange() throws Exception {
-    String sums = "SELECT count(*), sum(price), sum(id), max(note) FROM offer WHERE ";
+    String sums =
+        "SELECT count(*), sum(price), sum(id), max(note), sum(length(note)) FROM offer WHERE ";
     List<String> reads =
         List.of(sums + "city = 3", sums + "id BETWEEN 60000 AND 71000", sums + "id < 9000");
     awaitEqualInSite(reads);
