@@ -105,7 +105,8 @@ were then found by reading and by a profile. A frame over 240 KB is not pushed b
 limit is applied before compression; so the edits are now compressed inside their record. And no seal closes while a large commit is
 decoded and stored. Decoding on every core, and drawing up the edits beside the staging, gained nothing that
 shows on 32 quiet cores: the oldest proof was 0.72 to 1.47 s, against 0.74 to 1.39 s before there were edits. It
-paid for the edits, and no more.
+paid for the edits, and no more. With both changes, 11% of one second's reads still left the site, in one run on that
+overloaded machine. Whether their tokens needed that commit, or the proof was late, is not known.
 
 Those runs showed something worse. In 3 of 18 the update was given up as outrunning the stream, although no proof
 was over 0.51 s old, and the table was served again only 5 to 6 s after it began. The stream's speed came from a single window of 150 ms. It is
