@@ -111,3 +111,8 @@ overloaded machine. Whether their tokens needed that commit, or the proof was la
 Those runs showed something worse. In 3 of 18 the update was given up as outrunning the stream, although no proof
 was over 0.51 s old, and the table was served again only 5 to 6 s after it began. The stream's speed came from a single window of 150 ms. It is
 now the better of the last two, which a test of a single pause holds; the runs were not repeated.
+
+On separate machines it is still a miss. With 18M rows, three home nodes 3 ms apart and two sites at 24,000 reads a
+second, that update stalled the log for over 1.6 s: 1,168 reads were refused, and p99 was 2.2 s for 5 s. The proofs
+above come from one home node, so they leave out replicating the staged rows. The next thing to try is to decode and stage a
+streamed transaction's rows before its commit arrives.
