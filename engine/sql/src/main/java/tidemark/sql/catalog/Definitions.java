@@ -94,6 +94,9 @@ public record Definitions(
   public record PassedThrough(String reason) implements Entry {
     /** The reason for a table that the sites will soon have. */
     public static final String FOR_NOW = "it has not been copied yet";
+
+    /** It hides a table of its name, but no query can read it. */
+    public static final PassedThrough INDEX = new PassedThrough("it is an index");
   }
 
   /**

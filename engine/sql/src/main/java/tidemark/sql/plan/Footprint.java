@@ -168,6 +168,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
 
     private void read(String name, Entry entry) {
       switch (entry) {
+        case PassedThrough other when other.equals(PassedThrough.INDEX) -> {}
         case PassedThrough(String reason) ->
             throw Refusal.because(name + " is not in the sites, as " + reason);
         case View view -> {

@@ -98,7 +98,13 @@ public final class CatalogReader {
         database(),
         schemas(),
         link.list(
-            "SELECT nspname, relname " + USER_RELATIONS + "ORDER BY 1, 2", row -> name(row, 1)),
+            "SELECT nspname, relname "
+                + USER_RELATIONS
+                + "AND relkind NOT IN ('i', 'I') ORDER BY 1, 2",
+            row -> name(row, 1)),
+        link.list(
+            "SELECT nspname, relname " + USER_RELATIONS + "AND relkind IN ('i', 'I') ORDER BY 1, 2",
+            row -> name(row, 1)),
         known.tables,
         views(columns),
         types(usedIn(columns, Attribute::type)),

@@ -13,7 +13,8 @@ import tidemark.sql.catalog.Definitions.Routine;
  * One snapshot of what PostgreSQL's catalog says of a database. Object ids are {@code long}s, and a
  * {@code version} is any text that differs once the catalog rows behind it have been written.
  *
- * @param relations every relation that users have made and that is not temporary, of any kind
+ * @param relations every relation that users have made and that is not temporary, other than
+ *     indexes
  * @param tables the ordinary and partitioned ones among them
  * @param types those of the views' and included tables' columns, and those that they are made of
  * @param typeNames of every type but arrays and the rows of relations
@@ -30,6 +31,7 @@ public record ServerCatalog(
     Database database,
     Map<Long, Schema> schemas,
     List<Name> relations,
+    List<Name> indexes,
     Map<Long, Relation> tables,
     List<View> views,
     Map<Long, DataType> types,
@@ -221,6 +223,7 @@ public record ServerCatalog(
         database,
         schemas,
         relations,
+        indexes,
         tables,
         views,
         types,

@@ -32,6 +32,8 @@ class KeptAnswersTest {
       CREATE TABLE other (id int PRIMARY KEY, n int);
       INSERT INTO other VALUES (1, 0);
       CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+      -- Neither of these is in the way of an answer.
+      CREATE INDEX n ON item (n);
       CREATE TYPE unused AS RANGE (subtype = float8);
       """;
 
