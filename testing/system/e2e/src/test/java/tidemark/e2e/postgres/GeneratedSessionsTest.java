@@ -25,7 +25,6 @@ import tidemark.testkit.Postgres;
  * out. {@code -Dprograms=FILE} runs those of a file like {@code sessions/found.txt} instead. {@code
  * -Dpostgres=15} keeps to the versions with that in their path.
  */
-@org.junit.jupiter.api.condition.EnabledIfSystemProperty(named = "seeds", matches = ".*")
 class GeneratedSessionsTest {
   static Stream<Path> versions() throws IOException {
     String wanted = System.getProperty("postgres", "");
@@ -77,7 +76,7 @@ class GeneratedSessionsTest {
                           .toList()));
     }
     long first = Long.getLong("seed", 1);
-    long count = Long.getLong("seeds", file != null ? 0 : programs.isEmpty() ? 1 : 40);
+    long count = Long.getLong("seeds", file != null ? 0 : programs.isEmpty() ? 1 : 24);
     List<String> leftOut = List.of(System.getProperty("without", "").split(",", -1));
     for (long seed = first; seed < first + count; seed++) {
       programs.put("seed " + seed, SessionPrograms.generate(seed, leftOut));
