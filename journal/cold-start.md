@@ -67,5 +67,34 @@ One run of each, 32 cores, with the generator, the links and home on the same ma
 What is left is the work itself, in code that is being compiled as it runs: home spends 12 to 15 s of CPU on a site's rows,
 and as much again on its reads meanwhile.
 
-We did not build two things that would help most at full size, where no link brings 1.3 GB in 5 s. Blocks could be fetched
-in the order of their misses, not of their keys. And home could pack a block once for all the sites that are cold together.
+Blocks could be fetched in the order of their misses, not of their keys. That would help most at full size, where no link
+brings 1.3 GB in 5 s, and is not built. [Packing a block once](packing-once.md) came later.
+
+## In front of PostgreSQL
+
+Each line is one run of a new site of three at 250 ms, under the standard traffic, with everything on one machine of 32 cores.
+Other changes landed between the runs. Reads that found no node up or no free connection are not counted as refused.
+
+| | home has sent every block, s | 95% local, s | refused |
+|---|---|---|---|
+| at the start | | 7 | 0 |
+| a window of 3,072 ranges that starts at 128 a node, three runs | 8, never, and not noted | 9, never, 10 | 0, 45,834, 8,014 |
+| the window back at 1,024, two runs | 10 and 9 | 11 and 8 | 3,544 and 0 |
+| a site's own blocks first | 7 | 8 | 4,645 |
+| that, and the compiler and the workers not lowered for the first 20 s | 5 | 6 | 165 |
+
+**The window was a wrong guess.** With no reads, 3,072 ranges brought a site's rows in 3.3 s. Under traffic it gained
+nothing, and in one run the link was taken to be full, its pace fell to 3 MB/s, and the site did not warm. We think that a starved
+receiver's socket overflowed.
+
+**The round was stuck behind its own copies.** Fetches from home fell from 1,700 a second to under 300 in the third second of
+every run. That is when neighbours first have blocks to copy. The round stopped whenever 16 copies were under way, and a
+busy neighbour is slow to answer. Now a node that is bringing blocks from home only notes those that it will copy.
+
+**Priorities were upside down.** The machine is full during these seconds, and the two things that end them, unpacking and
+compiling, had the lowest priority. They are now lowered only after 20 s. One run shows a gain for a new site. With two sites
+and home all cold, one run showed none: 95% local after 17 s either way, against 20 s at the start, with 230,000 and 280,000 failed
+reads against 380,000. What this does to the tail of a warm restart is not measured.
+
+**The refusals came by way of PostgreSQL.** A read that has waited 1.5 s for its site is passed through, and is now refused if PostgreSQL
+has no room. A warming node's reads therefore wait 3 s. That is reasoned from the counters, and was not run again.

@@ -33,6 +33,16 @@ statement should do, or even whether it is valid. Its vocabulary is a text file 
 | `currval` and `lastval` after a full pool has taken the session's connection | They fail, and nothing can set them again without moving the sequence. |
 | A schema change while another session is in a transaction | A site's reads neither take nor wait for locks on tables. |
 
+## What it found
+
+About one program in twenty differed at first, most of them on faults that were known. These were new:
+
+- A write that a view made was not seen by the role's other sessions, and a lock that a trigger took outlived its session.
+- A read that the site answered before a `Flush` did not begin the pipeline's transaction.
+- A notification was delivered inside a transaction that existed only in the site.
+- SQL's prepared statements and the protocol's did not share their names, in four ways. In one, `EXECUTE` lost its rows.
+- A finished portal was lost when its transaction moved to PostgreSQL, and `SHOW` of an unknown setting failed too late.
+
 ## What went wrong with it
 
 The first failures would not shrink, and showed PostgreSQL itself refusing a free lock. An earlier program had left

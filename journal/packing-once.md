@@ -31,3 +31,16 @@ others are, as PostgreSQL does with its scans, and left that out: what empties s
 
 A block's owner keeps what it got from home in the same way, and hands the same bytes to its neighbours. Before, it
 copied the rows out of memory on the log's thread and packed them again for each.
+
+## What it gave
+
+On a quiet machine of 32 cores:
+
+| | before | after, two runs |
+|---|---|---|
+| five sites are warm after, s | 24 | 10 and 9 |
+| CPU of the copying threads, s | 46 | 18 and 15 |
+| CPU of a cache's workers, for a site of three with no reads (on a busy machine), s | 5.4 | 2.2 |
+
+That is with twice the threads as well, and with a window of 3,072 ranges, which [was then taken back](cold-start.md#in-front-of-postgresql).
+One copy alone takes about 11 s of CPU, so five now cost about one and a half. It has not been run at full size.

@@ -135,6 +135,10 @@ has been taken out again. It is 68137a6a, for whoever can time it.
 The first run taught us more. The old figure of over 30 ms had 10 s of warming, and predates a mend to the claiming of
 the heap. Now the p99 fell from 15 ms to 5 over about 30 s, as hot rows came into memory, with no change to the disk's code.
 
+On a quiet machine, in front of PostgreSQL, one run with the change had a p99 of 352 ms in its first second and 13 in its fifth. From the
+twelfth on, nearly every second had 4 to 6 ms. No read went home. With all rows in memory, a disk cost nothing that one pair of runs could
+show: a p99 of 1.54 ms and 2.89 cores with it, and 1.58 ms and 2.88 without.
+
 ## Secondary indexes still have whole rows
 
 The aim was that they should not. We did not build it. Only indexes that are read are held, and Fernway reads

@@ -45,3 +45,9 @@ A node's heap follows from `--memory`, which may come from a flag, the environme
 be known before the JVM starts. The launcher therefore runs a short JVM that prints the options.
 Parsing three sources again in shell would have been quicker, and a second copy of the rules. `dev`
 calls the same code directly, so its nodes do not pay for this.
+
+## Two failures that did not come again
+
+Once, `dev --db-nodes 3` was not ready after 270 s, and once a killed replica did not start again. We started that cluster
+178 times at a low priority, on a machine whose load was between 10 and 110, half of the times with the sample, and each time killed and
+started two replicas at random. Every start was ready, the slowest after 34 s, and so was each of the 356 restarts. Neither failure is explained.

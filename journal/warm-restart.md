@@ -47,6 +47,14 @@ in memory. Rehearsing made-up reads at the start left it at 60 to 120 ms. So a n
 In one run since, on a host that was short of CPU, the worst second had a p99 of 73 ms where it had been 119. Most
 seconds had 1 to 3 ms. The p99 was 13 ms even before the first stop, so that run cannot tell the restarts' share from the host's.
 
+On a quiet machine, in front of PostgreSQL, every second had a p99 of 1 to 6 ms but four. One was the relay's stop, at 87 ms: its
+successor needs a round trip to get a stream of its own, and reads with a new token waited. A stopping relay now names its
+successor, and goes on passing its own stream on for that long. That second then had 4 ms.
+
+The other three are each node's first second with clients: 103 to 122 ms, and 84 to 105 once the rehearsal covered sessions in front of
+PostgreSQL. So it is mostly not that code's compiling, and we have not found what it is. The later run also had 16 and 52 ms
+while the first node was starting.
+
 ## Catching up
 
 After 1.8M missed writes the disks were current 12.5 s after their nodes had started, which is 144,000 writes a
