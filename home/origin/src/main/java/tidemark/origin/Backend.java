@@ -72,6 +72,11 @@ public interface Backend {
   /** Whether the node can answer reads now. */
   boolean isReady();
 
+  /** Whether rows that it plans to hold are still on their way. Any thread may ask. */
+  default boolean isWarming() {
+    return false;
+  }
+
   /** Whether it can answer, but still lacks rows that a neighbour has. */
   default boolean isCold() {
     return false;

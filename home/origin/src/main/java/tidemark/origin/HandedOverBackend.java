@@ -122,6 +122,11 @@ public final class HandedOverBackend implements Backend {
   }
 
   @Override
+  public boolean isWarming() {
+    return backend.isWarming();
+  }
+
+  @Override
   public boolean isCold() {
     return backend.isCold();
   }

@@ -270,6 +270,12 @@ public final class CacheNode implements Backend {
   }
 
   @Override
+  public boolean isWarming() {
+    Holdings held = holdings;
+    return held != null && held.isWarming();
+  }
+
+  @Override
   public boolean isCold() {
     Holdings held = holdings;
     return held != null && held.isColderThanItsSite();

@@ -29,11 +29,14 @@ public final class ThreadPlacement {
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final Duration PERIOD = Duration.ofMillis(500);
 
+  private static final long START_ENDS_NANOS = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+
   private static final int WORKER_NICE = 5;
 
   /** The collector must not fall behind, or the loops would stall for want of memory. */
   private static final Map<String, Integer> NICE_BY_PREFIX =
-      Map.of("ZWorker", 5, "C2 Compiler", 10, "rocksdb", 10, "heap-claim", 10);
+      Map.of(
+          "query", WORKER_NICE, "ZWorker", 5, "C2 Compiler", 10, "rocksdb", 10, "heap-claim", 10);
 
   private final int loops;
 
@@ -55,7 +58,15 @@ public final class ThreadPlacement {
 
   /** For the calling thread, whose work is long. */
   static void giveWay() {
-    LinuxThread.CALLER.lowerBy(WORKER_NICE);
+    if (!isNeededToStart(Thread.currentThread().getName())) {
+      LinuxThread.CALLER.lowerBy(WORKER_NICE);
+    }
+  }
+
+  /** Until rows are unpacked and code is compiled, the loops have only slow work to do. */
+  private static boolean isNeededToStart(String name) {
+    return System.nanoTime() - START_ENDS_NANOS < 0
+        && (name.startsWith("query") || name.startsWith("C2 Compiler"));
   }
 
   private void watch() {
@@ -80,6 +91,9 @@ public final class ThreadPlacement {
       return last;
     }
     String name = Files.readString(THREADS.resolve(id).resolve("comm")).strip();
+    if (isNeededToStart(name)) {
+      return new Sighting(name, false);
+    }
     LinuxThread thread = new LinuxThread(Long.parseLong(id));
     thread.lowerBy(niceFor(name));
     // A thread that a loop has started would otherwise keep to that loop's core.

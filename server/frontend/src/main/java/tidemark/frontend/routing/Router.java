@@ -31,6 +31,9 @@ public final class Router {
   /** How long a read waits for the site, if PostgreSQL can be reached. */
   private static final long SITE_WAIT_NANOS = 1_500 * Scheduler.MILLIS;
 
+  /** A warming site is slow for its own queues, and PostgreSQL has no room for all of them. */
+  private static final long WARMING_WAIT_NANOS = 3 * Scheduler.SECONDS;
+
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
   private static final int MAX_GROUPS_AHEAD = 64;
 
@@ -355,7 +358,8 @@ public final class Router {
           cancelled(isCancelled ? "user request" : "statement timeout"));
     }
     boolean isStuck =
-        waitedNanos > SITE_WAIT_NANOS || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
+        waitedNanos > (routing.backend.isWarming() ? WARMING_WAIT_NANOS : SITE_WAIT_NANOS)
+            || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
     return isStuck && routing.gateway.isReachable()
         ? LocalRun.because("the site could not prove a fresh answer in time")
         : null;

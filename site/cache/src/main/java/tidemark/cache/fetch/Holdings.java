@@ -69,6 +69,7 @@ public final class Holdings {
   private boolean hasSeenDisk;
   private boolean foundRowsOnDisk;
   private boolean retired;
+  private volatile boolean isWarming;
 
   public Holdings(
       CacheParts parts, History history, long ts, Catalog catalog, Preparation preparation) {
@@ -121,9 +122,9 @@ public final class Holdings {
     return warmth.defers();
   }
 
-  /** Whether planned rows are still on their way. */
+  /** Whether planned rows are still on their way. Any thread may ask. */
   public boolean isWarming() {
-    return plan.measuredPart() < WARM_PART && (!plan.planned().isEmpty() || plan.awaitsLayouts());
+    return isWarming;
   }
 
   /** The part of the planned rows that is where it belongs, in memory or on the disk. */
@@ -199,6 +200,8 @@ public final class Holdings {
 
   private void watchWarmth() {
     plan.measure(fetchAhead.isSettled() && !fetchAhead.isBusy());
+    isWarming =
+        plan.measuredPart() < WARM_PART && (!plan.planned().isEmpty() || plan.awaitsLayouts());
     if (warmth.isWarm()) {
       return;
     }
