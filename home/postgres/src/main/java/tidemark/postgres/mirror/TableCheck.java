@@ -185,7 +185,7 @@ final class TableCheck {
             if (stretch.last != null && Arrays.compareUnsigned(key.bytes(), stretch.last) > 0) {
               return false;
             }
-            if (!comparison.seen.contains(key)) {
+            if (!comparison.seen.contains(key) && !isGone(head, key)) {
               unseen.add(key);
             }
             if (++count[0] == KEYS_PER_SWEEP || unseen.size() == Selection.MAX_KEYS) {
@@ -199,6 +199,12 @@ final class TableCheck {
     synchronized (this) {
       unswept.addAll(rest);
     }
+  }
+
+  /** The rows of a dropped partition are on no page, and are deleted anyway. */
+  private boolean isGone(Intake.Head head, RowKey key) {
+    byte[] row = table.goneParts().isEmpty() ? null : head.row(table, key);
+    return row != null && table.isGone(row, 0);
   }
 
   /** It goes on until the table is served, since a suspect may still turn up. */
