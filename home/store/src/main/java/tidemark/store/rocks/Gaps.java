@@ -81,6 +81,17 @@ final class Gaps {
     }
   }
 
+  /** Where a walk from this key would first meet a gap of the snapshot's; null if it would not. */
+  byte @Nullable [] ahead(byte[] from, boolean descending, long sequence) {
+    Map<byte[], Gap> beyond = descending ? byLow.headMap(from).descendingMap() : byLow.tailMap(from);
+    for (Gap gap : beyond.values()) {
+      if (gap.sequence <= sequence) {
+        return descending ? gap.high : gap.low;
+      }
+    }
+    return null;
+  }
+
   /** Must be called before the row can be seen. */
   void onPut(byte[] key) {
     int before = changes;

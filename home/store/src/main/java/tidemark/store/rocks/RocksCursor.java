@@ -41,6 +41,12 @@ final class RocksCursor implements Cursor {
     /** As {@link Gaps#skipUp}, or {@link Gaps#skipDown}. */
     byte[] skip(byte[] from, boolean descending);
 
+    /** As {@link Gaps#ahead}. */
+    byte @Nullable [] gapAhead(byte[] from, boolean descending);
+
+    /** A walk that knows of no gap, and stops at its range's end. */
+    Cursor plainScan(byte[] low, byte[] high, boolean descending);
+
     void survey(byte[] low, byte[] high, boolean descending);
   }
 
@@ -169,6 +175,9 @@ final class RocksCursor implements Cursor {
       byte[] beyond = known.skip(from, descending);
       if (Arrays.equals(beyond, from)) {
         known.survey(descending ? low : from, descending ? from : high, descending);
+        beyond = toNextGap(known, from);
+      }
+      if (Arrays.equals(beyond, from)) {
         bePatient();
       }
       from = beyond;
@@ -179,6 +188,29 @@ final class RocksCursor implements Cursor {
       }
     } while (!seek(from) && gaveUp());
     return key != null;
+  }
+
+  /**
+   * RocksDB does not say where it gave up. A few new deletions before a gap would thus have every
+   * walk go on through all of that, so the stretch up to it is walked by itself.
+   *
+   * @return the gap's edge, or the same key if a row comes first
+   */
+  private byte[] toNextGap(Shortcuts known, byte[] from) {
+    byte[] edge = known.gapAhead(from, descending);
+    byte[] lower = descending ? edge : from;
+    byte[] upper = descending ? from : edge;
+    if (lower == null
+        || upper == null
+        || Arrays.compareUnsigned(lower, upper) >= 0
+        || Arrays.compareUnsigned(lower, low) < 0
+        || Arrays.compareUnsigned(upper, high) > 0) {
+      return from;
+    }
+    try (Cursor stretch = known.plainScan(lower, upper, descending)) {
+      stretch.beforeSlowStep(beforeSlowStep);
+      return stretch.next() ? from : descending ? lower : upper;
+    }
   }
 
   private void bePatient() {

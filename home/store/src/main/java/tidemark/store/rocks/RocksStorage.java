@@ -363,20 +363,43 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
     /** A walk over rows for a survey, which must not ask for another. */
     Cursor scanForSurvey(byte[] low, byte[] high, boolean descending) {
-      return scan(
-          Space.ROWS,
-          low,
-          high,
-          descending,
-          new RocksCursor.Shortcuts() {
-            @Override
-            public byte[] skip(byte[] from, boolean down) {
-              return RocksSnapshot.this.skip(from, down);
-            }
+      return scan(Space.ROWS, low, high, descending, new Unsurveyed(/* usesGaps= */ true));
+    }
 
-            @Override
-            public void survey(byte[] from, byte[] to, boolean down) {}
-          });
+    @Override
+    public Cursor plainScan(byte[] low, byte[] high, boolean descending) {
+      return scan(Space.ROWS, low, high, descending, new Unsurveyed(/* usesGaps= */ false));
+    }
+
+    @Override
+    public byte @Nullable [] gapAhead(byte[] from, boolean descending) {
+      return gaps.ahead(from, descending, sequence());
+    }
+
+    private final class Unsurveyed implements RocksCursor.Shortcuts {
+      private final boolean usesGaps;
+
+      Unsurveyed(boolean usesGaps) {
+        this.usesGaps = usesGaps;
+      }
+
+      @Override
+      public byte[] skip(byte[] from, boolean descending) {
+        return usesGaps ? RocksSnapshot.this.skip(from, descending) : from;
+      }
+
+      @Override
+      public byte @Nullable [] gapAhead(byte[] from, boolean descending) {
+        return usesGaps ? RocksSnapshot.this.gapAhead(from, descending) : null;
+      }
+
+      @Override
+      public Cursor plainScan(byte[] low, byte[] high, boolean descending) {
+        return RocksSnapshot.this.plainScan(low, high, descending);
+      }
+
+      @Override
+      public void survey(byte[] low, byte[] high, boolean descending) {}
     }
 
     long sequence() {

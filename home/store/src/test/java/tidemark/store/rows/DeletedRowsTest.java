@@ -2,6 +2,7 @@ package tidemark.store.rows;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -48,18 +49,26 @@ class DeletedRowsTest {
     write(descending ? 1 : 0, 100_000, false);
 
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    AtomicBoolean wasSlow = new AtomicBoolean(true);
-    while (wasSlow.getAndSet(false)) {
+    while (firstStepIsSlow(descending)) {
       assertTrue(System.nanoTime() < deadlineNanos, "every scan walks over the deleted rows");
-      Storage.Snapshot now = storage.snapshot();
-      try (Cursor cursor = now.scan(Space.ROWS, key(0), key(200_000), descending)) {
-        cursor.beforeSlowStep(() -> wasSlow.set(true));
-        assertTrue(cursor.next());
-        assertArrayEquals(key(descending ? 0 : 100_000), cursor.key());
-      }
-      now.release();
     }
     assertEquals(100_001, scan(before, 0, 200_000, descending).size());
+
+    write(descending ? 100_001 : 0, 10, true);
+    write(descending ? 100_001 : 0, 10, false);
+    assertFalse(firstStepIsSlow(descending), "a few more deletions have hidden the gap");
+  }
+
+  private boolean firstStepIsSlow(boolean descending) {
+    AtomicBoolean wasSlow = new AtomicBoolean();
+    Storage.Snapshot now = storage.snapshot();
+    try (Cursor cursor = now.scan(Space.ROWS, key(0), key(200_000), descending)) {
+      cursor.beforeSlowStep(() -> wasSlow.set(true));
+      assertTrue(cursor.next());
+      assertArrayEquals(key(descending ? 0 : 100_000), cursor.key());
+    }
+    now.release();
+    return wasSlow.get();
   }
 
   @Test
