@@ -34,3 +34,10 @@ probably still being flushed. No read of the other table left the site.
 
 A read of such a row at home costs one more look-up for each long value. That was not timed. A site that holds
 the table still copies the whole row at each update.
+
+## A note on deleted entries
+
+`max()` over an index whose top entries had been deleted 800,000 times ran 30 times slower than at first, although
+the store keeps gaps that scans can jump. A cursor looked for a gap only where it had started, and RocksDB does not
+say where it gave up. So ten new deletions in front of a gap hid all of it. The cursor now walks the stretch up to
+the next gap by itself, and then jumps. A test sees that no slow step is taken any more; the query was not timed again.

@@ -196,7 +196,7 @@ final class Arrivals {
         parts.mark(after, entry.change.layout().table());
       }
       Whole whole =
-          after == null || images.before() != null || isKeyless || !MirroredTable.isComplete(after)
+          after == null || images.before() != null || isKeyless || !RowWriter.isComplete(after)
               ? null
               : new Whole(
                   new RowKey(table.key(table.primaryKey(), after)), MirroredTable.encode(after));

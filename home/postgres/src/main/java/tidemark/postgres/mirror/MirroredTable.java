@@ -2,15 +2,12 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -41,6 +38,7 @@ final class MirroredTable {
   private final TableForm form;
   private final Arrivals arrivals = new Arrivals();
   private final Upkeep upkeep;
+  private final RowWriter writer;
   private Delta delta;
 
   /** False while the catalog may be newer than the stream, which then has to wait. */
@@ -64,6 +62,7 @@ final class MirroredTable {
     this.intake = intake;
     this.form = form;
     upkeep = new Upkeep(form);
+    writer = new RowWriter(this, intake);
     delta = new Delta(form.stored().table());
   }
 
@@ -221,9 +220,9 @@ final class MirroredTable {
     }
     Arrivals.Whole whole = change.whole();
     if (whole != null && isCopied()) {
-      put(whole.key(), whole.row(), null);
+      writer.put(whole.key(), whole.row(), null);
     } else {
-      apply(images);
+      writer.apply(images, merge);
     }
     if (after != null
         && (!change.isExact()
@@ -233,122 +232,6 @@ final class MirroredTable {
     if (!change.isListed()) {
       delta.countBulkRow();
     }
-  }
-
-  private void apply(Change.Images images) {
-    Merge copying = merge;
-    if (isKeyless()) {
-      applyToBag(images.before(), images.after());
-    } else if (copying == null) {
-      apply(images, null);
-    } else {
-      synchronized (copying) {
-        apply(images, copying);
-      }
-    }
-  }
-
-  private void apply(Change.Images images, @Nullable Merge copying) {
-    @Nullable Object[] before = images.before();
-    @Nullable Object[] after = images.after();
-    RowKey oldKey = key(Objects.requireNonNull(before == null ? after : before));
-    if (after == null) {
-      put(oldKey, null, copying);
-      return;
-    }
-    if (before != null) {
-      fill(after, before, true);
-    }
-    RowKey newKey = before == null ? oldKey : key(after);
-    if (copying == null && !isComplete(after)) {
-      applyPartial(oldKey, newKey, after);
-      return;
-    }
-    if (!isComplete(after)) {
-      @Nullable Object[] known = knownValues(oldKey, copying);
-      if (known != null) {
-        fill(after, known, false);
-      }
-    }
-    if (!newKey.equals(oldKey)) {
-      put(oldKey, null, copying);
-    }
-    if (isComplete(after)) {
-      put(newKey, encode(after), copying);
-    } else {
-      Objects.requireNonNull(copying).putPartial(newKey, after);
-    }
-  }
-
-  /** A table in doubt may lack the row. Nulls then stand in until it has been compared. */
-  private void applyPartial(RowKey oldKey, RowKey newKey, @Nullable Object[] after) {
-    LeanRow lean = oldKey.equals(newKey) ? leanRowKept(oldKey, after) : null;
-    @Nullable Object[] known =
-        lean == null
-            ? knownValues(oldKey, null)
-            : table().decode(lean.image(), 0, lean.image().length);
-    if (known == null && doubt == null) {
-      throw new SqlException(
-          SqlState.INTERNAL_ERROR, "a row that was updated is not in the mirror");
-    }
-    if (comparison != null) {
-      BitSet leftOut = new BitSet();
-      IntStream.range(0, after.length)
-          .filter(i -> Change.UNCHANGED.equals(after[i]))
-          .forEach(leftOut::set);
-      comparison.onPartial(oldKey, newKey, leftOut, known != null);
-    }
-    fill(after, known == null ? new Object[after.length] : known, false);
-    if (!newKey.equals(oldKey)) {
-      delta.put(oldKey, null);
-    }
-    byte[] row = encode(after);
-    if (lean != null) {
-      LeanRow updated = new LeanRow(lean.owner(), lean.apart(), row);
-      requireFit(updated.wholeLength());
-      row = updated.encode();
-    }
-    delta.put(newKey, row);
-  }
-
-  /**
-   * The stored row, with only those values apart that an update leaves alone, so that they need not
-   * be read. Null if it is whole, or if an index needs one of them.
-   */
-  private @Nullable LeanRow leanRowKept(RowKey key, @Nullable Object[] after) {
-    byte[] stored = delta.covers(key) ? delta.row(key) : intake.storedRow(table(), key);
-    if (stored == null || !LeanRow.isLean(stored)) {
-      return null;
-    }
-    LeanRow lean = LeanRow.decode(stored);
-    lean.apart().keySet().removeIf(slot -> !Change.UNCHANGED.equals(after[slot]));
-    boolean isIndexed =
-        storedIndexes().stream()
-            .anyMatch(index -> !Collections.disjoint(index.columns(), lean.apart().keySet()));
-    return isIndexed || table().isGone(lean.image(), 0) ? null : lean;
-  }
-
-  private void applyToBag(
-      @Nullable Object @Nullable [] before, @Nullable Object @Nullable [] after) {
-    if (before != null) {
-      int count = countOf(before);
-      if (count == 0) {
-        throw new SqlException(
-            SqlState.INTERNAL_ERROR, "a row that was changed is not in the mirror");
-      }
-      put(key(Bag.keyed(before, count - 1)), null, null);
-    }
-    if (after != null) {
-      if (before != null) {
-        fill(after, before, false);
-      }
-      @Nullable Object[] row = Bag.keyed(after, countOf(after));
-      put(key(row), encode(row), null);
-    }
-  }
-
-  private int countOf(@Nullable Object[] values) {
-    return Bag.count(number -> row(key(Bag.keyed(values, number))) != null);
   }
 
   /** Whether a stored row has the values of one that was read. Any thread may call it. */
@@ -378,25 +261,6 @@ final class MirroredTable {
     return row == null || table().isGone(row, 0) ? null : row;
   }
 
-  private @Nullable Object @Nullable [] knownValues(RowKey key, @Nullable Merge copying) {
-    @Nullable Object[] partial = copying == null ? null : copying.partial(key);
-    if (partial != null) {
-      return partial;
-    }
-    byte[] row = row(key);
-    return row == null ? null : table().decode(row, 0, row.length);
-  }
-
-  private void put(RowKey key, byte @Nullable [] row, @Nullable Merge copying) {
-    delta.put(key, row);
-    if (copying != null) {
-      copying.onWhole(key);
-    }
-    if (comparison != null) {
-      comparison.onWhole(key);
-    }
-  }
-
   /** The stream's old row has nulls in place of the columns that it leaves out. */
   static void fill(@Nullable Object[] values, @Nullable Object[] older, boolean skipsNulls) {
     for (int i = 0; i < values.length; i++) {
@@ -406,22 +270,13 @@ final class MirroredTable {
     }
   }
 
-  static boolean isComplete(@Nullable Object[] values) {
-    for (Object value : values) {
-      if (Change.UNCHANGED.equals(value)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   static byte[] encode(@Nullable Object[] values) {
     byte[] row = Rows.encode(values);
     requireFit(row.length);
     return row;
   }
 
-  private static void requireFit(int rowBytes) {
+  static void requireFit(int rowBytes) {
     if (rowBytes > MAX_ROW_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is larger than " + (MAX_ROW_BYTES >> 20) + " MB");
@@ -473,7 +328,7 @@ final class MirroredTable {
   void serve() {
     Postponed later = postponed;
     if (later != null) {
-      later.notCopied().forEach(this::apply);
+      later.notCopied().forEach(images -> writer.apply(images, null));
     }
     postponed = null;
     merge = null;
