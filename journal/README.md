@@ -21,6 +21,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
+- [A mirrored table through a migration](surviving-change.md)
+- [Long values beside a counter](long-values.md)
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)

@@ -111,7 +111,33 @@ table is planned under both catalogs when it is next wanted. If its scans use th
 columns, defined alike, the old plan goes on with its results. Words could not decide this: `*`, a whole row
 as JSON and a list of aliases all depend on columns that they do not name.
 
-Answers kept from PostgreSQL still all go at any change of its catalog.
+Answers kept from PostgreSQL still all go at any change of its catalog. Narrowing that needs more than the
+tables that a query names: a function can return a table's row type without naming it.
+
+With 3,000 tables, and a column added to one of them five times a second, reads of another table left the site
+for these many of 14 seconds. The machine was shared, so only the order means much.
+
+| Build | Seconds |
+|---|---|
+| Patches, but the whole catalog read at each change | 11 |
+| Only the changed tables read | 2, and 4 in a second run |
+| Only those judged again, and no second reading while the last seal gave up too | 0 |
+
+## Counts
+
+A site 80 ms away took 1,000 searches a second on a partitioned table of 300,000 rows, with 200 writes a second.
+Each line covers the 3.2 s from the statement. No row was copied for any.
+
+| Statement | Reads that left the site |
+|---|---|
+| Adding a column, with and without a default; widening one; dropping one; dropping one and adding another | 0 |
+| A new enum label | 1 of 3,212 |
+| Making and dropping an index; a new partition; dropping one; truncating one; `TRUNCATE` | 0 |
+| `VACUUM FULL`; refreshing a materialized view | 0 |
+| `integer` to `bigint`, which is compared and repaired | All, for 1.5 s; some were refused |
+
+The last took twice as long just after a partition had been dropped, whose rows the comparison then looked up in
+PostgreSQL. It now leaves them out.
 
 ## Testing
 

@@ -148,7 +148,8 @@ public final class CatalogChange {
             old.hasPrimaryKey(),
             now.indexedInOrder(),
             now.indexedOtherwise(),
-            old.security()));
+            old.security(),
+            old.statistics()));
   }
 
   private static boolean haveSameRights(Role one, Role other) {

@@ -13,8 +13,8 @@ import tidemark.store.intake.RowKey;
 import tidemark.store.rows.LeanRow;
 
 /**
- * Puts streamed rows into a table's delta, with the values that the stream leaves out. It belongs to
- * the sealer's thread.
+ * Puts streamed rows into a table's delta, with the values that the stream leaves out. It belongs
+ * to the sealer's thread.
  */
 final class RowWriter {
   private final MirroredTable mirrored;
@@ -106,7 +106,10 @@ final class RowWriter {
    * be read. Null if it is whole, or if an index needs one of them.
    */
   private @Nullable LeanRow leanRowKept(RowKey key, @Nullable Object[] after) {
-    byte[] stored = mirrored.delta().covers(key) ? mirrored.delta().row(key) : intake.storedRow(mirrored.table(), key);
+    byte[] stored =
+        mirrored.delta().covers(key)
+            ? mirrored.delta().row(key)
+            : intake.storedRow(mirrored.table(), key);
     if (stored == null || !LeanRow.isLean(stored)) {
       return null;
     }

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.Survey;
@@ -78,6 +79,7 @@ final class Tables {
   private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
   private final Comparisons comparisons;
   private final SelfCheck selfCheck;
+  private final Judgements judgements = new Judgements();
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
@@ -104,7 +106,7 @@ final class Tables {
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
-    verdicts = TableVerdict.on(server);
+    verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
@@ -149,7 +151,7 @@ final class Tables {
   void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
     Map<Long, Followable> earlier = isAhead ? followable() : Map.of();
     server = newer;
-    verdicts = TableVerdict.on(newer);
+    verdicts = judgements.on(newer);
     isRearranged = true;
     Map<Long, Followable> sources = followable();
     aheadOfStream.clear();

@@ -83,7 +83,8 @@ final class Gaps {
 
   /** Where a walk from this key would first meet a gap of the snapshot's; null if it would not. */
   byte @Nullable [] ahead(byte[] from, boolean descending, long sequence) {
-    Map<byte[], Gap> beyond = descending ? byLow.headMap(from).descendingMap() : byLow.tailMap(from);
+    Map<byte[], Gap> beyond =
+        descending ? byLow.headMap(from).descendingMap() : byLow.tailMap(from);
     for (Gap gap : beyond.values()) {
       if (gap.sequence <= sequence) {
         return descending ? gap.high : gap.low;
