@@ -21,9 +21,6 @@ final class CatalogWatch {
   /** After this a transaction does without, which costs its session a closer inspection. */
   private static final long PATIENCE_NANOS = Scheduler.SECONDS;
 
-  /** A site's catalog may be this much behind. */
-  private static final long NEWS_NANOS = 3 * Scheduler.SECONDS;
-
   private static final long IDLE_NANOS = 60 * Scheduler.SECONDS;
 
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
@@ -39,7 +36,6 @@ final class CatalogWatch {
 
   private CatalogGraph graph = new CatalogGraph();
   private long changes;
-  private long changedNanos;
   private long lookedNanos;
   private long nextRedialNanos;
 
@@ -61,10 +57,6 @@ final class CatalogWatch {
 
   long changes() {
     return changes;
-  }
-
-  boolean hasChangedLately() {
-    return scheduler.nowNanos() - changedNanos < NEWS_NANOS;
   }
 
   /** Gives null if no look could be had in time. */
@@ -111,7 +103,6 @@ final class CatalogWatch {
     if (look != null && !look.graph().equals(graph)) {
       graph = look.graph();
       changes++;
-      changedNanos = lookedNanos;
     }
     maybeStart();
     waiters.forEach(waiter -> waiter.then.accept(look));

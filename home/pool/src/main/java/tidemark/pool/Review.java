@@ -70,7 +70,7 @@ final class Review {
       return;
     }
     if (look != null && look.server().equals(residue.server)) {
-      judge();
+      judge(pool.timeline.tokenOf(SessionSql.position(look.definedBy())));
       onPosition(look.position());
       return;
     }
@@ -78,11 +78,11 @@ final class Review {
       pool.watch.redial();
     }
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
-    judge();
+    judge(Doings.INDIRECT);
     askForPosition();
   }
 
-  private void judge() {
+  private void judge(long definedTs) {
     Code code = transcript.code;
     if (state.hasTemporaries || code.has(Effect.RUNS_PREPARED)) {
       code.add(state.retained);
@@ -106,7 +106,7 @@ final class Review {
     doings =
         new Doings(
             reach.written(),
-            isProved && !reach.has(Effect.WRITES_INDIRECTLY) && !pool.watch.hasChangedLately(),
+            isProved && !reach.has(Effect.WRITES_INDIRECTLY) ? definedTs : Doings.INDIRECT,
             isProved && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
   }
 

@@ -10,13 +10,16 @@ import tidemark.core.ByteWriter;
  *
  * @param written the tables whose rows it may have changed, without their schemas, and for a
  *     partition its root. Null stands for any.
- * @param isDirect whether rows changed only as its statements say, with no trigger, rule, cascade
- *     or routine, in tables whose definitions every site has
+ * @param definedTs rows changed only as its statements say, read under the catalog of this
+ *     timestamp or a later one. It is {@link #INDIRECT} if a trigger, rule, cascade or routine may
+ *     have written.
  * @param isRepeatable whether its queries would give the same to any session with its settings
  */
-public record Doings(@Nullable Set<String> written, boolean isDirect, boolean isRepeatable) {
-  public static final Doings NOTHING = new Doings(Set.of(), true, true);
-  public static final Doings ANYTHING = new Doings(null, false, false);
+public record Doings(@Nullable Set<String> written, long definedTs, boolean isRepeatable) {
+  public static final long INDIRECT = Long.MAX_VALUE;
+
+  public static final Doings NOTHING = new Doings(Set.of(), 0, true);
+  public static final Doings ANYTHING = new Doings(null, INDIRECT, false);
 
   public boolean mayHaveWritten() {
     return written == null || !written.isEmpty();
@@ -27,11 +30,11 @@ public record Doings(@Nullable Set<String> written, boolean isDirect, boolean is
     if (written != null) {
       out.list(written, (name, to) -> to.string(name));
     }
-    out.bool(isDirect).bool(isRepeatable);
+    out.varLong(definedTs).bool(isRepeatable);
   }
 
   static Doings readFrom(ByteReader in) {
     return new Doings(
-        in.bool() ? Set.copyOf(in.list(ByteReader::string)) : null, in.bool(), in.bool());
+        in.bool() ? Set.copyOf(in.list(ByteReader::string)) : null, in.varLong(), in.bool());
   }
 }

@@ -34,8 +34,9 @@ public final class Lookout implements AutoCloseable {
    *
    * @param position the end of the WAL, as PostgreSQL prints it
    * @param graph the same object for as long as the catalog's code is the same
+   * @param definedBy a position before which every relation had got its present definition
    */
-  public record Look(String server, String position, CatalogGraph graph) {}
+  public record Look(String server, String position, CatalogGraph graph, String definedBy) {}
 
   private record Seen(boolean hasTripped, String position, String sign) {}
 
@@ -44,6 +45,7 @@ public final class Lookout implements AutoCloseable {
   private String server = "";
   private String sign = "";
   private String hash = "";
+  private String definedBy = "";
   private CatalogGraph graph = new CatalogGraph();
 
   public Lookout(PostgresUrl url) {
@@ -84,8 +86,9 @@ public final class Lookout implements AutoCloseable {
     if (seen.hasTripped || !seen.sign.equals(sign)) {
       catchUp(open);
       sign = seen.sign;
+      definedBy = seen.position;
     }
-    return new Look(server, seen.position, graph);
+    return new Look(server, seen.position, graph, definedBy);
   }
 
   private void catchUp(Link open) throws SQLException {

@@ -26,7 +26,7 @@ public final class SharedToken {
   private static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
 
   /** Older writes count for their whole table. The log has nearly always brought them by then. */
-  private static final int MAX_IMPRINTS = 64;
+  private static final int MAX_IMPRINTS = 256;
 
   /** Tables that share a slot only wait for each other. */
   private static final int TABLE_SLOTS = 1_024;

@@ -142,7 +142,7 @@ final class Reckoning {
 
   private void share(long token, Doings doings) {
     if (router.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
-      Committed write = writes.committed(token, doings, router.routing.targets());
+      Committed write = writes.committed(token, doings, router.routing);
       router.admission.sharedToken().share(write, System.nanoTime());
     }
   }

@@ -189,9 +189,9 @@ public final class Routing {
     return backend.catalogAt(ts) != null;
   }
 
-  /** Of the newest catalog; null if there is none. */
-  @Nullable Targets targets() {
-    Catalog catalog = backend.catalogAt(0);
+  /** Of the newest catalog; null if the log has not reached this timestamp. */
+  @Nullable Targets targetsAt(long ts) {
+    Catalog catalog = backend.catalogAt(ts);
     if (catalog != null && (targets == null || targets.catalog().version() != catalog.version())) {
       targets = new Targets(catalog);
     }

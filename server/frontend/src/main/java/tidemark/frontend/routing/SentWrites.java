@@ -68,9 +68,10 @@ final class SentWrites {
     }
   }
 
-  Committed committed(long token, Doings doings, @Nullable Targets targets) {
+  Committed committed(long token, Doings doings, Routing routing) {
+    Targets targets = routing.targetsAt(doings.definedTs());
     Set<String> names = doings.written();
-    if (names != null && targets != null && doings.isDirect() && isComplete) {
+    if (names != null && targets != null && isComplete) {
       Set<String> wholeTables = new HashSet<>(names);
       List<Imprint> imprints = new ArrayList<>();
       if (sent.stream().allMatch(write -> addImprints(write, targets, imprints, wholeTables))) {

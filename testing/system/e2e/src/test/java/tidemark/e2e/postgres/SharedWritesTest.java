@@ -48,6 +48,8 @@ class SharedWritesTest {
         CREATE TABLE stock (id int PRIMARY KEY, shelf int, count int);
         CREATE INDEX ON stock (shelf);
         INSERT INTO stock VALUES (1, 1, 0), (2, 2, 0);
+        CREATE TABLE pair (a int, b int, v int, PRIMARY KEY (a, b));
+        INSERT INTO pair VALUES (1, 2, 0), (2, 1, 100);
         CREATE TABLE visit (id serial PRIMARY KEY);
         CREATE TABLE tally (id int PRIMARY KEY, visits int);
         INSERT INTO tally VALUES (1, 0);
@@ -55,7 +57,7 @@ class SharedWritesTest {
           AS 'BEGIN UPDATE tally SET visits = visits + 1; RETURN NULL; END'""";
     fronted =
         Fronted.start(dir, Postgres.versions().getLast(), "", 20, 4, schema, "--site-nodes=eu=2");
-    for (String table : List.of("orders", "stock", "visit", "tally")) {
+    for (String table : List.of("orders", "stock", "pair", "visit", "tally")) {
       fronted.awaitLocal("SELECT count(*) FROM " + table);
     }
   }
@@ -115,6 +117,23 @@ class SharedWritesTest {
         writer.write("INSERT INTO visit DEFAULT VALUES");
         assertEquals("" + round, reader.read("SELECT visits FROM tally WHERE id = 1"));
         postgres.jdbc().createStatement().execute("DROP TRIGGER counts ON visit");
+      }
+    }
+  }
+
+  @Test
+  void aWriteUnderNamesThatTheSiteHasNotHeardOfIsSeen() throws Exception {
+    String swap =
+        "ALTER TABLE pair RENAME a TO c; ALTER TABLE pair RENAME b TO a; ALTER TABLE pair RENAME c TO b";
+    String read = "SELECT sum(v) FROM pair WHERE a = 2 AND b = 1";
+    try (Session writer = fronted.far();
+        Session reader = fronted.far();
+        Session postgres = fronted.admin()) {
+      for (int round = 1; round <= 10; round++) {
+        postgres.jdbc().createStatement().execute(swap);
+        writer.write("UPDATE pair SET v = v + 1 WHERE a = 1 AND b = 2");
+        String answer = reader.read(read);
+        assertEquals(postgres.read(read), answer);
       }
     }
   }
