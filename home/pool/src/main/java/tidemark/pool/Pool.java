@@ -325,6 +325,9 @@ final class Pool {
   }
 
   private void serve() {
+    if (!timeline.canMakeTokens()) {
+      return; // A commit would get a token that does not cover it.
+    }
     for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
       if (free != null) {
@@ -501,12 +504,18 @@ final class Pool {
 
   private void shed(Borrower borrower) {
     shed.increment();
-    String problem =
-        borrower.need() == Note.Need.WRITE
-            ? "all connections to PostgreSQL are in use (the pool has " + size + ")"
-            : "PostgreSQL has no room for more reads";
+    String problem = whyNotServed(borrower);
     complain("Shedding statements: " + problem);
     borrower.refuse(notSent(problem));
+  }
+
+  private String whyNotServed(Borrower borrower) {
+    if (!timeline.canMakeTokens()) {
+      return "the home node is still starting";
+    }
+    return borrower.need() == Note.Need.WRITE
+        ? "all connections to PostgreSQL are in use (the pool has " + size + ")"
+        : "PostgreSQL has no room for more reads";
   }
 
   private static SqlException notSent(String cause) {

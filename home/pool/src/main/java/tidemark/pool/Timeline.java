@@ -14,6 +14,9 @@ public interface Timeline {
   /** How long a commit now takes to get through the mirror, as far as is known. */
   long lagNanos();
 
+  /** False from a start until the store has said how positions become timestamps. */
+  boolean canMakeTokens();
+
   /** The token that covers every commit before a position of PostgreSQL's log. */
   long tokenOf(long position);
 

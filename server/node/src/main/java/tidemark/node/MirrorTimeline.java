@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.log.Frame;
@@ -12,7 +13,6 @@ import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
 import tidemark.postgres.connect.Positions;
-import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
@@ -32,7 +32,7 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private volatile long lastLagNanos;
   private volatile boolean leads;
   private volatile long closedTs;
-  private volatile Origin origin = new Origin("", 0, Definitions.NONE);
+  private volatile @Nullable Origin origin;
 
   /** Call it on the scheduler's thread. */
   MirrorTimeline(
@@ -47,7 +47,12 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
     this.hurryFeed = hurryFeed;
     database.follow(this);
     catchUp();
-    scheduler.repeat(100 * Scheduler.MILLIS, () -> leads = self.equals(database.leader()));
+    scheduler.repeat(
+        100 * Scheduler.MILLIS,
+        () -> {
+          leads = self.equals(database.leader());
+          catchUp(); // A store that is sent whole comes with no frame.
+        });
   }
 
   @Override
@@ -88,7 +93,10 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   private void catchUp() {
-    origin = Objects.requireNonNullElse(database.catalog().origin(), origin);
+    Origin stored = database.catalog().origin();
+    if (stored != null) {
+      origin = stored;
+    }
     closedTs = database.closedTs();
   }
 
@@ -98,8 +106,13 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   @Override
+  public boolean canMakeTokens() {
+    return origin != null;
+  }
+
+  @Override
   public long tokenOf(long position) {
-    return origin.token(position);
+    return Objects.requireNonNull(origin).token(position);
   }
 
   @Override

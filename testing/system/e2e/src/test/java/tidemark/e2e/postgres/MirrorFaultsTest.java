@@ -83,6 +83,7 @@ class MirrorFaultsTest {
           String log = Files.readString(dir.resolve("logs").resolve(node + ".log"));
           assertFalse((command + log).contains("unused-secret"));
         }
+        writeAtNodeWithNoStore();
       }
       Programs.run(Programs.tidemark("postgres", "remove", url)).requireSuccess();
       assertTrue(
@@ -114,6 +115,26 @@ class MirrorFaultsTest {
           return true;
         });
     awaitLocalReads("after losing the slot");
+  }
+
+  /** Such a node cannot yet turn a position into a token. */
+  private void writeAtNodeWithNoStore() throws Exception {
+    long earlier;
+    try (Session far = connect(cluster.node(FAR).sqlPort())) {
+      far.read(BOTH);
+      earlier = far.token();
+    }
+    for (String node : List.of("db-1", "db-2", "db-3")) {
+      cluster.fault("kill", node);
+    }
+    Files.move(cluster.dir().resolve("nodes/db-1"), cluster.dir().resolve("lost"));
+    cluster.fault("start", "db-1");
+    try (Session home = connect(cluster.node("db-1").sqlPort())) {
+      home.write("INSERT INTO a VALUES (2, 0)");
+      assertTrue(home.token() > earlier, home.token() + " is not above " + earlier);
+    } catch (SQLException e) {
+      assertEquals("53000", e.getSQLState(), e.getMessage());
+    }
   }
 
   private String leader() throws Exception {
