@@ -166,6 +166,22 @@ class SchemaChangesTest extends MirrorTest {
   }
 
   @Test
+  void aKeyedTableWithAGeneratedColumnAndFullIdentityTakesEveryWrite() throws Exception {
+    app.run(
+        "CREATE TABLE computed (n int PRIMARY KEY, m int GENERATED ALWAYS AS (n + 1) STORED)",
+        "ALTER TABLE computed REPLICA IDENTITY FULL");
+    serveSmallTable();
+    app.run("INSERT INTO computed VALUES (1), (2)", "UPDATE computed SET n = 3 WHERE n = 1");
+    if (leavesIdentitiesAlone()) {
+      awaitPassedThrough("computed", "generated");
+      assertEquals("t", published());
+    } else {
+      assertMirrored("SELECT n FROM computed ORDER BY n");
+    }
+    app.run("UPDATE computed SET n = n + 10", "DELETE FROM computed");
+  }
+
+  @Test
   void aKeyedTableWithAGeneratedColumnIsFollowedAndTakesEveryWrite() throws Exception {
     app.run("CREATE TABLE computed (m int GENERATED ALWAYS AS (n + 1) STORED, n int PRIMARY KEY)");
     serveSmallTable();
