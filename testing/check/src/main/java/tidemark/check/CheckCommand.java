@@ -115,6 +115,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean isWide;
 
   @Option(
+      names = "--migrate",
+      description =
+          "In front of PostgreSQL, add a client that adds and drops columns and indexes, truncates, rewrites, rolls back to savepoints, and drops Tidemark's replication slot.")
+  private boolean migrates;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Where to record. Default: history.jsonl, in --dir if given.")
@@ -188,6 +194,9 @@ public final class CheckCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history, seed);
         Load load = new Load(login, recorder, seed, speed, hasRereaders, isWide)) {
       load.start(endpoints);
+      if (migrates) {
+        load.migrate(seed);
+      }
       out.printf(
           "Running clients at %d nodes for %d s, with seed %d.%n", endpoints.size(), seconds, seed);
       try {
@@ -201,7 +210,10 @@ public final class CheckCommand implements Callable<Integer> {
         load.finish();
       }
       out.printf("Since they last started, the caches have patched %,d results.%n", load.patches());
-      return true;
+      if (migrates) {
+        out.printf("%d migrations were confirmed.%n", load.migrations());
+      }
+      return !migrates || load.migrations() > 0;
     } catch (ExecutionException e) {
       out.println("The run was cut short: " + e.getCause());
       return false;

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.check.history.Event.Watermark;
 import tidemark.check.history.Event.Write;
@@ -42,6 +43,7 @@ public final class Load implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
+  private final LongAdder migrations = new LongAdder();
   private @Nullable Witness witness;
   private volatile boolean isRunning = true;
 
@@ -81,6 +83,18 @@ public final class Load implements AutoCloseable {
     // Until then a cache may rightly show the time before the tables.
     Thread.sleep(Session.DEFAULT_STALENESS_MILLIS);
     nodes.forEach(this::use);
+  }
+
+  /** Adds a client that changes the tables' definitions. Call it after {@link #start}. */
+  public void migrate(long seed) {
+    if (witness == null) {
+      throw new IllegalArgumentException("--migrate needs a cluster in front of PostgreSQL");
+    }
+    run(endpoints.getFirst(), true, 2500, new Migrator(new SplittableRandom(seed), migrations));
+  }
+
+  public long migrations() {
+    return migrations.sum();
   }
 
   /** Gives a node its clients. */

@@ -10,6 +10,7 @@ import tidemark.check.history.Event.Witnessed;
 import tidemark.check.history.Recorder;
 import tidemark.check.model.Form;
 import tidemark.check.model.Statement;
+import tidemark.check.model.Warehouse;
 
 /**
  * PostgreSQL's own account of a run. A client there learns only an upper bound of its commit's
@@ -29,6 +30,7 @@ final class Witness {
   private static final String HEARTBEAT = "message: transactional: 1 prefix: tidemark,";
   private static final Pattern CHANGE = Pattern.compile("table \\w+\\.check_(\\w+): (\\w+): (.*)");
   private static final Pattern VALUE = Pattern.compile("\\[bigint]:(-?\\d+)");
+  private static final Statement TRUNCATION = Statement.of(Form.CLEAR, 0, Warehouse.SHELVES - 1, 0);
 
   private final long offset;
 
@@ -82,6 +84,7 @@ final class Witness {
               : values.getFirst() == 0 ? List.of(Statement.of(Form.BUILD_SHELVES)) : List.of();
       default ->
           switch (values.size()) {
+            case 0 -> List.of(TRUNCATION);
             case 2 -> List.of(new Statement(Form.DELETE, values));
             case 4 -> List.of(new Statement(Form.PUT, values));
             default ->
