@@ -33,6 +33,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Falling back without feeding on itself](falling-back.md)
 - [Watching logins](watching-logins.md)
 - [A token for applications that know of none](shared-token.md)
+- [Who waits for a write](imprints.md)
 - [What real applications showed](real-applications.md)
 
 ## The cache
@@ -104,6 +105,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [A status page that tells the truth](status-page.md)
 - [Counting statements on the hit path](statement-figures.md)
 - [Who a node is, and how long a login lasts](trust.md)
+- [Caches that a scheduler starts](interchangeable-caches.md)
 - [Starting nodes quickly](start-up.md)
 
 ## Testing

@@ -27,6 +27,19 @@ was timed alone, and what remains has not been broken down. The candidates are t
 other without a pause while writes come through the pool, and the shared look. An insert that takes a
 sequence's value also pays for a `DISCARD SEQUENCES` whenever its connection changes hands.
 
+Two later runs on such machines gave 1.90 and 2.04 times. The second was broken down by process, over three seconds:
+
+| of each write's 163 µs | µs |
+|---|---|
+| The 50 backends that run the writes | 116 |
+| The WAL sender, which direct writes pay for too | 25 |
+| The seals, 140 a second | 15 |
+| The shared looks | 8 |
+
+The server's log showed a Bind and an Execute for each write, and nothing else. So pacing the seals and looks could gain a seventh
+at most. The rest is in backends that do the same work as direct ones, at nearly twice the cost. Our guess is that fifty of them, each asleep
+until its look is over, find the processor's caches cold. Lending fewer while PostgreSQL is busy is the next thing to try.
+
 ## `COPY` with a message for each row
 
 Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have

@@ -65,6 +65,11 @@ In the last 3 s of the second event PostgreSQL answered 220 and 570 reads a seco
 of its cores. The direct writes' p99 went from 2.7 to 7.6 ms in one run and from 4.2 to 15.8 ms in the other, where the aim is that it at most doubles. Whether the other
 work or the reads did that needs a quiet machine, and so does how much room goes unused.
 
+On separate machines, with 33M rows and 3 ms between home's machines, an update of 3M rows took its table out of the sites for 97 s. Reads of
+other tables stayed local. But next to none of that table's 19,000 reads a second got through to PostgreSQL, and the rest were refused. Writes first waited for the
+update's locks, and then had a backlog, which 50 connections at that distance could hardly work off. We believe that their
+priority left reads no connection at all.
+
 ## Long transfers
 
 Forty exports of 10 MB put 160 MB into a queue that holds 128. The tunnel took what was only queued for lost, and sent it again every

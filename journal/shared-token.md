@@ -35,7 +35,7 @@ further, so home sends each login a bit set of the names that have any. A write 
 function, and anything but plain `INSERT`, `UPDATE`, `DELETE` and `MERGE` count for every table. Asking PostgreSQL was
 considered: its counters of a transaction's rows are gone, or mixed with earlier ones, by the time that it has committed.
 
-Reads of a table that is written all the time through the same node still wait. So a connection that is handed any token
+Reads of a table that was written all the time through the same node still waited, until [imprints](imprints.md). So a connection that is handed any token
 stops sharing: its application has shown that it knows whose writes matter to whom.
 
 A shared token is forgotten after 3 s. The bound on staleness covers the write by then, and a token of a commit that
