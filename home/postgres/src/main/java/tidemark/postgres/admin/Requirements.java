@@ -50,7 +50,7 @@ public final class Requirements {
       pg_current_wal_insert_lsn() pg_current_snapshot() pg_current_xact_id() pg_xact_status(xid8) \
       pg_lock_status() pg_filenode_relation(oid,oid) pg_stat_get_xact_numscans(oid) \
       pg_postmaster_start_time() pg_conf_load_time() pg_drop_replication_slot(name) \
-      pg_terminate_backend(int4,int8)\
+      pg_terminate_backend(int4,int8) lower(text) upper(text)\
       """;
 
   /** Something that is missing, and how to provide it. */

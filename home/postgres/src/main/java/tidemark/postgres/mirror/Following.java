@@ -185,7 +185,8 @@ final class Following implements Upstream.Follower {
       standAside(link);
       throw new SQLException(lacks.getFirst().toString());
     }
-    ServerCatalog server = CatalogReader.read(link, settings.filter());
+    CatalogReader catalog = new CatalogReader(link, settings.filter());
+    ServerCatalog server = catalog.read();
     Slot slot = Slot.of(link);
     Slot.State state = takeOver(slot);
     ResumePoint place = ResumePoint.decode(intake.position());
@@ -227,7 +228,7 @@ final class Following implements Upstream.Follower {
           new Tables(intake, link, copier, server, settings.limits().heldBytes(), counters);
       tables = current;
       ServerSource source =
-          new ServerSource(link, slot, stream, settings.filter(), keeper, counters.fingerprints());
+          new ServerSource(link, slot, stream, catalog, keeper, counters.fingerprints());
       setEmpty(false);
       Sealer sealer =
           new Sealer(source, new StoreTarget(source, current, intake, counters), demands);

@@ -15,7 +15,6 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
-import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.SealSource;
@@ -57,12 +56,17 @@ final class ServerSource implements SealSource {
   private long latestCommitMicros;
 
   ServerSource(
-      Link link, Slot slot, ChangeStream stream, TableFilter filter, Keeper keeper, LongAdder looks)
+      Link link,
+      Slot slot,
+      ChangeStream stream,
+      CatalogReader catalog,
+      Keeper keeper,
+      LongAdder looks)
       throws SQLException {
     this.link = link;
     this.slot = slot;
     this.stream = stream;
-    catalog = new CatalogReader(link, filter);
+    this.catalog = catalog;
     this.keeper = keeper;
     tripwires = new Tripwires(link, looks::increment);
     heartbeat = link.jdbc().prepareStatement(HEARTBEAT);

@@ -29,7 +29,7 @@ public final class Sealer {
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
   private static final long MIN_REST_NANOS = Scheduler.MILLIS / 2;
-  private static final long MAX_REST_NANOS = 200 * Scheduler.MILLIS;
+  private static final long MAX_REST_NANOS = 100 * Scheduler.MILLIS;
 
   /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
   private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
@@ -95,7 +95,7 @@ public final class Sealer {
   /** Seals until the connection fails. */
   public void run() throws SQLException, InterruptedException {
     while (true) {
-      // However many ask, the catalog takes less than half of one of the server's cores.
+      // However many ask, a large catalog does not take all of one of the server's cores.
       if (lookNanos + readNanos > MIN_REST_NANOS) {
         LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
       }
