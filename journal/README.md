@@ -28,6 +28,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
+- [Keeping transactions in the site](transactions-in-the-site.md)
+- [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)

@@ -23,7 +23,8 @@ A profile of hits, with a backend that costs nothing, had these shares of the se
 | Writing the reply | 8% |
 
 So the general path was made cheaper instead, which serves unnamed statements and transactions too: the usual
-Describe, Execute and Sync are recognised and not copied, and a run keeps its one portal in a list.
+Describe, Execute and Sync are recognised and not copied, and a run keeps its one portal in a list. A hit then
+allocated 2,028 bytes where it had taken 2,716, the client that played it included, and the messages had 18% of the step.
 
 ## What is still written twice
 
