@@ -93,6 +93,25 @@ The first run found what the tests had not. A `LATERAL` subquery read 13 million
 kept for all outer rows had been costed as free, and beat an index. And TPC-H 21 ran its `EXISTS` on every row that
 went into a hash table, not on the few that came out.
 
+Times are of a site 250 ms away against PostgreSQL 15 without parallel workers, on a quiet machine of 32 cores. Each
+call has a new constant, so no result is kept. Each query was called up to seven times or for 1.5 s, and the median of
+the last three counts. "Before" is one run, and "after" two.
+
+| | Before | After |
+|---|---|---|
+| A filter on the joined table, of 1M orders (PostgreSQL: 3 ms) | 1,777 ms | 5 to 6 ms |
+| `OR`; `EXISTS`; `max` (1, 0.7 and 0.4 ms) | 109; 1,772; 60 ms | 1; 1; under 0.5 ms |
+| The 63 queries: geometric mean of the ratios | 6.9 | 1.05 |
+| those over three times and 1 ms; those of them slower than a trip | 29; 10 | 9; 3 |
+| TPC-H: geometric mean | 3.7 | 1.5 to 1.6 |
+| over three times; slower than a trip; not local | 10; 8; 6 | 6; 4 to 5; 9 to 10 |
+
+**The target, three times PostgreSQL's time or else no slower than a trip, is not met for all.** Five queries take 2 to
+8 ms where PostgreSQL takes 0.4 to 2.2. Seven or eight long ones took 410 to 730 ms. They had only three or four
+calls, which include the net's tries, and five of them had been quicker before. We suspect that their indexes had not
+yet been fetched, since the quicker run came to them sooner, but did not confirm it. Home would then have given up
+after 60 ms, at the price of a second trip, so it now waits 300 ms. That change is not timed.
+
 ## Not done
 
-Indexes on expressions, and full-text search, are still left to PostgreSQL and to kept answers.
+Planning itself, and the race's cost to the standard workloads, are not timed. Indexes on expressions, and full-text search, are still left to PostgreSQL and to kept answers.

@@ -16,6 +16,10 @@ import tidemark.store.rows.Watcher;
 /** One query on its worker. It stops the query when that is unwanted, or takes too much. */
 final class QueryRun implements Watcher, AutoCloseable {
   private static final long TIME_LIMIT_NANOS = 60 * Scheduler.SECONDS;
+
+  /** A call that is given up here has made one trip in vain, and must make another. */
+  private static final long LEAST_PATIENCE_NANOS = 300 * Scheduler.MILLIS;
+
   private static final long POLL_MILLIS = 100;
   private static final long ROWS_PER_CHECKPOINT = 4096;
 
@@ -67,7 +71,8 @@ final class QueryRun implements Watcher, AutoCloseable {
       throw StoreErrors.timedOut();
     }
     rows += ROWS_PER_CHECKPOINT;
-    if (call.isOverdue(TIME_LIMIT_NANOS - leftNanos, rows)) {
+    long elapsedNanos = TIME_LIMIT_NANOS - leftNanos;
+    if (elapsedNanos > LEAST_PATIENCE_NANOS && call.isOverdue(elapsedNanos, rows)) {
       throw Call.tooSlow();
     }
   }
