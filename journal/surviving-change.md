@@ -142,7 +142,8 @@ PostgreSQL. It now leaves them out.
 ## Testing
 
 A generator makes migrations of one to six statements from four column names, so that names are often swapped
-and used again, with writers running. After each, a site is compared with PostgreSQL.
+and used again, with writers running, and now and then with home paused through three of them. After each, a site
+is compared with PostgreSQL. Five seeds, of 40 to 120 rounds on PostgreSQL 15, 18 or both, found no difference.
 
 Adding to the catalog showed one more fault, by reading: a mirror that the last build had stored had
 definitions with fewer fields, which could not be decoded. They now carry a number for their form, and an older

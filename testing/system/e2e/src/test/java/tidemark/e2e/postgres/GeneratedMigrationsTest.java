@@ -41,7 +41,7 @@ class GeneratedMigrationsTest {
   @MethodSource("versions")
   void aSiteHasPostgresRowsAfterEach(Path version, @TempDir Path dir) throws Exception {
     long seed = Long.getLong("seed", 1);
-    int count = Integer.getInteger("migrations", 15);
+    int count = Integer.getInteger("migrations", 12);
     Migrations migrations = new Migrations(seed);
     SplittableRandom random = new SplittableRandom(seed);
     List<Session> owners = new ArrayList<>();
@@ -59,7 +59,16 @@ class GeneratedMigrationsTest {
       compare(owner, far);
       int unnoticed = 0;
       for (int i = 0; i < count; i++) {
-        migrate(migrations.next(), owner, owners.subList(0, WRITERS), random);
+        // While home stands still, several migrations fall between two readings of the catalog.
+        boolean pauses = i % 4 == 3;
+        signal(fronted, pauses ? "-STOP" : "-CONT");
+        try {
+          for (int left = pauses ? 3 : 1; left > 0; left--) {
+            migrate(migrations.next(), owner, owners.subList(0, WRITERS), random);
+          }
+        } finally {
+          signal(fronted, "-CONT");
+        }
         unnoticed += compare(owner, far) ? 1 : 0;
       }
       double wrongRows = fronted.cluster().metric("db-1", "tidemark_postgres_wrong_rows_total");
@@ -73,6 +82,12 @@ class GeneratedMigrationsTest {
         session.close();
       }
     }
+  }
+
+  private static void signal(Fronted fronted, String signal)
+      throws IOException, InterruptedException {
+    String pid = String.valueOf(fronted.cluster().node("db-1").pid());
+    assertEquals(0, new ProcessBuilder("kill", signal, pid).start().waitFor());
   }
 
   private void migrate(
