@@ -82,19 +82,22 @@ Other changes landed between the runs. Reads that found no node up or no free co
 | the window back at 1,024, two runs | 10 and 9 | 11 and 8 | 3,544 and 0 |
 | a site's own blocks first | 7 | 8 | 4,645 |
 | that, and the compiler and the workers not lowered for the first 20 s | 5 | 6 | 165 |
+| that, and a warming node's reads wait 3 s, two runs | | 6 and 12 | 0 and 45,465 |
 
 **The window was a wrong guess.** With no reads, 3,072 ranges brought a site's rows in 3.3 s. Under traffic it gained
 nothing, and in one run the link was taken to be full, its pace fell to 3 MB/s, and the site did not warm. We think that a starved
 receiver's socket overflowed.
 
-**The round was stuck behind its own copies.** Fetches from home fell from 1,700 a second to under 300 in the third second of
+**The round was stuck behind its own copies.** Fetches from home fell from 1,700 a second to under 300 in about the third second of
 every run. That is when neighbours first have blocks to copy. The round stopped whenever 16 copies were under way, and a
 busy neighbour is slow to answer. Now a node that is bringing blocks from home only notes those that it will copy.
 
 **Priorities were upside down.** The machine is full during these seconds, and the two things that end them, unpacking and
 compiling, had the lowest priority. They are now lowered only after 20 s. One run shows a gain for a new site. With two sites
 and home all cold, one run showed none: 95% local after 17 s either way, against 20 s at the start, with 230,000 and 280,000 failed
-reads against 380,000. What this does to the tail of a warm restart is not measured.
+reads against 380,000. A rolling restart was no worse for it.
 
 **The refusals came by way of PostgreSQL.** A read that has waited 1.5 s for its site is passed through, and is now refused if PostgreSQL
-has no room. A warming node's reads therefore wait 3 s. That is reasoned from the counters, and was not run again.
+has no room. A warming node's reads therefore wait 3 s. One run then had no refusal. The other reached 93% and fell
+back to 64% for five seconds, and its link's pace ended at a third of the usual. So a new site on a full machine can still collapse,
+at either window, and the single run at the start cannot say whether it always could. Two cold sites took 14 s, with 207,000 failed reads.

@@ -43,4 +43,5 @@ On a quiet machine of 32 cores:
 | CPU of a cache's workers, for a site of three with no reads (on a busy machine), s | 5.4 | 2.2 |
 
 That is with twice the threads as well, and with a window of 3,072 ranges, which [was then taken back](cold-start.md#in-front-of-postgresql).
+With 1,024, two more runs took about as long, and 17 and 15 s of CPU.
 One copy alone takes about 11 s of CPU, so five now cost about one and a half. It has not been run at full size.

@@ -49,10 +49,10 @@ seconds had 1 to 3 ms. The p99 was 13 ms even before the first stop, so that run
 
 On a quiet machine, in front of PostgreSQL, every second had a p99 of 1 to 6 ms but four. One was the relay's stop, at 87 ms: its
 successor needs a round trip to get a stream of its own, and reads with a new token waited. A stopping relay now names its
-successor, and goes on passing its own stream on for that long. That second then had 4 ms.
+successor, and goes on passing its own stream on for that long. That second then had 4 ms in one run and 7 in another, where the second before it, in which the node lost its clients, had 40.
 
-The other three are each node's first second with clients: 103 to 122 ms, and 84 to 105 once the rehearsal covered sessions in front of
-PostgreSQL. So it is mostly not that code's compiling, and we have not found what it is. The later run also had 16 and 52 ms
+The other three are each node's first second with clients: 103 to 122 ms, and 63 to 105 once the rehearsal covered sessions in front of
+PostgreSQL. So it is mostly not that code's compiling, and we have not found what it is. One later run also had 16 and 52 ms
 while the first node was starting.
 
 ## Catching up
