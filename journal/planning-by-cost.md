@@ -110,7 +110,11 @@ the last three counts. "Before" is one run, and "after" two.
 8 ms where PostgreSQL takes 0.4 to 2.2. Seven or eight long ones took 410 to 730 ms. They had only three or four
 calls, which include the net's tries, and five of them had been quicker before. We suspect that their indexes had not
 yet been fetched, since the quicker run came to them sooner, but did not confirm it. Home would then have given up
-after 60 ms, at the price of a second trip, so it now waits 300 ms. That change is not timed.
+after 60 ms, at the price of a second trip, so it now waits 300 ms. A third run, with that change, 20 s more to fetch rows and
+seven calls each, showed the guess to be wrong: eight queries still took 410 to 460 ms, about a trip plus 60 to 130 ms.
+It looks as if their shapes never got a longer try, or a shorter one. The likely cause is that the harness's new
+constant makes each call a new statement, and a statement finds its shape's pace only once it has run out itself.
+If so, the times above include planning, and no race's winner was remembered.
 
 ## Not done
 
