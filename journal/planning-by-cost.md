@@ -113,7 +113,8 @@ yet been fetched, since the quicker run came to them sooner, but did not confirm
 after 60 ms, at the price of a second trip, so it now waits 300 ms. A third run, with that change, 20 s more to fetch rows and
 seven calls each, showed the guess to be wrong: eight queries still took 410 to 460 ms, about a trip plus 60 to 130 ms.
 It looks as if their shapes never got a longer try, or a shorter one. The likely cause is that the harness's new
-constant makes each call a new statement, and a statement finds its shape's pace only once it has run out itself.
+constant makes each call a new statement, as literals stay in the select list of a query that groups, and a statement
+found its shape's pace only once it had run out itself. It now looks at its first call, which is not timed.
 If so, the times above include planning, and no race's winner was remembered.
 
 ## Not done

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.sql.syntax.Redaction;
 
@@ -56,6 +57,11 @@ public final class Tallies {
   /** That of a text whose literals have been lifted out, and whose trips are timed from now on. */
   public Pace paceOf(String sql) {
     return paces.get(Redaction.shapeOf(sql), _ -> new Pace());
+  }
+
+  /** The same, or null if no text of its shape has been too slow. */
+  public @Nullable Pace knownPaceOf(String sql) {
+    return paces.estimatedSize() == 0 ? null : paces.getIfPresent(Redaction.shapeOf(sql));
   }
 
   /** PostgreSQL has answered a text, as it is shown. */

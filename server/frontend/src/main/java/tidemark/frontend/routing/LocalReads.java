@@ -155,6 +155,11 @@ final class LocalReads {
         throw LocalRun.because(verdict.whyGaveUp);
       }
       verdict.gaveUpNanos = 0;
+      if (!verdict.hasSoughtPace) {
+        // Texts that differ in a literal that cannot be lifted have a verdict each, but one pace.
+        verdict.hasSoughtPace = true;
+        verdict.pace = routing.tallies.knownPaceOf(verdict.shape.sql());
+      }
       Pace pace = verdict.pace;
       if (pace != null && pace.isHopeless(arguments, System.nanoTime())) {
         throw Call.tooSlow();

@@ -37,6 +37,8 @@ final class Verdict {
   /** Null until a call has been too slow. */
   @Nullable Pace pace;
 
+  boolean hasSoughtPace;
+
   Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat format) {
     this.view = view;
     this.catalogVersion = catalogVersion;
