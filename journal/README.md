@@ -117,6 +117,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
+- [Replaying real applications' migrations](replaying-migrations.md)
 
 ## Earlier figures
 
