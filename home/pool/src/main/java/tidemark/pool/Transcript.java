@@ -85,11 +85,15 @@ final class Transcript {
     ByteBuffer body = bind.body();
     FramedMessage.string(body);
     Statement statement = prepared.get(FramedMessage.string(body));
-    if (statement != null) {
-      addRun(statement);
-      if (statement.needsValues()) {
-        code.add(statement.boundTo(bind));
-      }
+    if (statement == null) {
+      // No Parse has given the name, so it can only be one of SQL's PREPARE.
+      foreseen = null;
+      code.add(Code.of(Effect.RUNS_PREPARED));
+      return;
+    }
+    addRun(statement);
+    if (statement.needsValues()) {
+      code.add(statement.boundTo(bind));
     }
   }
 
