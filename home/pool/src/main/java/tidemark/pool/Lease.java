@@ -98,6 +98,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
 
   private void begin(Note first) {
     switch (first) {
+      case Note.Late late -> pool.scheduler.schedule(late.leftNanos(), this::stopWaiting);
       case Note.Open opened -> {
         open = opened;
         state = new SessionState(opened);
@@ -106,6 +107,12 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
         isOver = true;
         checks.answer(first, this::endWith);
       }
+    }
+  }
+
+  private void stopWaiting() {
+    if (isWaiting && !hasRun) {
+      refuse(Pool.notSent("it has waited too long, first for home and then for a connection"));
     }
   }
 

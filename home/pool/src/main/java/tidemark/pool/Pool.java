@@ -518,7 +518,7 @@ final class Pool {
         : "PostgreSQL has no room for more reads";
   }
 
-  private static SqlException notSent(String cause) {
+  static SqlException notSent(String cause) {
     return new SqlException(SqlState.OVERLOADED, "the statement was not run: " + cause);
   }
 

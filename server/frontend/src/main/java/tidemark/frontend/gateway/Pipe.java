@@ -31,6 +31,9 @@ public final class Pipe {
   /** For how long after its deadline a pipe that opened late waits for a silent replica. */
   private static final long GRACE_NANOS = 500 * Scheduler.MILLIS;
 
+  /** With less time left than this, a statement cannot wait its full turn in the pool. */
+  private static final long LATE_NANOS = 3 * Scheduler.SECONDS;
+
   private final Gateway gateway;
   private final Executor loop;
   private final Listener listener;
@@ -46,6 +49,9 @@ public final class Pipe {
   private final Trickle trickle;
   private @Nullable Stream stream;
   private long deadlineNanos;
+
+  /** Those at the stream's start that the session did not write. */
+  private int ownBytes;
 
   Pipe(Gateway gateway, Executor loop, Listener listener) {
     this.gateway = gateway;
@@ -129,9 +135,14 @@ public final class Pipe {
     if (opened != null) {
       gateway.unopened.remove(this);
       stream = opened;
+      long leftNanos = deadlineNanos + GRACE_NANOS - gateway.scheduler.nowNanos();
+      if (leftNanos < LATE_NANOS) {
+        byte[] late = new Note.Late(Math.max(leftNanos, GRACE_NANOS)).message().bytes();
+        ownBytes = late.length;
+        opened.write(late);
+      }
       early.forEach(opened::write);
       early.clear();
-      long leftNanos = deadlineNanos + GRACE_NANOS - gateway.scheduler.nowNanos();
       if (leftNanos < SiteEnd.GIVE_UP_NANOS) {
         gateway.scheduler.schedule(Math.max(leftNanos, SiteEnd.DOUBT_NANOS), opened::endIfSilent);
       }
@@ -164,9 +175,10 @@ public final class Pipe {
 
     @Override
     public void onConsumed(long totalBytes) {
+      long sessionBytes = Math.max(0, totalBytes - ownBytes);
       tell(
           () -> {
-            consumedBytes = totalBytes;
+            consumedBytes = sessionBytes;
             listener.onRoom();
           });
     }

@@ -358,6 +358,32 @@ class SessionsTest {
   }
 
   @Test
+  void theWaitForHomeCountsAgainstTheWaitForAConnection() throws Exception {
+    String insert = "INSERT INTO event (what) VALUES ('late')";
+    List<Session> holders = new ArrayList<>();
+    try (Session late = fronted.far()) {
+      for (int i = 0; i < POOL_SIZE; i++) {
+        holders.add(new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret")));
+        holders.getLast().read("SELECT pg_advisory_lock(" + i + ")");
+      }
+      fronted.cluster().fault("cut", "eu");
+      assertThrows(SQLException.class, () -> late.write(insert));
+      Future<?> waiting = threads.submit(() -> late.write(insert));
+      Thread.sleep(1_600);
+      fronted.cluster().fault("heal");
+      assertFails("53000", waiting::get);
+      // A slow healing gives the second, and a full turn in the pool neither.
+      String why = waiting.exceptionNow().getMessage();
+      assertTrue(why.contains("waited too long") || why.contains("home does not answer"), why);
+    } finally {
+      for (Session holder : holders) {
+        holder.close();
+      }
+      awaitHealth();
+    }
+  }
+
+  @Test
   void aCancelReachesPostgresAndSparesTheNextStatement() throws Exception {
     try (Session session = fronted.far();
         Statement slow = session.jdbc().createStatement()) {
