@@ -16,7 +16,7 @@ import tidemark.transport.emulator.EmulatedLink;
 
 /** Carries out {@code tidemark fault}, and remembers what is broken for nodes that start later. */
 final class FaultInjector {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Cluster cluster;
   private final Set<String> cutNodes = new HashSet<>();

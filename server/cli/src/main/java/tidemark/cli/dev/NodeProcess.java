@@ -118,7 +118,8 @@ final class NodeProcess {
     Run current = run;
     if (current != null
         && !Waiting.until(
-            FAULT_TIMEOUT,
+            // A node that is still starting reads its faults only once it has opened its data.
+            current.applied == 0 ? FaultInjector.START_TIMEOUT : FAULT_TIMEOUT,
             () -> current.applied >= current.sent || !isAlive() || entry().isPaused())) {
       throw new UserError("%s did not confirm the change; see %s", place.name, place.log);
     }
