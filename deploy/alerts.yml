@@ -1,5 +1,5 @@
 # Prometheus alert rules for Tidemark. They expect the job `tidemark`, and a `site` label on each
-# target, as docs/operations.md shows.
+# target, as docs/reference/metrics.md shows.
 groups:
   - name: tidemark
     rules:

@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options that were tried with their numbers, the
 choice, and what went wrong. A file describes the code as it was when the decision was made, so its figures
-and names may be out of date. [The manual](../docs/README.md) describes today's product. To follow the
+and names may be out of date. [The manual](../README.md#documentation) describes today's product. To follow the
 main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held rows](held-rows.md) and
 [the mirror](mirror-and-seals.md).
 
@@ -119,8 +119,20 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
 - [Replaying real applications' migrations](replaying-migrations.md)
 
+## The workings in detail
+
+These describe mechanisms, constants and formats as they stood shortly before 0.2.0, in more detail than the manual does.
+
+- [Why the guarantees hold](workings/correctness.md)
+- [The log](workings/log.md), and [the links between nodes](workings/links.md)
+- [The cache](workings/cache.md)
+- [The store and the built-in database](workings/database.md), with the files in a home node's folder
+- [Overload](workings/overload.md), and [failures at scale](workings/failures.md)
+- [The checker](workings/testing.md), [the simulator](workings/simulator.md) and [the load generator](workings/benchmarks.md)
+
 ## Earlier figures
 
+- [The figures of the snapshot 0f23840](figures-0f23840.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
 - [Failures at scale, as measured on 0.1.0](failures-0.1.0.md)
 - [Notes on runs made on the way to 0.2.0](notes-on-runs.md)

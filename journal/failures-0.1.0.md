@@ -2,8 +2,8 @@
 
 These runs were made on release 0.1.0 and on the builds that led up to it. A cache then served from one
 thread and had no disk, and the database was the built-in one. Each failure is a
-[scenario](../docs/benchmarks.md#scenarios) with every answer checked, and no answer was wrong in any.
-[The design page](../docs/design/failures.md) says what happens in each failure today.
+[scenario](workings/benchmarks.md#scenarios) with every answer checked, and no answer was wrong in any.
+[A later description](workings/failures.md) says what happens in each failure in 0.2.0.
 
 ## At the standard traffic
 
@@ -68,7 +68,7 @@ It shows in `tidemark_partition_watermark`, and fires `TidemarkPartitionLagging`
 
 No read was refused. Recovery took under a second after `lag`, and 3 to 4 s after `stall`.
 
-When the site's [budget](../docs/design/cache.md#going-home) binds, its nodes refuse the excess themselves. At full traffic
+When the site's [budget](workings/cache.md#going-home) binds, its nodes refuse the excess themselves. At full traffic
 with `DEV_FLAGS=--db-flag=--site-reads=8000` a stalled site forwarded 7,379 reads a second and refused 40%
 with `53000`, 99% of those within 61 ms. Commit p99 went from 11 to 13 ms. The slow refusals come at the
 onset: in a smaller run on a starved machine their p99 was up to 0.8 s for two seconds, and then about 10 ms.

@@ -8,7 +8,7 @@ database was always the built-in one. "Now" in these tables means 0.1.0, and the
 
 Apart from those [at full size](#at-full-size), figures are from 32-core AMD EPYC virtual machines with
 125 GB, which ran the whole cluster, the emulated links and the load generator at once. Their hosts had other tenants, and a wake-up or a
-system call costs more there than on hardware. [Running benchmarks](../docs/benchmarks.md) gives the method,
+system call costs more there than on hardware. [Running benchmarks](workings/benchmarks.md) gives the method,
 and [failures at scale](failures-0.1.0.md) the figures under faults.
 
 ## The standard run
@@ -43,7 +43,7 @@ SERVERS=../baseline bench/scripts/standard --seed 21 --warm-up 30 --duration 30 
 | answers checked, and wrong | 9.3M, 0 | 8.7M, 0 |
 
 No operation failed in the timed part. Starting empty under the full traffic, **24,000 to 59,000 failed**
-during the warm-up, as nodes [shed misses](../docs/design/cache.md#going-home). Loading took 13 to 14 s. A node held
+during the warm-up, as nodes [shed misses](workings/cache.md#going-home). Loading took 13 to 14 s. A node held
 about 470 MB of rows, and was resident in 3.8 GiB because it claims its whole heap at the start.
 
 ## Other workloads
@@ -85,7 +85,7 @@ the kill and did not get under 5 ms after it.
 `RUN_SECONDS=3 bench/scripts/compare`, with PostgreSQL 18.6 and Valkey 9.1, on a machine that ran
 nothing else. Cells give the median and range of three alternate runs, in thousands a second.
 PostgreSQL's reads are from a hot standby, and whichever system is read takes 3,000 writes/s.
-[The method](../docs/benchmarks.md#side-by-side-with-postgresql-and-valkey) gives the warm-up and the clients.
+[The method](workings/benchmarks.md#side-by-side-with-postgresql-and-valkey) gives the warm-up and the clients.
 
 | one core, `pgbench -M prepared` | Tidemark | PostgreSQL | ratio | target |
 |---|---|---|---|---|
@@ -97,7 +97,7 @@ PostgreSQL's reads are from a hot standby, and whichever system is read takes 3,
 | search, pipelines of 16 | 53 (49-55) | 1.0 (0.84-1.1) | 52 | 100, **missed** |
 
 Three ranges in four are too rare to have a kept result, and are computed from held rows. Searches
-are kept and [patched](../docs/design/cache.md#patching) as prices change. Both spend most of their time waiting for
+are kept and [patched](workings/cache.md#patching) as prices change. Both spend most of their time waiting for
 memory. The search figures follow 40 s of searches; after 5 to 20 s, an earlier build did 10 to 12.
 
 | one core, a hit against `GET` | Tidemark | Valkey | ratio | target |
@@ -192,7 +192,7 @@ in a run of its own with no other writes.
 
 ## The built-in database alone
 
-These are from [`StoreBenchmark`](../docs/benchmarks.md#single-parts). With `commits=30000` given five times, on a quiet machine of 32 AMD EPYC cores, all three replicas
+These are from [`StoreBenchmark`](workings/benchmarks.md#single-parts). With `commits=30000` given five times, on a quiet machine of 32 AMD EPYC cores, all three replicas
 syncing to one disk. Cells give the median and range over three runs.
 
 | three replicas in one process | |
@@ -244,7 +244,7 @@ The same command also measures these. Ranges cover two or three runs.
 
 ## Time to recover, on one machine
 
-[Testing](../docs/testing.md#time-to-recover) explains the columns.
+[Testing](workings/testing.md#time-to-recover) explains the columns.
 
 From `testing/check/scripts/all`: three replicas, and two caches each at home and at sites 80 and 250 ms away
 with 1% loss; about 1,900 reads and 120 writes a second. Two clusters at a time shared 16 cores of a
@@ -289,7 +289,7 @@ that had about 15, whose cores are about 70% busy at that load. It is one run.
 | A far machine | 5 to 11 caches with 10 GB of `--memory` between them, so each machine holds all the rows; and one generator, whose clients use that machine's caches. |
 | Links | 1% loss each way, 1,500-byte packets. No TLS. |
 | Warming | All five sites at once, at 200 reads a second: 98 to 100% local after 135 s. |
-| Load | [92 generators](../docs/benchmarks.md#several-generator-machines), with `--scenario all --ramp 160 --warm-up 180 --duration 600`. |
+| Load | [92 generators](workings/benchmarks.md#several-generator-machines), with `--scenario all --ramp 160 --warm-up 180 --duration 600`. |
 
 Every site had the twelve bulk updates and the hot query. The nearest also had a minute's lagging
 partition, and in the middle of it a machine with ten caches lost power, with its clients.

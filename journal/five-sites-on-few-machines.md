@@ -3,7 +3,7 @@
 The [first run at full size](full-size.md) needed 30 machines a site for a p99 of 5 ms, with no TLS and
 a hand-picked budget. With [a loop on each core](threads.md) over one copy of the rows, the aim was six
 machines a site, generators included, with TLS, default settings and every kind of failure. The
-last run's figures are in [docs/performance.md](../docs/performance.md#at-full-size).
+last run's figures are with [those of 0f23840](figures-0f23840.md#at-full-size).
 
 All runs had 133 million rows, 240,000 reads a second at each site, 30,000 writes a second, 1% loss and
 1,500-byte packets, on virtual machines of 8 cores. None gave a wrong answer.

@@ -197,7 +197,7 @@ by itself on the quiet machine; its gain rests on the profile.
 
 ## From 1 thread to 16
 
-[The figures](../docs/performance.md#from-1-thread-to-16) are 0.76 of linear for single hits and 0.71
+[The figures](figures-0f23840.md#from-1-thread-to-16) are 0.76 of linear for single hits and 0.71
 for pipelined ones. A time limit cut off the third run of 16 threads. The script had been undoing the
 node's own pinning of its loops, which we mended first.
 

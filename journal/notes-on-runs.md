@@ -4,7 +4,7 @@ These were made on builds between releases 0.1.0 and 0.2.0.
 
 ## Disks, restarts and cold starts
 
-These notes belong to [the manual's table](../docs/performance.md#disks-restarts-and-cold-starts).
+These notes belong to [the table of 0f23840](figures-0f23840.md#disks-restarts-and-cold-starts).
 
 The runs marked † shared one virtual machine whose host became busy. `rate` and `memory` ran side by side on
 16 cores each, and `rate` had 20 s of warming and left out the standby, whose figure is from an earlier run.
@@ -30,7 +30,7 @@ average of about 30. A replica reads each row from its store, so its scans are s
 
 ## The highest rate, beside 0.1.0
 
-Release 0.1.0 ran in the same alternation as [the manual's table](../docs/performance.md#the-highest-rate-with-a-p99-under-5-ms),
+Release 0.1.0 ran in the same alternation as [the table of 0f23840](figures-0f23840.md#the-highest-rate-with-a-p99-under-5-ms),
 with `BASELINE=../v0.1.0`, as four caches on the four cores. It was resident in 14.9 GiB.
 
 | thousands of reads a second | `fernway` | `brokerage` | `tracker` |

@@ -55,7 +55,7 @@ cache. The exception is a stretch that the relay itself gave up on: then the mem
 
 ## Evidence
 
-Recovery times are in [the manual](../docs/performance.md#recovery-of-the-log). In simulation, 150 nodes that start in the same instant each
+Recovery times are in [the figures of 0f23840](figures-0f23840.md#recovery-of-the-log). In simulation, 150 nodes that start in the same instant each
 choose a relay exactly once. 2,000 seeds of random kills, pauses, one-way cuts, failovers and restores
 (`RandomFaultsTest` with `-Dseeds=2000`) all ended with one relay and one view.
 

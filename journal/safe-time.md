@@ -27,7 +27,7 @@ log.** A cache can ask for a long gap in slices without knowing where frames end
 | 1 | 6,584 ms | 1,968 ms |
 | 16 (chosen) | 1,496 ms | 966 ms |
 
-The loser is `GapFiller.SLICES_IN_FLIGHT = 1`; the command is in [the manual](../docs/performance.md#recovery-of-the-log), with `-Dloss=0.01`.
+The loser is `GapFiller.SLICES_IN_FLIGHT = 1`; the command is in [the figures of 0f23840](figures-0f23840.md#recovery-of-the-log), with `-Dloss=0.01`.
 
 **A wrong guess.** The first version took replies to come in the order of their requests, and
 restarted the timeout only of later ones. A test on a link 1.5 times the log's own rate showed

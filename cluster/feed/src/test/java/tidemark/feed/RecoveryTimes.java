@@ -14,7 +14,7 @@ import tidemark.net.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
-/** Prints the simulated times in docs/performance.md. It is a measurement, and runs on request. */
+/** Prints the simulated times in journal/figures-0f23840.md. It runs only on request. */
 @EnabledIfSystemProperty(named = "measure", matches = "true")
 class RecoveryTimes {
   private static final int SEEDS = 10;

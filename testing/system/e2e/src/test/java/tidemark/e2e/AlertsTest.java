@@ -17,7 +17,6 @@ import tidemark.harness.Session;
 
 public class AlertsTest {
   static final String ABOUT_CERTIFICATES = "tidemark_certificate";
-  public static final String ABOUT_POSTGRES = "tidemark_postgres";
   private static final Path RULES = Path.of("../../../deploy/alerts.yml");
 
   @Test
@@ -43,8 +42,13 @@ public class AlertsTest {
         List.of(),
         missingFrom(published).stream()
             .filter(name -> !name.startsWith(ABOUT_CERTIFICATES))
-            .filter(name -> !name.startsWith(ABOUT_POSTGRES))
+            .filter(name -> !isAboutPostgres(name))
             .toList());
+  }
+
+  /** Whether only a home node in front of PostgreSQL publishes this metric. */
+  public static boolean isAboutPostgres(String name) {
+    return name.startsWith("tidemark_postgres") || name.startsWith("tidemark_pool");
   }
 
   /** The metrics that the rules, the dashboard or the manual name, and this text lacks. */
@@ -52,7 +56,7 @@ public class AlertsTest {
     String named =
         Files.readString(RULES)
             + Files.readString(RULES.resolveSibling("dashboard.json")).replace("_bucket", "")
-            + Files.readString(Path.of("../../../docs/operations.md"));
+            + Files.readString(Path.of("../../../docs/reference/metrics.md"));
     return Pattern.compile("tidemark_\\w+")
         .matcher(named)
         .results()

@@ -53,7 +53,7 @@ class MirrorStatusTest {
       assertEquals(
           List.of(),
           AlertsTest.missingFrom(fronted.cluster().get("db-1", "/metrics").body()).stream()
-              .filter(name -> name.startsWith(AlertsTest.ABOUT_POSTGRES))
+              .filter(AlertsTest::isAboutPostgres)
               .toList());
 
       try (Session blocker = fronted.admin()) {

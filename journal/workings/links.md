@@ -8,7 +8,7 @@ cache dials, so a far site needs no inbound port from home.
 | cache | TCP, from its own site |
 | database replica | TCP from the home site, and UDP from every far site |
 
-[Deployment](../deployment.md#5-open-the-ports) says what the network must allow.
+[Deployment](../../docs/deployment.md#5-open-the-ports) says what the network must allow.
 
 ## Lanes
 

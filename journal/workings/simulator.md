@@ -71,7 +71,7 @@ stall must be over 5 s after its cause, and meanwhile reads must get 70% of the 
 
 ## Sealing
 
-`./tidemark simulate --sealing` runs the shipped [seal protocol](design/mirror.md#seals) between
+`./tidemark simulate --sealing` runs the shipped [seal protocol](../../docs/design.md#seals) between
 a model of PostgreSQL and a model of the store. Between any two of its calls, transactions begin, enter
 the WAL and become visible in different orders. Migrations and grants pass unstreamed, other roles imitate
 heartbeats, and transaction ids wrap. Home or the server crashes, the slot is lost or made again, or the
@@ -94,4 +94,4 @@ covers these on real processes.
 
 `testing/simulator/planted/` holds bugs as patches. `testing/simulator/planted/try` applies each to a copy of the
 last commit and shows that the simulator fails; given a command, it tries that checker instead.
-[The journal](../journal/simulator.md) says what caught each.
+[The journal](../simulator.md) says what caught each.

@@ -2,7 +2,7 @@
 
 `./tidemark bench` drives a workload at a fixed rate, times it, and checks every answer against its
 label. It is an ordinary PostgreSQL client, so it also runs against PostgreSQL. This page is the method, and
-[Performance](performance.md) has the results.
+[The figures](../figures-0f23840.md) have the results.
 
 ```sh
 bench/scripts/standard                        # starts a cluster, loads, warms, times, stops
@@ -90,7 +90,7 @@ Nothing else may write to the workload's tables during a run.
 ### In front of PostgreSQL
 
 `bench` notices this mode by itself. A write there is told only an upper bound of its position, and a
-label stands for [the next seal](design/mirror.md#seals). So an answer is right if it fits the
+label stands for [the next seal](../../docs/design.md#seals). So an answer is right if it fits the
 model at its label or after some later write. One that fits nowhere is in doubt if it was passed through,
 or if writes to its rows overlapped so that their order is unknown; otherwise it is wrong. Writes of
 unknown outcome are never settled, and watermark lag is not shown. `./tidemark check` is the exact test.

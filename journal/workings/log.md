@@ -25,7 +25,7 @@ When home has just answered that site, a client there may hold a token that is a
 frame goes within 2 ms. Frames for the home site always go that soon. Frames are compressed. The leader streams only to relays that have probed in the last second, and
 keeps no queue for any of them. A frame above 240 KB is not pushed: relays fetch it.
 
-In front of PostgreSQL the log has two more kinds of record, for [what sites may answer](../local-reads.md).
+In front of PostgreSQL the log has two more kinds of record, for [what sites may answer](../../docs/local-reads.md).
 One gives PostgreSQL's time. The other says that a table or the catalog was touched, even though the
 mirror shows no change.
 
@@ -56,7 +56,7 @@ heartbeat it had received *before* sending that probe.
 Such an answer is a **proof of freshness**: every write that was confirmed before the cache sent that
 heartbeat is at or below this timestamp. A read's floor is at least the answer to the oldest heartbeat sent within its `max_staleness`, less
 1/64 for clock drift. A jump of the cache's wall clock, or of the time that home gives with each
-answer, can make an answer older but never younger: see [clocks](../guarantees.md#what-is-assumed-of-clocks).
+answer, can make an answer older but never younger: see [clocks](../../docs/guarantees.md#exceptions).
 With no such answer the read goes home or is refused. So a read whose `max_staleness` is below the round
 trip plus about 160 ms often goes home.
 
@@ -79,14 +79,14 @@ only a hint: a wrong one costs time, never a right answer.
 | A node is heard from again after 0.5 to 1.5 s of silence | The node was slow, not dead. So for the next 30 s, whoever heard it allows 900 ms of silence in place of 500. |
 | A node is paused, or starved of processor time | It measures others' silence in its own 50 ms ticks, which have stopped too, so it drops nobody when it wakes. |
 
-[Performance](../performance.md#recovery-of-the-log) gives the times to recover from these faults.
+[The figures](../figures-0f23840.md#recovery-of-the-log) give the times to recover from these faults.
 
 ## A slow or lagging partition
 
 Each row change has a summary (partition, keys, columns) and its rows. If a frame comes without one
 partition's rows, that partition's watermark stops and the other 63 go on. The relay fetches the
 missing rows by separate requests, continuously, and passes them down the tree as **repairs**. A cache
-asks home itself only for a repair that has not come down within a second. A [dev cluster](../dev-cluster.md#faults) can
+asks home itself only for a repair that has not come down within a second. A [dev cluster](../../docs/reference/commands.md#a-cluster-on-one-machine) can
 cause three degrees of this fault:
 
 | `./tidemark fault` | Frames | Repairs | Probes and requests |

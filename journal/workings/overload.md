@@ -9,7 +9,7 @@ one of Tidemark's home nodes.
 A read **falls back** to PostgreSQL when its site would answer it if the log were keeping up, or if its table had been
 copied. Those reads must not slow the mirror, or still more would fall back. So PostgreSQL's time goes to these, in this order:
 
-1. Writes, which only [the pool's](pass-through.md#the-pool) size limits.
+1. Writes, which only [the pool's](../../docs/local-reads.md#the-pool) size limits.
 2. The mirror's stream.
 3. Reads that only PostgreSQL can answer. They may hold three quarters of the pool, and one site's five eighths.
 4. Reads that fall back.
@@ -115,7 +115,7 @@ pool's connections, so enough slow ones make other writes wait for one.
 
 ## Memory
 
-[Deployment](deployment.md#memory) gives the size of a node. Within its heap, each thing that clients can make
+[Deployment](../../docs/reference/limits.md#a-nodes-memory) gives the size of a node. Within its heap, each thing that clients can make
 it keep has a limit.
 
 | What | Limit | Beyond it |
@@ -124,7 +124,7 @@ it keep has a limit.
 | Requests that wait for home | An eighth of the heap, up to 256 MB. Those over 64 KB may take three quarters of that. | `53000` |
 | A cache's queries that need over 1 MB | About an eighth of the heap together, and 32 MB each | The query runs at home. |
 | A replica's queries | A sixth of the heap | `53000` |
-| A replica's [open transactions](design/database.md#limits) | Five sixteenths of the heap, and 64 MB for small ones | `53000` |
+| A replica's [open transactions](database.md#limits) | Five sixteenths of the heap, and 64 MB for small ones | `53000` |
 
 While less than 192 MB and less than a quarter of the heap is free, the collector has fallen behind, and
 a full heap would stop every client. Large queries then run at home, and very long texts wait up to half

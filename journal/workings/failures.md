@@ -1,8 +1,8 @@
 # Failures at scale
 
 Some things go wrong only in a large deployment. This page says what Tidemark does about each, and how an
-operator sees it. Most can be caused on purpose with a [benchmark scenario](../benchmarks.md#scenarios).
-[Overload](../overload.md) covers clients that ask for too much.
+operator sees it. Most can be caused on purpose with a [benchmark scenario](benchmarks.md#scenarios).
+[Overload](overload.md) covers clients that ask for too much.
 
 ## One of the 64 partitions lags
 
@@ -30,7 +30,7 @@ The built-in database sends a bulk update as one record, with its condition and 
 are checked against it when they are next read, and held rows are rewritten when they are next used. So
 there is no queue of invalidations that could fall behind. In front of PostgreSQL the statement is not known, so the
 record has each row's key and changed values, packed into a few bytes. Beyond 4 MB of those once compressed, or 2 MB a second,
-it names only ranges, which the sites fetch again. A table that [outruns the stream](../postgres.md#bulk-changes)
+it names only ranges, which the sites fetch again. A table that [outruns the stream](../../docs/postgres.md#bulk-changes)
 is passed through for a while.
 
 It shows as a jump in `tidemark_invalidations_total`. A backlog would show in
@@ -48,7 +48,7 @@ would show in `tidemark_db_reads_total`, and fire `TidemarkHomeOverloaded`.
 
 ## Every cache of a site restarts
 
-Caches with disks [come back warm](../disk.md#restarts), and only the reads of the first second or two go
+Caches with disks [come back warm](../../docs/operations.md#restarting-and-upgrading), and only the reads of the first second or two go
 home. Caches without disks fetch their rows again, within the site's budget at home. Either way the new
 processes have yet to compile their code, so reads queue in their clients for some seconds.
 

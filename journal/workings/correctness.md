@@ -1,7 +1,7 @@
 # Why the guarantees hold
 
-This page gives the argument for each of the [guarantees](../guarantees.md). It uses the words that
-[Architecture](../architecture.md) introduces.
+This page gives the argument for each of the [guarantees](../../docs/guarantees.md). It uses the words that
+[Architecture](../../docs/concepts.md) introduces.
 
 ## There is one order
 
@@ -10,7 +10,7 @@ it is a position in the WAL, plus an offset. The home nodes store a batch of com
 one replicated entry. Only then is the batch read, sent to the sites or, by the built-in database, confirmed.
 
 Each batch *closes* a timestamp for all 64 partitions of [the log](log.md): nothing at or below it will
-ever follow, even after a restart or a change of leader. In front of PostgreSQL, [a seal](mirror.md)
+ever follow, even after a restart or a change of leader. In front of PostgreSQL, [a seal](../../docs/design.md#the-mirror)
 establishes this. Each frame of the log names the timestamp that it continues from, so a cache notices
 any gap.
 
@@ -45,7 +45,7 @@ for that read alone, or refuses it with `72000`.
 ## Writes wait only for home
 
 Home keeps the log for a limited time, and does not wait for any cache to take it. A cache that falls
-further behind drops everything and joins again. A cache reads its [disk](../disk.md) only once that has
+further behind drops everything and joins again. A cache reads its [disk](../../docs/operations.md#a-caches-disk) only once that has
 caught up with the log of the same history, so the disk gives no answer that memory would not.
 
 ## A statement carries what it assumed of the schema
@@ -53,7 +53,7 @@ caught up with the log of the same history, so the disk gives no answer that mem
 A node reads a client's values using its own copy of the schema, which may be old. So the statement
 travels with a digest of its parameter types and result columns. Whichever node runs it plans it under the
 schema of that snapshot or commit, and refuses it if the digest differs. The first node then
-[reads the values again](../sessions.md#when-the-schema-changes). For a write, the refusal is recorded as
+[reads the values again](../../docs/reference/built-in.md#transactions). For a write, the refusal is recorded as
 its outcome, so no copy of the refused attempt can commit.
 
 ## A write applies at most once

@@ -1,6 +1,6 @@
 # Testing
 
-The [promises](guarantees.md) are tested three ways. [The simulator](simulator.md) reaches rare
+The [promises](../../docs/guarantees.md) are tested three ways. [The simulator](simulator.md) reaches rare
 orders of events, by seed. `./tidemark check` judges real processes from the outside, as a client.
 Tests of single modules pin down each mechanism.
 
@@ -12,7 +12,7 @@ testing/check/scripts/all        # the fault checks on six real clusters: eight 
 In the modules whose tests start servers, one test class runs for every five cores, and
 `-DslowTestForks=1` runs one at a time.
 
-The module `drivers` runs [real clients](clients.md#tested-clients) against a cluster. Tests whose programs are
+The module `drivers` runs [real clients](../../docs/reference/built-in.md) against a cluster. Tests whose programs are
 not installed are skipped; `.ci/run` installs them all on Debian.
 
 `FullDiskTest` needs a small file system to itself, and is skipped without one. As root:
@@ -62,7 +62,7 @@ many seeds instead:
 ./tidemark test -pl testing/system/conformance -am -Dtest=ExecutorTest -Dseed=357 -Dtrace=true
 ```
 
-Other tests run a site [in front of PostgreSQL](local-reads.md), and compare its replies with PostgreSQL's
+Other tests run a site [in front of PostgreSQL](../../docs/local-reads.md), and compare its replies with PostgreSQL's
 byte for byte. They need the locales `en_US` and `sv_SE`, which Debian has in `locales-all`.
 
 | test | covers |
@@ -118,7 +118,7 @@ every commit's position and rows from a replication slot of its own, `check_witn
 `REPLICATION` and the server `test_decoding`. That slot does not outlive a failover or a restore, which
 `ServerFaultsTest` covers. If the checker is killed, drop the slot.
 
-Each labelled read must equal PostgreSQL's rows at the [seal](design/mirror.md#seals) after its label, and each confirmed write
+Each labelled read must equal PostgreSQL's rows at the [seal](../../docs/design.md#seals) after its label, and each confirmed write
 must have committed once, at or below its token. Isolation and passed-through reads are PostgreSQL's, and
 are not judged. A statement that goes there may deadlock, or wait 10 s longer for locks. One client at
 each replica writes only rows of its own, so that some write must commit while a site is cut off.
@@ -162,7 +162,7 @@ Times are in seconds, and most are of a single fault, so they show the size and 
 
 Three replicas and two caches ran on virtual machines of 8 cores, with TLS and passwords but without systemd. The
 caches were 250 ms away with 1% loss and 1,500-byte packets, and kept their rows on disk. The replicas also held
-the 133M rows of [the full size](performance.md#at-full-size). The checker ran on a sixth machine for 230 s with
+the 133M rows of [the full size](../figures-0f23840.md#at-full-size). The checker ran on a sixth machine for 230 s with
 `--speed 2`. A power loss drops all that was not synced to disk. Times are in seconds, and are the worst of each kind.
 
 | Fault | No commit | No read | Recovery |

@@ -2,8 +2,8 @@
 
 The module `store` is Tidemark's own database. It runs on one or three home nodes, called replicas here.
 Each has RocksDB for its tables, and a Raft log (Apache Ratis) for order and durability. One replica runs the
-same code as three. In front of PostgreSQL the same store holds [the mirror](mirror.md), so the sections on
-replicas and files apply there too. [Backup and recovery](../recovery.md) has the commands for operators.
+same code as three. In front of PostgreSQL the same store holds [the mirror](../../docs/design.md#the-mirror), so the sections on
+replicas and files apply there too. [Backup and recovery](../../docs/operations.md#recovering-home-nodes) has the commands for operators.
 
 ```
 write --> sequencer --batch--> Raft log --on a majority's disks--> RocksDB, on every replica
@@ -26,7 +26,7 @@ serves its own SQL port from one event loop for each two cores, and four at most
 If the wall clock is set back, timestamps go on at seven eighths of real speed until it catches up.
 
 Writes are serializable, and no row is ever locked. How a transaction runs depends on its size, and on whether
-the client [sent it whole](../sessions.md#transactions) or a statement at a time.
+the client [sent it whole](../../docs/reference/built-in.md#transactions) or a statement at a time.
 
 | Transaction | How it runs | After a conflict |
 |---|---|---|
@@ -85,7 +85,7 @@ has changed.
 | A write to disk fails | The replica closes its files and opens them again each second, as after a crash. |
 
 Replicas talk over TCP, with mutual TLS when the cluster has certificates. The set of replicas is
-fixed, except that a lone one can [grow to three](../recovery.md#growing-from-one-replica-to-three).
+fixed, except that a lone one can [grow to three](../../docs/operations.md#recovering-home-nodes).
 
 ### The roll call
 
@@ -108,7 +108,7 @@ in the memory of one other replica. If that one is still running, its answer alo
 | The folders belong to different clusters or seeds, or the `--db` lists differ | It waits. Replicas that were already running go on. |
 
 A replica that waits gives the reason in its log, in `/readyz`, and in the errors that clients get.
-[Backup and recovery](../recovery.md#when-replicas-wait) says what to do.
+[Backup and recovery](../../docs/operations.md#recovering-home-nodes) says what to do.
 
 No confirmed commit is lost as long as one of the two disks that took it still has it. Nothing can
 notice that both have been set back, that a lone replica's disk has, or that a running machine has
@@ -140,9 +140,9 @@ Only the replica's user can enter the folders that hold rows.
 | `CLUSTER` | The id of the cluster, what it started from, and the names of its replicas | |
 | `JOINING` | Nothing. It is there until a replica that began empty has caught up. | |
 | `PASS` | The pass from the last orderly stop | |
-| `ROSTER` | The nodes that have reported, [for the status page](../operations.md#removing-a-node). A replica starts without it, or with a damaged one. | A line of JSON for each node |
+| `ROSTER` | The nodes that have reported, [for the status page](../../docs/operations.md#restarting-and-upgrading). A replica starts without it, or with a damaged one. | A line of JSON for each node |
 | `restored/` | A seed, which replaces all data at the next start | |
-| `state/` | Tables, and the log for caches | Every index holds whole rows, compressed. The log is kept for [up to six hours](../disk.md#restarts). |
+| `state/` | Tables, and the log for caches | Every index holds whole rows, compressed. The log is kept for [up to six hours](../../docs/operations.md#restarting-and-upgrading). |
 | `raft/*/current/` | The Raft log, the only file synced for a commit | Cut every 128 MB, or 768 MB while a replica is away, and later while one [catches up](#replicas) |
 | `raft/*/applied` | The last entry applied | |
 | `raft/*/tmp/` | A snapshot that is arriving. One that broke off is deleted when the next begins, or at a start. | |
@@ -163,4 +163,4 @@ Only the replica's user can enter the folders that hold rows.
 | Writes waiting | 65,536, or 256 MB, of which writes over 64 KB may take 192 | `53000` |
 | Open transactions | 20,000, of which 1,024 large. Once the small ones hold 64 MB, any further one over 4 KB counts as large. | `53000` |
 | Bulk statements waiting their turn | 64 | `53000` |
-| Reads waiting | 32,768, or [less if they would wait long](../overload.md) | `53000` |
+| Reads waiting | 32,768, or [less if they would wait long](overload.md) | `53000` |

@@ -1,7 +1,7 @@
 # The cache
 
 A cache node keeps two things: **results**, each with the proof of when it is right, and **rows**,
-from which it makes results by itself. Both are in memory, and rows can be [on a disk](../disk.md) as well.
+from which it makes results by itself. Both are in memory, and rows can be [on a disk](../../docs/operations.md#a-caches-disk) as well.
 Neither needs configuring.
 
 ## Results
@@ -71,7 +71,7 @@ one more row. The result is kept as usual.
 
 ## Rows on disk
 
-A cache's [disk](../disk.md) is a RocksDB with no write-ahead log, since home's log serves as that. Each write holds row
+A cache's [disk](../../docs/operations.md#a-caches-disk) is a RocksDB with no write-ahead log, since home's log serves as that. Each write holds row
 changes together with the history, the timestamp and the list of ranges that are complete. Whichever
 write a crash goes back to, the store therefore holds exactly the rows of those ranges at that timestamp.
 
@@ -102,17 +102,46 @@ Four limits refuse reads that would have to leave a node.
 
 | limit | when | what is refused |
 |---|---|---|
-| The site's budget | It wants to forward more than [home now allows it](../overload.md#more-reads-than-home-can-answer). | The excess, with `53000`, by the node itself. Home divides 95% of the budget among the site's nodes by what each wants, and its answers tell them their part. |
+| The site's budget | It wants to forward more than [home now allows it](overload.md#more-reads-than-home-can-answer). | The excess, with `53000`, by the node itself. Home divides 95% of the budget among the site's nodes by what each wants, and its answers tell them their part. |
 | The node's CPU | Its thread has run 10 ms late for half a second, and 256 reads are already away. While rows are on their way, it must be a second late. | Reads that it would have to send away and is late in getting to, with `53000`. Reads that it can answer itself are never shed. |
 | A silent or choked link | The site has no proof of freshness from the last 2 s. | All but 200 reads a second, with `72000`. |
 | Catching up | For up to 5 s after such an outage, while the log is over a second behind what reads need. | All but 200 reads a second on each thread, with `72000`, so that no queue of clients outlasts the outage. |
 
 Apart from its reads, a site may fetch 7,500 ranges a second, or a quarter of `--site-reads` if that is less.
 
+## Threads
+
+A cache is one process for each machine. It holds one copy of the rows and of the results, which all
+its threads share.
+
+| Thread | How many | What it does |
+|---|---|---|
+| The node's own | One | Applies the log, fetches rows, and talks to other nodes. It also keeps the reads that have to wait for something. |
+| Gateway, HTTP | One each | Carry what is passed through to PostgreSQL, and serve the HTTP port. |
+| Event loops | `--threads`, by default one for each core | Each serves some of the SQL connections, and answers their reads from kept results and held rows. |
+| Workers | As many again | Run the queries that would keep a loop busy for more than a millisecond. |
+
+When there are as many loops as the process has cores, each loop keeps to one of them, and while
+requests come close together it polls for 40 µs before it sleeps. The JVM's garbage collector and
+compiler, the workers and the disk's threads run at a lower priority, so they mostly use what the loops
+leave; the compiler and the workers do so only after the first 20 s. On a machine that has other work, give the cache its own cores, or fewer `--threads`.
+
+Connections are divided into groups, called lanes, of which there are four for each loop. Twenty times a
+second the node compares how busy its loops are, and moves lanes from busy loops to idle ones.
+`tidemark_lane_moves_total` counts the moves.
+
+After each frame, or message, of the log, the node's thread publishes a **frontier**: a timestamp, with the
+catalog that is in force there. A loop reads at the newest frontier and takes no lock. If the next
+frame has already changed a row that it reads, it takes the row's earlier form from the recent log.
+So the log never waits for a reader, and a reader never waits for the log's thread.
+
+QUIC, the protocol between sites, and the built-in database have threads of their own. Protocol code is handed its clock, network
+and randomness, and [the simulator](simulator.md) runs it unchanged.
+
 ## EXPLAIN
 
 With the built-in database, `EXPLAIN` shows how a cache would answer. In front of PostgreSQL it is passed
-through, so use [`tidemark.queries`](../operations.md#which-statements-leave-the-site-and-why) there.
+through, so use [`tidemark.queries`](../../docs/local-reads.md#finding-the-statements-that-leave) there.
 
 ```
 EXPLAIN SELECT price_cents FROM nights WHERE hotel_id = 7 AND night = '2027-03-01';
