@@ -40,6 +40,10 @@ The server's log showed a Bind and an Execute for each write, and nothing else. 
 at most. The rest is in backends that do the same work as direct ones, at nearly twice the cost. Our guess is that fifty of them, each asleep
 until its look is over, find the processor's caches cold. Lending fewer while PostgreSQL is busy is the next thing to try.
 
+Six more runs, once seals had become cheaper and more frequent, gave 1.45, 1.70, 1.72, 1.74, 1.79 and 2.36 times. A direct write alone cost from 67 to 117 µs in
+them, so the machines vary more than any change of ours. The looks had grown to a ninth of the whole, so we tried leaving 3 ms between any two that
+serve eight writes or more. That gave 1.79 and 2.07, which shows no gain, and it delays every write's reply. It was dropped.
+
 ## `COPY` with a message for each row
 
 Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have

@@ -17,7 +17,8 @@ the application's connections, also those that reads of other tables needed.
 | The mirror's lag alone | A large transaction or a lost slot makes it lag with PostgreSQL idle. Reads would be refused just when they are needed. |
 | How long reads take, against their best | One read may cost a thousand times another, and one that waits for a lock costs nothing. |
 | The reads that `pg_stat_activity` shows as active | It does not say how many cores there are. |
-| **How much slower than at best `SELECT 1` is** | Built. It waits for a core as the application's writes do, whatever the cause. |
+| How much slower than at best `SELECT 1` is | Built first. It waits for a core as the application's writes do, but it also counts the network's jitter and a busy home. |
+| **How late a backend wakes from `pg_sleep`, by the server's clock** | Built. It waits for a core in the same way, and for nothing else. |
 
 The first three were reasoned about. The limit counts reads that run at once, and not reads a second, because that is what decides
 the sender's share of a core, however much each read costs. Every 10 ms it grows by a half or a sixteenth if it was reached and the probe
@@ -66,9 +67,24 @@ of its cores. The direct writes' p99 went from 2.7 to 7.6 ms in one run and from
 work or the reads did that needs a quiet machine, and so does how much room goes unused.
 
 On separate machines, with 33M rows and 3 ms between home's machines, an update of 3M rows took its table out of the sites for 97 s. Reads of
-other tables stayed local. But next to none of that table's 19,000 reads a second got through to PostgreSQL, and the rest were refused. Writes first waited for the
-update's locks, and then had a backlog, which 50 connections at that distance could hardly work off. We believe that their
-priority left reads no connection at all.
+other tables stayed local. But next to none of that table's 19,000 reads a second got through to PostgreSQL, and the rest were refused.
+We believed that the writes, which had a backlog, left reads no connection at all.
+
+That was half of it. We dropped the slot under the same load, so that 31,000 reads a second had to fall back, and looked at the pool:
+
+| | connections in use | limit | reads that got through |
+|---|---|---|---|
+| A pool of 50 | all, and 1,750 statements waiting | 1 | next to none |
+| A pool of 150 | 77 | 1 | about 50 a second |
+| A pool of 150, and the probe that sleeps | not read | not read | 500 to 1,100 a second |
+
+Each row is one run. At 3 ms a write holds its connection for about 15 ms, so 3,000 a second fill 50, and a flood's reads are shed before they
+are overdue. With room in the pool, the limit still stood at 1 while half of PostgreSQL's processor time was idle. The probe had been tried only
+over loopback. Between machines, with the load off, a tenth of its round trips were over 1.4 ms slower than the best, while the server's own
+clock showed a sleep of 1 ms overrun by 0.3 ms. So the probe now asks for the latter. With it, a stall on two cores ended after 3 to 4 s, in four runs of four.
+
+That is still only 2 or 3% of what was wanted, and the rest is refused until the comparison ends: 71 to 86 s for 33M rows. A read counts against the limit for
+its round trip and its look too, which cost PostgreSQL nothing, and a probe that takes over 10 ms in all still shrinks the limit. We have not tried changing either.
 
 ## Long transfers
 

@@ -13,13 +13,19 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
- * Measures how long a statement waits for one of PostgreSQL's processors. It has a thread of its
- * own, so that the pool's work is not counted.
+ * Measures how long a statement waits for one of PostgreSQL's processors, by how late it wakes from
+ * the shortest sleep. The server's clock tells that, so neither the network nor a busy home counts.
  */
 final class DelayProbe implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DelayProbe.class);
 
-  /** The best time is forgotten slowly, in case the way to PostgreSQL has become longer. */
+  private static final String NAP_NANOS =
+      "SELECT (extract(epoch FROM clock_timestamp() - now()) * 1e9)::int8 FROM pg_sleep(0.0005)";
+
+  /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
+  private static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
+
+  /** The best time is forgotten slowly, in case the server has moved to a slower machine. */
   private static final double DRIFT = 1.001;
 
   private final Scheduler scheduler;
@@ -58,12 +64,9 @@ final class DelayProbe implements AutoCloseable {
       link = Link.open(url);
       bestNanos = Scheduler.SECONDS;
     }
-    long startNanos = System.nanoTime();
-    link.one("SELECT 1", _ -> 1);
-    long tookNanos = System.nanoTime() - startNanos;
+    long tookNanos = Math.max(LEAST_NAP_NANOS, link.one(NAP_NANOS, row -> row.getLong(1)));
     bestNanos = Math.min(bestNanos * DRIFT, (double) tookNanos);
-    // A longer way has more jitter.
-    return tookNanos - (long) (1.25 * bestNanos);
+    return tookNanos - (long) bestNanos;
   }
 
   private void disconnectIfUnused() {
