@@ -83,7 +83,7 @@ are overdue. With room in the pool, the limit still stood at 1 while half of Pos
 over loopback. Between machines, with the load off, a tenth of its round trips were over 1.4 ms slower than the best, while the server's own
 clock showed a sleep of 1 ms overrun by 0.3 ms. So the probe now asks for the latter. With it, a stall on two cores ended after 3 to 4 s, in four runs of four.
 
-That is still only 2 or 3% of what was wanted, and the rest is refused until the comparison ends: 71 to 86 s for 33M rows. A read counts against the limit for
+That is still only 2 or 3% of what was wanted, and the rest is refused until the comparison ends, which took 86 s for 33M rows in the first run. A read counts against the limit for
 its round trip and its look too, which cost PostgreSQL nothing, and a probe that takes over 10 ms in all still shrinks the limit. We have not tried changing either.
 
 ## Long transfers
