@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexeme;
 
 /**
@@ -21,6 +22,17 @@ record LiteralSettings(List<String> values) {
 
   static LiteralSettings of(Function<String, @Nullable String> byName) {
     return new LiteralSettings(NAMES.stream().map(byName).map(String::valueOf).toList());
+  }
+
+  /** A query of one row, which has their values. */
+  static String show() {
+    return NAMES.stream()
+        .map(LiteralSettings::current)
+        .collect(Collectors.joining(", ", "SELECT ", ""));
+  }
+
+  static LiteralSettings shownIn(FramedMessage row) {
+    return new LiteralSettings(row.values().stream().map(String::valueOf).toList());
   }
 
   /** Whether they can matter to a text. It errs towards yes. */
@@ -52,7 +64,11 @@ record LiteralSettings(List<String> values) {
   }
 
   private static String copy(String from, String to) {
-    return set(to, "pg_catalog.current_setting('" + from + "')");
+    return set(to, current(from));
+  }
+
+  private static String current(String name) {
+    return "pg_catalog.current_setting('" + name + "')";
   }
 
   private static String set(String name, String expression) {

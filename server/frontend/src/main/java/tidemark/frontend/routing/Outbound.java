@@ -13,6 +13,7 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Prepare.Use;
+import tidemark.sql.plan.SteadyFunctions;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
@@ -22,7 +23,8 @@ final class Outbound {
    * What is known of a message that awaits its answer.
    *
    * @param text what it runs, if it runs anything
-   * @param described the statement that it describes, if that has to be remembered
+   * @param described the statement that it describes, if that has to be remembered. If it is ours,
+   *     the one whose {@link LiteralSettings} it shows.
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
    * @param onAnswer counts the statement that it runs
@@ -50,8 +52,11 @@ final class Outbound {
   /** The statements that this group has had the connection hold. */
   private final Set<RoutedStatement> ensured = new HashSet<>();
 
-  /** Parsed behind statements that may have changed the settings, which are not known yet. */
-  private final List<RoutedStatement> parsedInDoubt = new ArrayList<>(0);
+  /** Whether the settings may differ by now from those that PostgreSQL last reported. */
+  private boolean areSettingsInDoubt;
+
+  /** Whether a write has been sent since then. */
+  private boolean hasWritten;
 
   private final ByteWriter bytes = new ByteWriter();
 
@@ -72,8 +77,8 @@ final class Outbound {
 
   /** PostgreSQL has answered all that was sent. */
   void onAnswered() {
-    parsedInDoubt.forEach(statement -> statement.literals = reporter.literals());
-    parsedInDoubt.clear();
+    areSettingsInDoubt = false;
+    hasWritten = false;
   }
 
   /** Takes all that has been written. */
@@ -101,6 +106,7 @@ final class Outbound {
       note(new Note.Replay(settings, Note.Replay.ANY));
     }
     if (!state.deferred.isEmpty()) {
+      areSettingsInDoubt |= !state.settings.literals().equals(reporter.literals());
       note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
@@ -184,14 +190,16 @@ final class Outbound {
       changes = List.of(namespace.propose(statement.name, statement));
       ensured.add(statement);
     }
-    if (awaited.isEmpty() || !statement.text.mayHaveTimes()) {
-      statement.literals = reporter.literals();
-    } else if (parsedInDoubt.size() < MAX_PORTALS) {
-      parsedInDoubt.add(statement);
-    }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
     awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
+    // A trigger can change a setting too. An unnamed statement is too common to ask each time.
+    boolean isInDoubt = areSettingsInDoubt || (hasWritten && !statement.name.isEmpty());
+    if (isInDoubt && statement.text.mayHaveTimes()) {
+      runUnseen(LiteralSettings.show(), statement);
+    } else {
+      statement.literals = reporter.literals();
+    }
   }
 
   private void bind(WaitingMessage request) {
@@ -236,23 +244,28 @@ final class Outbound {
     if (request.type == 'B'
         && !request.portal.isEmpty()
         && SpentPortal.find(state.portals, request.portal) != null) {
-      sendUnseen("", request.portal, List.of());
+      sendUnseen("", request.portal, List.of(), null);
     }
     state.portals = SpentPortal.after(state.portals, request, textOf(request));
   }
 
   private void runUnseen(String sql) {
+    runUnseen(sql, null);
+  }
+
+  private void runUnseen(String sql, @Nullable RoutedStatement described) {
     String name = OwnSettings.UPDATE;
     sendUnseen(
         sql,
         name,
         List.of(
             FramedMessage.of('E', out -> FramedMessage.put(out, name).bigEndian(0, Integer.BYTES)),
-            FramedMessage.about('C', 'P', name)));
+            FramedMessage.about('C', 'P', name)),
+        described);
   }
 
   /** It closes its statement first as well, since an error skips the closing afterwards. */
-  private void sendUnseen(String sql, String portal, List<FramedMessage> afterBind) {
+  private void sendUnseen(String sql, String portal, List<FramedMessage> afterBind, @Nullable RoutedStatement described) {
     String name = OwnSettings.UPDATE;
     FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
     List<FramedMessage> messages = new ArrayList<>(List.of(closeStatement));
@@ -264,7 +277,7 @@ final class Outbound {
     messages.add(closeStatement);
     for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
-      awaited.add(message.type(), new Sent(null, null, expectsTransaction, List.of(), null, true));
+      awaited.add(message.type(), new Sent(null, described, expectsTransaction, List.of(), null, true));
     }
   }
 
@@ -290,6 +303,9 @@ final class Outbound {
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
+    areSettingsInDoubt |=
+        !traits.keepsMeanings || !SteadyFunctions.NAMES.containsAll(traits.routines);
+    hasWritten |= traits.writes;
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
         .stream().map(name -> namespace.propose(name, null)).toList();
@@ -314,7 +330,9 @@ final class Outbound {
     if (statement == null
         || statement.literals == null
         || ensured.contains(statement)
-        || !statement.isReadOtherwise(reporter.literals())) {
+        || !(areSettingsInDoubt
+            ? statement.text.mayHaveTimes()
+            : statement.isReadOtherwise(reporter.literals()))) {
       return ensure(name, Use.BOUND);
     }
     runUnseen(FramedMessage.fromText(statement.literals.enter()));

@@ -335,6 +335,10 @@ final class Passage implements Pipe.Listener {
     reckoning.cover(reply, out);
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     Outbound.Sent sent = request == null ? null : request.remark();
+    if (sent != null && sent.isOurs() && sent.described() != null && reply.type() == 'D') {
+      sent.described().literals = LiteralSettings.shownIn(reply);
+      return;
+    }
     if (sent != null && isUnseen(sent, reply)) {
       return;
     }
