@@ -5,7 +5,6 @@ import static tidemark.frontend.routing.LocalRun.because;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.gateway.LoginShare;
@@ -20,7 +19,6 @@ import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Served;
-import tidemark.sql.syntax.Lexeme;
 
 /**
  * Runs the queries of one {@link LocalRun} at a snapshot that their transaction may see, and
@@ -74,7 +72,7 @@ final class LocalQueries {
           && state.pinnedTs == 0
           && !run.commands.isInPostgres()
           && !state.isolation.startsWith("read ")) {
-        throw because("it chooses its transaction's snapshot, and reads no table");
+        throw because(Reasons.CHOOSES_SNAPSHOT);
       }
       return verdict.query.executeInSession(call, run.session);
     }
@@ -124,7 +122,7 @@ final class LocalQueries {
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
-    if (format.hasBinaryNan(rows) && run.current != null && hasArithmetic(run.current)) {
+    if (format.hasBinaryNan(rows)) {
       throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
     }
     reportLabels();
@@ -137,20 +135,6 @@ final class LocalQueries {
         rows.count() == maxRows
             ? Step.signal('s')
             : Step.of(out -> out.commandComplete(tag, count)));
-  }
-
-  /** Only that gives a NaN other bits than the usual ones. */
-  private static boolean hasArithmetic(Text text) {
-    List<Lexeme> words = Lexeme.of(FramedMessage.toText(text.sql));
-    for (int i = 1; i < words.size(); i++) {
-      Lexeme before = words.get(i - 1);
-      boolean followsValue = Stream.of("select", ",", ".", "(").noneMatch(before::is);
-      if (Stream.of("-", "/", "^", "sum", "avg").anyMatch(words.get(i)::is)
-          || (followsValue && Stream.of("*", "+").anyMatch(words.get(i)::is))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   void admitKeptRows(Text text) {

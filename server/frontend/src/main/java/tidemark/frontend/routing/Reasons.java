@@ -14,6 +14,8 @@ final class Reasons {
 
   static final String WRITES = "it writes or takes locks, which only PostgreSQL can do";
 
+  static final String CHOOSES_SNAPSHOT =
+      "it chooses its transaction's snapshot, and reads no table";
   static final String GONE =
       "its transaction has gone to PostgreSQL, with an earlier statement that was passed through";
 

@@ -252,6 +252,9 @@ final class SessionStatements implements SessionFunctions {
         && name != null
         && arguments.get(1) instanceof String value
         && arguments.get(2) instanceof Boolean isLocal) {
+      if (state.status != 'I' && !state.isolation.startsWith("read ")) {
+        throw LocalRun.because(Reasons.CHOOSES_SNAPSHOT);
+      }
       String call =
           "SELECT pg_catalog.set_config(%s, %s, %s)"
               .formatted(Sql.string(name), Sql.string(value), isLocal);

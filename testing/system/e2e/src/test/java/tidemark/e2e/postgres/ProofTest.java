@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,10 @@ class ProofTest {
   private static final Duration PATIENCE = Duration.ofSeconds(Long.getLong("patience", 30));
 
   private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** A length of 4 or 8 and then a NaN, in a row as {@link RawClient} shows it. */
+  private static final Pattern BINARY_NAN =
+      Pattern.compile("(?s)^D .*\\|{3}(\\x04\\x7f\\xc0\\|{2}|\\x08\\x7f\\xf8\\|{6})");
 
   private final List<String> failures = new ArrayList<>();
 
@@ -136,12 +141,14 @@ class ProofTest {
     if (demand != '-' && expected.stream().anyMatch(line -> line.startsWith("E "))) {
       return "PostgreSQL refuses it: " + expected;
     }
+    // A site does not know a NaN's bits, so it has those only from PostgreSQL.
+    boolean needsNewText = demand == '+' && expected.stream().noneMatch(BINARY_NAN.asPredicate());
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     for (int round = 0; ; round++) {
       // No answer is kept for a text that is new.
       List<String> actual =
           far.exchange(
-              way.apply(demand == '+' ? sql.replaceFirst(" ", " /* " + texts++ + " */ ") : sql));
+              way.apply(needsNewText ? sql.replaceFirst(" ", " /* " + texts++ + " */ ") : sql));
       for (int i = 0; i < expected.size(); i++) {
         if (!expected.get(i).equals(actual.get(i))) {
           return "PostgreSQL gave " + expected.get(i) + "\n  and the site " + actual.get(i);

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
@@ -39,6 +41,8 @@ class SessionDetailsTest {
             INSERT INTO moment VALUES (1, '2024-01-01Z');
             CREATE TABLE account (id int PRIMARY KEY, balance int);
             INSERT INTO account VALUES (1, 10), (2, 20), (3, 30);
+            CREATE TABLE reading (id int PRIMARY KEY, wide float8, narrow float4, many float8[]);
+            INSERT INTO reading VALUES (1, '-NaN', '-NaN', '{-NaN}'), (2, 'NaN', 'NaN', '{NaN}');
             CREATE TABLE fee (id int PRIMARY KEY);
             CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
               'BEGIN UPDATE account SET balance = balance - 1 WHERE id = 1; RETURN NEW; END';
@@ -48,6 +52,7 @@ class SessionDetailsTest {
     fronted.awaitLocal("SELECT count(*) FROM job");
     fronted.awaitLocal("SELECT count(*) FROM moment");
     fronted.awaitLocal("SELECT count(*) FROM account");
+    fronted.awaitLocal("SELECT count(*) FROM reading");
   }
 
   @AfterAll
@@ -200,6 +205,49 @@ class SessionDetailsTest {
     }
   }
 
+  private static final String AT_MIDNIGHT =
+      "SELECT count(*) FROM moment WHERE at = '2024-01-01 00:00'";
+
+  /** One pipeline, in which each step is a statement to run or the word prepare or bind. */
+  private static FramedMessage[] pipeline(String steps) {
+    List<FramedMessage> messages = new ArrayList<>();
+    for (String step : steps.split("; ", -1)) {
+      messages.addAll(
+          switch (step) {
+            case "prepare" -> List.of(parse("early", AT_MIDNIGHT));
+            case "bind" -> List.of(bind("", "early"), execute("", 0));
+            case "sync" -> List.of(SYNC);
+            default -> List.of(parse("", step), bind("", ""), execute("", 0));
+          });
+    }
+    messages.add(SYNC);
+    return messages.toArray(FramedMessage[]::new);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MISS + "; prepare; SET TIME ZONE 9",
+        "SET TIME ZONE 9; prepare; SET TIME ZONE 0; bind",
+        "SET TIME ZONE 9; prepare; SELECT 1 / 0",
+        "BEGIN; SET LOCAL TIME ZONE 9; prepare; COMMIT",
+        "SELECT set_config('timezone', 'Asia/Tokyo', true) FROM moment; prepare",
+        "SET TIME ZONE 9; sync; prepare; SET TIME ZONE 0",
+        "prepare; sync; SET TIME ZONE 9; bind",
+        "prepare; sync; BEGIN; SET LOCAL TIME ZONE 9; bind; COMMIT"
+      })
+  void aPreparedLiteralTakesTheZoneOfItsPlaceInAPipeline(String steps) throws Exception {
+    assertSame(
+        (client, lines) -> {
+          client.run("SET TIME ZONE 'UTC'");
+          lines.addAll(client.exchange(pipeline(steps)));
+          for (String zone : List.of("UTC", "Asia/Tokyo", "UTC")) {
+            lines.addAll(client.exchange(pipeline("bind")));
+            client.run("SET TIME ZONE '" + zone + "'");
+          }
+        });
+  }
+
   @Test
   void sqlAndTheProtocolShareTheNamesOfStatements() throws Exception {
     assertSame(
@@ -248,9 +296,17 @@ class SessionDetailsTest {
   void aNanHasPostgresOwnBits() throws Exception {
     FramedMessage inBinary =
         FramedMessage.of('B', out -> out.raw(new byte[] {0, 0, 0, 0, 0, 0, 0, 1, 0, 1}));
-    FramedMessage nan = parse("", "SELECT 'Infinity'::float8 / 'Infinity'::float8");
-    assertSame(
-        (client, lines) -> lines.addAll(client.exchange(nan, inBinary, execute("", 0), SYNC)));
+    for (String sql :
+        List.of(
+            "SELECT 'Infinity'::float8 / 'Infinity'::float8",
+            "SELECT '-NaN'::float8",
+            "SELECT wide FROM reading ORDER BY id",
+            "SELECT narrow FROM reading ORDER BY id",
+            "SELECT many FROM reading ORDER BY id")) {
+      FramedMessage nan = parse("", sql);
+      assertSame(
+          (client, lines) -> lines.addAll(client.exchange(nan, inBinary, execute("", 0), SYNC)));
+    }
   }
 
   @Test
@@ -365,6 +421,21 @@ class SessionDetailsTest {
       assertEquals(before + 3, passedThrough());
       String open = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
       Eventually.expect("PostgreSQL to end it", () -> fronted.direct(open).equals("0"));
+    }
+  }
+
+  @Test
+  void aCallOfSetConfigFixesTheSnapshotOfARepeatableRead() throws Exception {
+    try (RawClient client = far();
+        RawClient writer = far()) {
+      for (String begin : List.of(REPEATABLE, "BEGIN ISOLATION LEVEL SERIALIZABLE")) {
+        client.run(begin);
+        client.run("SELECT set_config('app.tenant', '7', true)");
+        writer.run(insertJob());
+        List<String> lines = client.run("SELECT id FROM job WHERE id = " + lastJob);
+        assertTrue(lines.contains("C SELECT 0|"), lines::toString);
+        client.run("COMMIT");
+      }
     }
   }
 
