@@ -206,8 +206,13 @@ final class Review {
 
   private void conclude(@Nullable Map<String, String> newSettings) {
     Finding finding = new Finding(state.settled(token, doings, newSettings), reach);
-    if (residue.hasOwnPlans() && reach.has(Effect.RUNS_ROUTINES) && !doings.mayHaveWritten()) {
-      // Otherwise no later answer of a routine's could be kept from this connection.
+    if (residue.hasOwnPlans()
+        && reach.has(Effect.RUNS_ROUTINES)
+        && !doings.mayHaveWritten()
+        && !state.hasPrepared) {
+      // Otherwise no later answer of a routine's could be kept from this connection. PostgreSQL
+      // would read a statement's literals again under today's settings, so it is prepared anew.
+      connection.statements.doubtOwn();
       connection.ask(residue.discardPlans(), reply, _ -> reply.succeed(finding));
     } else {
       reply.succeed(finding);

@@ -43,6 +43,7 @@ class SessionDetailsTest {
             INSERT INTO account VALUES (1, 10), (2, 20), (3, 30);
             CREATE TABLE reading (id int PRIMARY KEY, wide float8, narrow float4, many float8[]);
             INSERT INTO reading VALUES (1, '-NaN', '-NaN', '{-NaN}'), (2, 'NaN', 'NaN', '{NaN}');
+            CREATE FUNCTION noise() RETURNS float8 LANGUAGE plpgsql AS 'BEGIN RETURN random(); END';
             CREATE TABLE fee (id int PRIMARY KEY);
             CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
               'BEGIN UPDATE account SET balance = balance - 1 WHERE id = 1; RETURN NEW; END';
@@ -246,6 +247,26 @@ class SessionDetailsTest {
             client.run("SET TIME ZONE '" + zone + "'");
           }
         });
+  }
+
+  @Test
+  void aPreparedLiteralKeepsItsValueWhenThePoolDiscardsPlans() throws Exception {
+    for (boolean isBySql : List.of(false, true)) {
+      assertSame(
+          (client, lines) -> {
+            client.run("SET TIME ZONE 'UTC'; LISTEN pinned; SELECT noise()");
+            client.exchange(
+                isBySql
+                    ? RawClient.query("PREPARE early AS " + AT_MIDNIGHT)
+                    : parse("early", AT_MIDNIGHT),
+                SYNC);
+            client.run("SET TIME ZONE 'Asia/Tokyo'");
+            for (int i = 0; i < 2; i++) {
+              lines.addAll(client.exchange(pipeline("bind")));
+              client.run("SELECT noise()");
+            }
+          });
+    }
   }
 
   @Test
