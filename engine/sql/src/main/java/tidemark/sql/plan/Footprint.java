@@ -53,6 +53,11 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     if (path.contains("information_schema")) {
       throw Refusal.because("its search path has information_schema");
     }
+    if (path.stream()
+            .limit(Math.max(0, path.indexOf("pg_catalog")))
+            .anyMatch(origin.definitions().schemas()::containsKey)) {
+      throw Refusal.because("its search path lets a schema hide PostgreSQL's own types");
+    }
     Walk walk = new Walk(catalog, origin.definitions());
     walk.call(Definitions.CASTS);
     Proof.IMPLIED_OPERATORS.forEach(walk::call);
@@ -135,6 +140,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
           throw Refusal.because("sites cannot tell whether " + name + " is a column or a call");
         }
       }
+      requireUnhidden(mentions, path);
       steadiness.addText(mentions, form);
       depth--;
       return mentions;
@@ -155,6 +161,20 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         isFound |= entry != null;
       }
       return isFound;
+    }
+
+    /** Nothing tells a site of a type or a collation that is made and dropped within one seal. */
+    private void requireUnhidden(Mentions mentions, Collection<String> path) {
+      for (String schemaName : path) {
+        Schema schema = definitions.schemas().get(schemaName);
+        if (schema != null
+            && !schemaName.matches("pg_catalog|information_schema")
+            && canBeHidden(schemaName, path)
+            && (mentions.namesCollation || schema.types().stream().anyMatch(mentions::looksUpType))) {
+          throw Refusal.because(
+              "it names a type or a collation that another schema in its search path could hide");
+        }
+      }
     }
 
     /** Within a function, the order of the schemas is not known. */

@@ -119,6 +119,9 @@ public final class Mentions {
   /** Whether it has a type whose values are looked up in the catalog. */
   public boolean namesObjects;
 
+  /** Whether it names a collation, without a schema, that not every database has. */
+  public boolean namesCollation;
+
   boolean callsInFrom;
 
   /** The text without the comments around it, and the token that any comment hands in. */
@@ -180,6 +183,12 @@ public final class Mentions {
   /** Whether it names a column, or may take whole rows. */
   public boolean mayRead(String column) {
     return hasStar || renames || allNames.contains(column);
+  }
+
+  /** Whether it may make a value of a type that it names without a schema. */
+  public boolean looksUpType(String type) {
+    return (names.contains(new Name("", type)) || possibleCalls.contains(type))
+        && conversions.casts.stream().anyMatch(cast -> cast.type().equals(type));
   }
 
   private void pairBrackets() {
@@ -303,6 +312,8 @@ public final class Mentions {
     boolean isClause = movesOn(i, level);
     allNames.add(token.text);
     namesObjects |= OBJECT_TYPES.contains(token.text);
+    namesCollation |=
+        at(i - 1).is("collate") && !at(i + 1).is(".") && !token.text.matches("C|POSIX|default");
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
       (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);

@@ -25,9 +25,9 @@ public final class Lookout implements AutoCloseable {
         SELECT xmin FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
-        UNION ALL SELECT xmin FROM pg_event_trigger), 0))
+        UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s
       """
-          .formatted(Tripwires.RELATION_WIRE);
+          .formatted(Tripwires.RELATION_WIRE, Tripwires.ROUTINE_WIRE);
 
   /**
    * What held at some moment during a look.
@@ -38,7 +38,7 @@ public final class Lookout implements AutoCloseable {
    */
   public record Look(String server, String position, CatalogGraph graph, String definedBy) {}
 
-  private record Seen(boolean hasTripped, String position, String sign) {}
+  private record Seen(boolean hasTripped, String position, String sign, boolean routinesStirred) {}
 
   private final PostgresUrl url;
   private volatile @Nullable Link link;
@@ -82,8 +82,13 @@ public final class Lookout implements AutoCloseable {
                 new Seen(
                     row.getLong(1) != row.getLong(2) || !row.getBoolean(3),
                     row.getString(4),
-                    row.getString(5)));
-    if (seen.hasTripped || !seen.sign.equals(sign)) {
+                    row.getString(5),
+                    row.getLong(6) != row.getLong(8)));
+    if (seen.routinesStirred) {
+      // One may have been made, run and dropped. A new graph says so, though it is like the last.
+      hash = "";
+    }
+    if (seen.hasTripped || seen.routinesStirred || !seen.sign.equals(sign)) {
       catchUp(open);
       sign = seen.sign;
       definedBy = seen.position;

@@ -16,7 +16,7 @@ import tidemark.postgres.connect.Link;
  * what no snapshot can show: something that was made and dropped between two looks.
  *
  * <p>PostgreSQL tells all of its processes of each change to the catalog, so that they discard what
- * they have cached. Three of those caches are emptied by any change of their kind, and a statement
+ * they have cached. Four of those caches are emptied by any change of their kind, and a statement
  * can see that they were:
  *
  * <ul>
@@ -24,6 +24,7 @@ import tidemark.postgres.connect.Link;
  *       (relfilenumbermap.c), and asking again counts as a scan of an index of {@code pg_class};
  *   <li>the list of the functions of a name is forgotten at any change to any function
  *       (catcache.c), and likewise;
+ *   <li>each text search configuration is forgotten at a change to any (ts_cache.c), and likewise;
  *   <li>every prepared statement is analysed again after any change to a schema or an operator
  *       (plancache.c), which gives the literal {@code 'now'} a new value.
  * </ul>
@@ -54,6 +55,14 @@ public final class Tripwires {
       """
           .formatted(FIRST_UNTRIED_VERSION);
 
+  /** Three columns, of which the first and the last differ if a function has changed. */
+  public static final String ROUTINE_WIRE =
+      wire("pg_proc_proname_args_nsp_index", "to_regproc('tidemark_tripwire')");
+
+  /** The text is no constant, as the planner would then make the call. */
+  private static final String TEXT_SEARCH_WIRE =
+      wire("pg_ts_config_map_index", "to_tsvector('pg_catalog.simple', left(current_user, 0))");
+
   /** A glance. It may follow other statements in one round trip. */
   public static final String QUERY =
       """
@@ -63,21 +72,18 @@ public final class Tripwires {
         FROM pg_lock_status()
         WHERE granted AND (locktype IN ('transactionid', 'object') OR mode = 'AccessExclusiveLock')
         GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
-      SELECT %s,
-        pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
-        to_regproc('tidemark_tripwire'),
-        pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass),
+      SELECT %s, %s,
         concat(%s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
-          (SELECT max(oid) FROM pg_type));
+          (SELECT max(oid) FROM pg_type)), %s;
       EXECUTE tidemark_analysed
       """
-          .formatted(RELATION_WIRE, Fingerprint.SMALL_CATALOGS);
+          .formatted(RELATION_WIRE, ROUTINE_WIRE, Fingerprint.SMALL_CATALOGS, TEXT_SEARCH_WIRE);
 
   /** A kind of thing that may have come and gone. */
   public enum Stir {
     RELATIONS,
 
-    /** Or operators, or schemas. */
+    /** Or operators, schemas or text search configurations. */
     ROUTINES
   }
 
@@ -101,6 +107,11 @@ public final class Tripwires {
         "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
     this.link = link;
     this.onFullLook = onFullLook;
+  }
+
+  private static String wire(String index, String question) {
+    String scans = "pg_stat_get_xact_numscans('%s'::regclass)".formatted(index);
+    return String.join(", ", scans, question, scans);
   }
 
   /** Gives a snapshot, and the hash as it is then or later. */
@@ -161,7 +172,7 @@ public final class Tripwires {
   private boolean hasTripped(PreparedStatement statement) throws SQLException {
     ResultSet row = rowOf(statement);
     boolean relations = row.getLong(2) != row.getLong(1) || !row.getBoolean(3);
-    boolean routines = row.getLong(6) != row.getLong(4);
+    boolean routines = row.getLong(6) != row.getLong(4) || row.getLong(10) != row.getLong(8);
     boolean others = !row.getString(7).equals(smallCatalogs);
     smallCatalogs = row.getString(7);
     statement.getMoreResults();

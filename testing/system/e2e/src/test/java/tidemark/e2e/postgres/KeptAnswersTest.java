@@ -32,6 +32,9 @@ class KeptAnswersTest {
       CREATE TABLE other (id int PRIMARY KEY, n int);
       INSERT INTO other VALUES (1, 0);
       CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+      CREATE DOMAIN code AS text;
+      CREATE COLLATION sorted FROM "C";
+      CREATE TEXT SEARCH CONFIGURATION words (COPY = simple);
       -- Neither of these is in the way of an answer.
       CREATE INDEX n ON item (n);
       CREATE TYPE unused AS RANGE (subtype = float8);
@@ -139,6 +142,11 @@ class KeptAnswersTest {
           same(7) | CREATE FUNCTION same(int) RETURNS int RETURN 0 | DROP FUNCTION same(int)
           same(count(*)) FROM item | CREATE VIEW front.item AS SELECT | DROP VIEW front.item
           same(count(*)) FROM other | CREATE SCHEMA app CREATE TABLE other () | DROP SCHEMA app CASCADE
+          same('07'::code::text) | CREATE DOMAIN front.code AS int | DROP DOMAIN front.code
+          same('a' < 'B' COLLATE sorted) | CREATE COLLATION front.sorted FROM "en-x-icu" \
+            | DROP COLLATION front.sorted
+          to_tsvector('words', 'cats') | CREATE TEXT SEARCH CONFIGURATION front.words (COPY = english) \
+            | DROP TEXT SEARCH CONFIGURATION front.words
           """)
   void aNameThatIsHiddenForAMomentIsNotKept(String query, String hide, String uncover)
       throws Exception {

@@ -101,6 +101,26 @@ class SessionStateTest {
   }
 
   @Test
+  void aFunctionThatIsGoneBeforeItsCallerCommitsMovesOnlyItsOwnSession() throws Exception {
+    String memory = "SELECT current_setting('work_mem')" + ELSEWHERE;
+    String usual = askOnce("app", memory);
+    try (RawClient moved = connect("app")) {
+      fronted.direct(
+          "CREATE FUNCTION brief() RETURNS text RETURN set_config('work_mem', '7MB', false)");
+      moved.send(
+          RawClient.parse("", "SELECT brief()"),
+          RawClient.bind("", ""),
+          RawClient.execute("", 0),
+          FramedMessage.FLUSH);
+      moved.until("C");
+      fronted.direct("DROP FUNCTION brief");
+      moved.exchange(FramedMessage.SYNC);
+      assertEquals(usual, askOnce("app", memory));
+      assertEquals("7MB", ask(moved, memory));
+    }
+  }
+
+  @Test
   void nothingOfOneSessionIsLeftForTheNext() throws Exception {
     assertEquals("1", askOnce("app", "SET app.tenant = 'a'; SELECT planned()"));
     try (RawClient next = connect("app")) {
