@@ -110,11 +110,13 @@ final class Outbound {
       note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }
-    if (state.hasMetQuery
+    if ((state.hasMetQuery || (state.status == 'I' && state.statementsRun > 0))
         && group.stream().map(this::textOf).anyMatch(it -> it != null && !it.traits().isData)) {
       // After the query that came before a Flush, PostgreSQL refuses another isolation level.
-      runUnseen("SELECT WHERE false");
+      // After any statement it refuses those that must run alone, and UNLISTEN takes no snapshot.
+      runUnseen(state.hasMetQuery ? "SELECT WHERE false" : "UNLISTEN \"tidemark nothing\"");
     }
+    state.statementsRun = 0;
     state.hasMetQuery = false;
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
   }
