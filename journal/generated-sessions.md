@@ -51,3 +51,14 @@ ended between runs.
 
 A session whose transaction had failed often spent the rest of its program on `25P02`, so it now rolls back after two more
 steps. It also does so before it returns to an old portal, because one such program ended PostgreSQL 18's own backend.
+
+## Differences that were mended late
+
+- **The zone of a prepared literal.** The site went by the settings that PostgreSQL had last reported, but it reports them only at
+  the end of a pipeline. All eight orders of `SET`, Parse and Bind that were tried gave a wrong count. Behind a statement that may
+  change a setting, the site now asks for the three that matter after a Parse, and puts the statement's own in force around a Bind's
+  second Parse. Neither takes another round trip. SQL's `EXECUTE` of a protocol's statement, and a Bind behind a trigger that sets the zone, are not covered.
+- **The pool's own `DISCARD PLANS`** had PostgreSQL read such a literal again. It now prepares the session's statements anew afterwards.
+- **A NaN's sign.** Rows keep one form of NaN. Keeping its bits would still leave open which of two `max` or `DISTINCT` gives, so any
+  result with a NaN in binary now comes from PostgreSQL, and may be kept.
+- **`set_config` as the first query** of a repeatable read fixes its snapshot, so it now takes the transaction to PostgreSQL.

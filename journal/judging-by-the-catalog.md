@@ -52,8 +52,10 @@ watched its literal `'now'` change when PostgreSQL parsed it again. It worked, b
 `pg_class` to see new relations. The seal's tripwire does both in constant time, and replaced it. Routines are
 still hashed on each look, since no lock orders a change to one against its use.
 
-One gap is left: something that is made, run and dropped between two looks, by another connection. The second
-look begins as the transaction ends, so the drop has only that moment.
+Something may be made, run and dropped between two looks, by another connection. I thought that the drop had only the
+moment between the transaction's end and its look, but no lock holds a function, so it can go while its caller is still open. A test
+left `work_mem` to the next session that way. The look now has the tripwire of functions too, and a trip counts as a new catalog.
+The gap remains for a view or a trigger, whose drop does have to wait for that moment. Their wire trips too often to be treated alike.
 
 ## What a connection keeps
 

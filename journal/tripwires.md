@@ -48,8 +48,14 @@ at 5,000 tables. Now only the newest type is watched, and those that share a nam
 A wire that trips with no change in the hash means that something may have come and gone. For a function,
 operator or schema that drops all kept answers, as any change of them does. Relations trip far more often, so
 that drops only answers whose table lies behind another existing schema in the search path: no other table can
-be hidden without a new schema. A type, collation or text search configuration that is made and dropped within
-one seal, in an earlier schema of the path, still escapes.
+be hidden without a new schema.
+
+A type, a collation and a text search configuration each escaped at first, and a test spoiled an answer with each. Text search
+now has a wire, as PostgreSQL forgets all configurations when one changes. I found no cache that any change to a type or a
+collation empties, and asking after each known name in each schema would grow with the catalog. So no answer is kept for a query
+that names one without its schema, if another existing schema could hide it, nor under a path that has `pg_catalog` behind
+another schema. With one schema in the path that costs nothing. A collation, or the type before a quoted literal, that exists
+only for that moment still escapes: its answer is kept where PostgreSQL would give an error.
 
 The first version had the literal `'now'` in the statement itself. That statement is prepared twice, alone and
 behind the heartbeat, so the two values would have alternated and dropped kept answers for nothing. It is now one

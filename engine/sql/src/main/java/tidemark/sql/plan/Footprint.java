@@ -54,8 +54,8 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       throw Refusal.because("its search path has information_schema");
     }
     if (path.stream()
-            .limit(Math.max(0, path.indexOf("pg_catalog")))
-            .anyMatch(origin.definitions().schemas()::containsKey)) {
+        .limit(Math.max(0, path.indexOf("pg_catalog")))
+        .anyMatch(origin.definitions().schemas()::containsKey)) {
       throw Refusal.because("its search path lets a schema hide PostgreSQL's own types");
     }
     Walk walk = new Walk(catalog, origin.definitions());
@@ -170,7 +170,8 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         if (schema != null
             && !schemaName.matches("pg_catalog|information_schema")
             && canBeHidden(schemaName, path)
-            && (mentions.namesCollation || schema.types().stream().anyMatch(mentions::looksUpType))) {
+            && (mentions.namesCollation
+                || schema.types().stream().anyMatch(mentions::looksUpType))) {
           throw Refusal.because(
               "it names a type or a collation that another schema in its search path could hide");
         }

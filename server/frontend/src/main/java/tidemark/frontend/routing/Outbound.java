@@ -267,7 +267,11 @@ final class Outbound {
   }
 
   /** It closes its statement first as well, since an error skips the closing afterwards. */
-  private void sendUnseen(String sql, String portal, List<FramedMessage> afterBind, @Nullable RoutedStatement described) {
+  private void sendUnseen(
+      String sql,
+      String portal,
+      List<FramedMessage> afterBind,
+      @Nullable RoutedStatement described) {
     String name = OwnSettings.UPDATE;
     FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
     List<FramedMessage> messages = new ArrayList<>(List.of(closeStatement));
@@ -279,7 +283,8 @@ final class Outbound {
     messages.add(closeStatement);
     for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
-      awaited.add(message.type(), new Sent(null, described, expectsTransaction, List.of(), null, true));
+      awaited.add(
+          message.type(), new Sent(null, described, expectsTransaction, List.of(), null, true));
     }
   }
 

@@ -175,8 +175,10 @@ class SessionDetailsTest {
 
   @Test
   void aFlushDoesNotEndATransaction() throws Exception {
-    for (String first : List.of("SET TIME ZONE 'Asia/Tokyo'", "SELECT id FROM moment", "SHOW datestyle")) {
-      for (String second : List.of("SELECT 1 / 0", "BEGIN ISOLATION LEVEL SERIALIZABLE", "DISCARD ALL")) {
+    for (String first :
+        List.of("SET TIME ZONE 'Asia/Tokyo'", "SELECT id FROM moment", "SHOW datestyle")) {
+      for (String second :
+          List.of("SELECT 1 / 0", "BEGIN ISOLATION LEVEL SERIALIZABLE", "DISCARD ALL")) {
         assertSame(
             (client, lines) -> {
               client.send(parse("", first), bind("", ""), execute("", 0), FLUSH);
