@@ -76,12 +76,17 @@ final class Service {
     return !(request instanceof Read read) || read.passedThrough();
   }
 
-  /** A deadlock, or two clients making the same index. */
+  /**
+   * A deadlock; two clients making the same index; or a shift into a slot that another client has
+   * filled since it was cleared, as READ COMMITTED allows.
+   */
   private static boolean isOfPostgres(Request request, String error) {
     return error.equals("40P01")
         || (error.equals("23505")
             && request instanceof Write write
-            && write.steps().getFirst().statement().form() == Form.CREATE_INDEX);
+            && write.steps().stream()
+                .map(step -> step.statement().form())
+                .anyMatch(form -> form == Form.CREATE_INDEX || form == Form.SHIFT));
   }
 
   /** While only far caches are broken, writes at home must be confirmed before they are mended. */
