@@ -100,6 +100,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [From one site to five](full-size.md)
 - [Work and memory within a row, and what an event loop may do](cost-within-a-row.md)
 - [Five sites on few machines](five-sites-on-few-machines.md)
+- [Measuring in front of PostgreSQL, without tokens](measuring-in-front.md)
 
 ## Operating
 
