@@ -20,6 +20,16 @@ final class Residue {
   private static final Map<String, String> CLIENT_CHECK =
       Map.of("client_connection_check_interval", "1s");
 
+  /**
+   * A home machine that loses power closes no socket. Without these, its open transactions would
+   * keep their locks for two hours, and not for ten seconds.
+   */
+  private static final Map<String, String> KEEPALIVES =
+      Map.of(
+          "tcp_keepalives_idle", "4", "tcp_keepalives_interval", "2", "tcp_keepalives_count", "3");
+
+  private static final Map<String, String> BOTH_CHECKS = union(CLIENT_CHECK, KEEPALIVES);
+
   final String server;
   final Profile profile;
 
@@ -54,6 +64,12 @@ final class Residue {
     this.beneathDefaults = beneathDefaults;
     this.canCheckClient = canCheckClient;
     setSettings(profile.preset());
+  }
+
+  private static Map<String, String> union(Map<String, String> some, Map<String, String> others) {
+    Map<String, String> all = new HashMap<>(some);
+    all.putAll(others);
+    return Map.copyOf(all);
   }
 
   Map<String, String> settings() {
@@ -112,7 +128,7 @@ final class Residue {
   Map<String, String> overridesFor(Map<String, String> defaults) {
     boolean checksClient =
         canCheckClient && !profile.settings().keySet().containsAll(CLIENT_CHECK.keySet());
-    Map<String, String> ours = checksClient ? CLIENT_CHECK : Map.of();
+    Map<String, String> ours = checksClient ? BOTH_CHECKS : canCheckClient ? KEEPALIVES : Map.of();
     if (defaults.equals(profile.defaults())) {
       return ours;
     }

@@ -15,7 +15,8 @@ public final class Code {
 
   private static final int MAX_NAMES = 20_000;
   private static final Pattern NO_MEANING =
-      Pattern.compile("application_name|client_connection_check_interval|role|.*_timeout|.*\\..*");
+      Pattern.compile(
+          "application_name|client_connection_check_interval|tcp_keepalives_.*|role|.*_timeout|.*\\..*");
 
   /** How a name is used. */
   enum Use {

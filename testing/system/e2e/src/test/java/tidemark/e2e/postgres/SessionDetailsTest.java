@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** What a session has seen, set and prepared holds in the site as it does in PostgreSQL. */
@@ -93,6 +94,23 @@ class SessionDetailsTest {
         assertEquals('A', listener.read().type());
         assertFindsJob(i % 2 == 0 ? listener : neighbour, "");
       }
+    }
+  }
+
+  @Test
+  void postgresGivesUpOnASilentHomeWithinTenSeconds() throws Exception {
+    String patience =
+        """
+        SELECT current_setting('tcp_keepalives_idle')::int
+          + current_setting('tcp_keepalives_interval')::int
+            * current_setting('tcp_keepalives_count')::int FROM pg_sleep(0)
+        """;
+    try (Session client = fronted.far()) {
+      assertEquals("10", client.read(patience));
+      client.write("RESET ALL");
+      assertEquals("10", client.read(patience));
+      client.write("DO 'BEGIN RESET ALL; END'");
+      assertEquals("10", client.read(patience));
     }
   }
 
