@@ -22,7 +22,8 @@ Without tokens the old build was limited by waiting, with most of its cores idle
 at 38 µs a read. So this is no gain in the cost of a read: it gives clients without tokens the rate that clients with tokens had.
 
 To save time we ran two measurements at once, on the halves of a machine of 32 cores. That spoiled the last two rows, since the new build had a
-neighbour at 90,000 reads a second and the old one a neighbour at 19,000. TOKENS_RERUN
+neighbour at 90,000 reads a second and the old one a neighbour at 19,000. Run again with the machine to themselves, the old build gave 109,096, 105,678 and 97,874, and
+the new one 93,154, 111,362 and 111,403. So with tokens nothing has changed that shows, and a busy neighbour costs up to a third.
 
 The other two workloads, and TLS, were not measured like this. One rehearsal of the brokerage at scale 0.01, with everything on eight cores, gave 38,800 against
 26,500, but the generator was itself 3.6 ms late.
@@ -64,3 +65,24 @@ find out which matters most.
 
 At 3,000 tables, five migrations a second left another table's reads in the site in two runs on quiet machines of eight cores. In a third, on a machine
 that had 13% of its time stolen, they left it in 6 of 14 s, and 1,135 were refused. The margin is thin.
+
+## A power cut, which no kill had imitated
+
+The checker ran against those machines while they lost power, were cut off and were paused. No answer was wrong. But after its client had dropped the slot, the mirror
+never came back: for two minutes it was "making the slot, which waits for open transactions". One backend was idle in a transaction of a home node that had
+lost power three minutes before, and six others waited for its locks.
+
+A killed process closes its sockets, so no test on one machine had left such a backend. A machine without power closes nothing, and PostgreSQL's first
+keepalive comes after two hours. The mirror's own connections had timeouts, but the pool's had none, since a client may rightly sit idle in a transaction.
+
+| option | |
+|---|---|
+| `idle_in_transaction_session_timeout` | It would end transactions that PostgreSQL allows. |
+| A new leader ends the old one's backends | It needs the right to signal every role's backends, and does nothing while no home node is up. |
+| `tcp_user_timeout` | It also covers a reply that is never acknowledged, but Linux applies it to a full window too, which would end a slow client's export. |
+| **Keepalives after 4 s, then three 2 s apart** | The kernel answers them, so a pause or a slow client is harmless. They do not run while a reply is unacknowledged. |
+
+The first three were reasoned about. With keepalives, the same faults and seed left no such backend. In 44,000 statements no answer was wrong, the caches recovered within 12 s of each
+fault, and all three home nodes losing power cost 15 s without a commit. The judge objected to one duplicate key, which `READ COMMITTED` allows, and was mended.
+
+The first run also showed 18 plain reads that got `08007` when they lost PostgreSQL. We believe that with the mirror out, the nodes had no catalog by which to prove that those only read.
