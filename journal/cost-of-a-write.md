@@ -42,7 +42,8 @@ until its look is over, find the processor's caches cold. Lending fewer while Po
 
 Six more runs, once seals had become cheaper and more frequent, gave 1.45, 1.70, 1.72, 1.74, 1.79 and 2.36 times. A direct write alone cost from 67 to 117 µs in
 them, so the machines vary more than any change of ours. The looks had grown to a ninth of the whole, so we tried leaving 3 ms between any two that
-serve eight writes or more. That gave 1.79 and 2.07, which shows no gain, and it delays every write's reply. It was dropped.
+serve eight writes or more. That gave 1.79 and 2.07, which settled nothing. So we ran a pause of 4 ms (0833faca) against none on eleven machines, in both orders. With it the median was
+2.01 times (1.69 to 2.38), and without it 1.80 (1.55 to 2.28). The pause makes things no better, and it delays every write's reply. It was dropped.
 
 ## `COPY` with a message for each row
 

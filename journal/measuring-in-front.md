@@ -23,7 +23,7 @@ at 38 µs a read. So this is no gain in the cost of a read: it gives clients wit
 
 To save time we ran two measurements at once, on the halves of a machine of 32 cores. That spoiled the last two rows, since the new build had a
 neighbour at 90,000 reads a second and the old one a neighbour at 19,000. Run again with the machine to themselves, the old build gave 109,096, 105,678 and 97,874, and
-the new one 93,154, 111,362 and 111,403. So with tokens nothing has changed that shows, and a busy neighbour costs up to a third.
+the new one 93,154, 111,362 and 111,403. So with tokens nothing has changed that shows, and the figures with a neighbour are lower for both builds.
 
 The other two workloads, and TLS, were not measured like this. One rehearsal of the brokerage at scale 0.01, with everything on eight cores, gave 38,800 against
 26,500, but the generator was itself 3.6 ms late.

@@ -23,11 +23,6 @@ final class CatalogWatch {
 
   private static final long IDLE_NANOS = 60 * Scheduler.SECONDS;
 
-  /** A look for so many holds the next one back, since looks cost more than writes. */
-  private static final int CROWD = 8;
-
-  private static final long CROWDED_PERIOD_NANOS = 4 * Scheduler.MILLIS;
-
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
   private final Scheduler scheduler;
@@ -42,7 +37,6 @@ final class CatalogWatch {
   private CatalogGraph graph = new CatalogGraph();
   private long changes;
   private long lookedNanos;
-  private long nextLookNanos;
   private long nextRedialNanos;
 
   /**
@@ -84,12 +78,6 @@ final class CatalogWatch {
 
   private void maybeStart() {
     if (served == null && !next.isEmpty()) {
-      long restNanos = nextLookNanos - scheduler.nowNanos();
-      if (restNanos > 0) {
-        scheduler.schedule(restNanos, this::maybeStart);
-        return;
-      }
-      nextLookNanos = scheduler.nowNanos() + (next.size() < CROWD ? 0 : CROWDED_PERIOD_NANOS);
       served = next;
       next = new ArrayList<>();
       thread.execute(this::lookOnThread);
