@@ -153,3 +153,20 @@ Before 0.2.0 we ran two of the six checks on 8 cores, half of what they ask for.
 On 4 cores, 13 of 32,000 were late. An independent check on a loaded machine had seen the same at caches that
 had just restarted. A node's clock for the bound starts when it reads a statement, so it cannot count the time for which a
 starved, cold process leaves it in the socket. That is a guess at the cause: we did not trace it, and changed nothing.
+
+## In front of PostgreSQL, with migrations
+
+The checker had never restarted all of home under tokens in front of PostgreSQL, nor migrated its tables. Doing so found one real fault. Just after such a restart, the pool
+ran writes before it knew the offset between WAL positions and timestamps, so their tokens covered nothing: 327 violations. It now runs nothing until it can make a token.
+
+On the last builds, three runs with 61 overlapping faults judged 327,000 results on PostgreSQL 15 and 18, and none was wrong. Separate clients, written from the
+promises alone, judged 19,738 reads during migrations under 27 faults, with the same outcome. The machine was loaded to between one and four times its cores.
+
+These are still open:
+
+- With `--migrate`, some errors and answers came after more than 5 s, and the worst after 8.6 s. Counting a site's wait for home against the pool's wait mended the plain case, which had
+  taken 6.2 s. The rest seem to be reads that had already waited once when home died.
+- A plain `SELECT` can get `08007`, probably when its table is in doubt and so cannot be proved harmless.
+- A read-only transaction at `REPEATABLE READ` got `40001` 44 times, when it had to move to PostgreSQL after its rows had changed.
+- If the database is named `tidemark`, a restarted cache that has not yet heard from home takes it for the built-in one, and gives that one's errors.
+- One run with `--wide --migrate`, at four times the machine's capacity, served only 15% of its reads in the site. It was not repeated.
