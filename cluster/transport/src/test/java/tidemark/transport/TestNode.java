@@ -4,11 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.BindException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +20,7 @@ import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.testkit.FreePorts;
 import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
@@ -65,19 +63,8 @@ public final class TestNode implements AutoCloseable {
     network.start(address, name.startsWith("db"));
   }
 
-  /** A port that is free for both TCP and UDP. */
   public static InetSocketAddress freeAddress() throws IOException {
-    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
-    while (true) {
-      try (ServerSocket tcp = new ServerSocket(0, 1, loopback)) {
-        InetSocketAddress address = new InetSocketAddress(loopback, tcp.getLocalPort());
-        try (var _ = new DatagramSocket(address)) {
-          return address;
-        } catch (BindException _) {
-          // Taken for UDP; try another.
-        }
-      }
-    }
+    return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), FreePorts.one());
   }
 
   public static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

@@ -7,7 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +39,7 @@ import tidemark.results.Fill;
 import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rows.StoreLimits;
+import tidemark.testkit.FreePorts;
 
 /** Real replicas in this process, on loopback. They share one scheduler thread. */
 public final class DiskCluster implements AutoCloseable, Scheduler {
@@ -65,9 +65,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
   public DiskCluster(Path root, int size) throws IOException {
     this.root = root;
     for (int i = 1; i <= size; i++) {
-      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + free.getLocalPort()));
-      }
+      members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + FreePorts.one()));
     }
   }
 

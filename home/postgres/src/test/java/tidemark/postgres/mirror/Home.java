@@ -2,7 +2,6 @@ package tidemark.postgres.mirror;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.DiskDatabase;
 import tidemark.store.raft.StoreSettings;
+import tidemark.testkit.FreePorts;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** Real replicas in this process, which mirror one database. */
@@ -47,9 +47,7 @@ final class Home implements AutoCloseable {
     this.root = root;
     this.settings = settings;
     for (int i = 1; i <= size; i++) {
-      try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + free.getLocalPort()));
-      }
+      members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + FreePorts.one()));
     }
     for (StoreSettings.Member member : members) {
       start(member.name());

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +34,7 @@ import tidemark.bench.pg.Login;
 import tidemark.bench.report.Scoreboard;
 import tidemark.bench.workload.Fernway;
 import tidemark.bench.workload.Workload;
+import tidemark.testkit.FreePorts;
 
 @Timeout(60)
 class TeamTest {
@@ -48,9 +48,7 @@ class TeamTest {
   private record Generator(Team team, Model model, Ledger ledger, BlockingQueue<Commit> heard) {}
 
   TeamTest() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = (InetSocketAddress) socket.getLocalSocketAddress();
-    }
+    address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one());
   }
 
   @AfterEach

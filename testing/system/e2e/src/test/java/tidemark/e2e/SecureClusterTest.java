@@ -31,9 +31,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
-import tidemark.harness.FreePorts;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
 
 /**
  * Three replicas and a far cache started by hand, from config files, as docs/deployment.md has it.

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
-import tidemark.harness.FreePorts;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
 
 /** Caches whose clocks are 30 s off home's, one each way. */
 class SkewedClockTest {

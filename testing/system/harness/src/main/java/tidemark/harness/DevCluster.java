@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import tidemark.cli.dev.ClusterFile;
+import tidemark.testkit.FreePorts;
 
 /**
  * A real {@code tidemark dev} cluster for a test, on free ports, with its files in a folder of the

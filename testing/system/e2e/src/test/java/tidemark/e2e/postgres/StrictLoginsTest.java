@@ -12,9 +12,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
-import tidemark.harness.FreePorts;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
 import tidemark.testkit.Postgres;
 
 /** Clients that will not send a password in clear, at a node whose home may read verifiers. */

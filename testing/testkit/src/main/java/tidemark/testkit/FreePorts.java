@@ -1,4 +1,4 @@
-package tidemark.harness;
+package tidemark.testkit;
 
 import java.io.IOException;
 import java.net.BindException;
@@ -7,19 +7,32 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds runs of ports for test clusters. */
+/**
+ * Finds ports for a test's servers. A port that the kernel picks will not do: any outgoing
+ * connection can take it before the server has started, or while that restarts.
+ */
 public final class FreePorts {
   private static final int BLOCK = 100;
 
   /** Below the range from which Linux picks the ports of outgoing connections. */
-  private static final int FIRST = 10_000;
+  private static final int FIRST = 8_000;
 
   private static final int END = 20_000;
 
   /** Each holds a block's first port until this JVM ends, which tells others that it is taken. */
   private static final List<ServerSocket> CLAIMS = new ArrayList<>();
 
+  private static int nextSingle;
+
   private FreePorts() {}
+
+  /** A port that no other test is given. */
+  public static synchronized int one() throws IOException {
+    if (nextSingle % BLOCK == 0) {
+      nextSingle = block();
+    }
+    return nextSingle++;
+  }
 
   /** The first of 99 free ports. */
   public static synchronized int block() throws IOException {
