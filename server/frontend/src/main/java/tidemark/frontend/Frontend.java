@@ -14,11 +14,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -142,7 +144,8 @@ public final class Frontend {
                     Objects.requireNonNull(tallies.get(each)),
                     metrics,
                     audits,
-                    kept)));
+                    kept,
+                    new SplittableRandom(new SecureRandom().nextLong()))));
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

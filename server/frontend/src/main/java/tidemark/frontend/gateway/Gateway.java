@@ -70,6 +70,10 @@ public final class Gateway {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
+  public long nowNanos() {
+    return scheduler.nowNanos();
+  }
+
   public Mode mode() {
     return mode == Mode.UNKNOWN ? knownMode.get() : mode;
   }
@@ -97,7 +101,7 @@ public final class Gateway {
   }
 
   private @Nullable SqlException refusalOf(LoginShare session, Note.Need need) {
-    if (need == Note.Need.FALLBACK && !session.startFallingBack()) {
+    if (need == Note.Need.FALLBACK && !session.startFallingBack(nowNanos())) {
       return new SqlException(
           SqlState.OVERLOADED,
           "the statement was not run: most of this login's connections wait for PostgreSQL");

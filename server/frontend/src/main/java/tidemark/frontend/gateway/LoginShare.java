@@ -17,7 +17,7 @@ public final class LoginShare {
 
   private final SharedToken sharedToken;
 
-  private long answeredNanos = System.nanoTime() - Scheduler.SECONDS;
+  private long answeredNanos = -Scheduler.SECONDS;
   private boolean isFallingBack;
 
   LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd) {
@@ -44,7 +44,7 @@ public final class LoginShare {
     return known.refusal;
   }
 
-  /** The site has answered the session itself, at about this {@link System#nanoTime}. */
+  /** The site has answered the session itself, at about this time. */
   public void onAnswered(long nanos) {
     answeredNanos = nanos;
   }
@@ -54,10 +54,10 @@ public final class LoginShare {
    * stays free for the reads that the site can answer, a quarter of it is kept for those, if there
    * are any.
    */
-  boolean startFallingBack() {
+  boolean startFallingBack(long nowNanos) {
     isFallingBack = true;
     return known.fallingBack.incrementAndGet() <= Math.max(FEW, known.sessions.size() * 3 / 4)
-        || System.nanoTime() - answeredNanos > Scheduler.SECONDS;
+        || nowNanos - answeredNanos > Scheduler.SECONDS;
   }
 
   public void stopFallingBack() {

@@ -27,6 +27,8 @@ public final class Offstage implements Scheduler, Network {
           Map.of(),
           Map.of());
 
+  private long nowNanos;
+
   private Offstage() {}
 
   public static Gateway gateway() {
@@ -44,10 +46,11 @@ public final class Offstage implements Scheduler, Network {
     return gateway;
   }
 
-  /** Its time stands still, so its login stays good. */
+  /** Its time passes for a second only, so its login stays good. */
   @Override
   public long nowNanos() {
-    return 0;
+    nowNanos = Math.min(nowNanos + 100, SECONDS);
+    return nowNanos;
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class SharedTokens {
 
   /** Forgets the other roles, once their writes no longer matter. */
   void keep(Set<Role> roles) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = scheduler.nowNanos();
     tokens
         .entrySet()
         .removeIf(
@@ -65,7 +65,7 @@ public final class SharedTokens {
     ByteReader in = new ByteReader(message);
     SharedToken token = tokens.get(new Role(in.string(), in.string()));
     if (token != null && from.site().equals(network.self().site())) {
-      token.note(Committed.readFrom(in, catalog.get()), System.nanoTime());
+      token.note(Committed.readFrom(in, catalog.get()), scheduler.nowNanos());
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.frontend.clients.Clients;
@@ -57,7 +58,8 @@ public final class Understudy implements Dialogue.Waker {
               Tallies.alone(),
               Metrics.NONE,
               new Audits(0, Metrics.NONE),
-              new KeptAnswers(0, Metrics.NONE)));
+              new KeptAnswers(0, Metrics.NONE),
+              new SplittableRandom(0)));
     }
     session = logIn();
     prepare();

@@ -24,23 +24,18 @@ record Departure(
     long leftNanos) {
   private static final String UNREADABLE = "(statements whose values a site cannot pick out)";
 
-  Departure(
-      @Nullable SqlException cause, @Nullable Text culprit, boolean isReadable, long startNanos) {
-    this(cause, culprit, isReadable, startNanos, System.nanoTime());
-  }
-
   boolean awaitsCopy() {
     return cause != null && cause.getMessage().contains(Definitions.PassedThrough.FOR_NOW);
   }
 
   /** Counts one of the group's statements, whose answer has just come. */
-  void count(Text text, Tallies tallies) {
+  void count(Text text, Tallies tallies, long nowNanos) {
     String shown = isReadable ? text.shown() : UNREADABLE;
     tallies
         .ofShown(shown, isReadable ? text.kind() : Kind.OTHER)
-        .add(Place.POSTGRES, System.nanoTime() - startNanos, why(text, shown));
+        .add(Place.POSTGRES, nowNanos - startNanos, why(text, shown));
     if (cause != null && cause.is(SqlState.TOO_SLOW)) {
-      tallies.onTrip(shown, System.nanoTime() - leftNanos);
+      tallies.onTrip(shown, nowNanos - leftNanos);
     }
   }
 

@@ -69,7 +69,7 @@ final class Descriptions {
       asked = null;
     }
     if (isFirst && known != null && known.readsAsWeDo && isAskedBy(group)) {
-      LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.nanos());
+      LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
         asked = new Asked(question(group.getFirst().text(), known), sight, new ByteWriter());
       }
@@ -108,7 +108,7 @@ final class Descriptions {
           sight);
       routing.kept.flights.onAnswered(current.question);
     } else if (asked == null) {
-      routing.kept.flights.onFailed(current.question, System.nanoTime());
+      routing.kept.flights.onFailed(current.question, routing.nowNanos());
     }
   }
 
@@ -116,7 +116,7 @@ final class Descriptions {
   void answer(WaitingMessage parse, LocalRun run, Passage passage) {
     State state = run.state;
     PostgresSettings known = passage.isInTransaction() ? settings : state.settings;
-    LogSight sight = routing.backend.sight(state.token, state.staleness.nanos());
+    LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
     if (known == null
         || sight == null
         || !sight.isFloorProved()
@@ -131,7 +131,7 @@ final class Descriptions {
       // A transaction may hold a lock for which the other session's Parse waits.
       if (passage.isOpen()
           || !known.readsAsWeDo
-          || !routing.kept.flights.isWorthWaitingFor(question, System.nanoTime())) {
+          || !routing.kept.flights.isWorthWaitingFor(question, routing.nowNanos())) {
         throw missing();
       }
       run.reads.awaitOthers();

@@ -44,14 +44,14 @@ final class IdleTimeouts {
   /** The client has been answered, or has sent something. */
   void onActivity() {
     if (!router.state.settings.timeouts.isNone()) {
-      activeNanos = System.nanoTime();
+      activeNanos = router.routing.nowNanos();
       watch();
     }
   }
 
   /** PostgreSQL has begun to count the session as idle. */
   void onPostgresReady() {
-    heardNanos = System.nanoTime();
+    heardNanos = router.routing.nowNanos();
   }
 
   /** Throws if the next group has to go to PostgreSQL, to show it that the session is not idle. */
@@ -61,7 +61,7 @@ final class IdleTimeouts {
         router.passage.isInTransaction() ? limits.idleInTransactionNanos : limits.idleNanos;
     if (limitNanos != 0
         && router.passage.isOpen()
-        && System.nanoTime() - heardNanos > limitNanos / UNSEEN_PARTS) {
+        && router.routing.nowNanos() - heardNanos > limitNanos / UNSEEN_PARTS) {
       throw LocalRun.because("its connection to PostgreSQL would time out as idle");
     }
   }
@@ -91,7 +91,7 @@ final class IdleTimeouts {
       return;
     }
     long dueNanos = sinceNanos + limitNanos;
-    long leftNanos = dueNanos - System.nanoTime();
+    long leftNanos = dueNanos - router.routing.nowNanos();
     if (leftNanos <= 0) {
       String message = "terminating connection due to " + kind + " timeout";
       router.end(FramedMessage.error("FATAL", new SqlException(sqlState, message)));

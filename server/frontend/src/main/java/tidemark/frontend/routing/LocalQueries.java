@@ -100,7 +100,7 @@ final class LocalQueries {
         throw because("its session is pinned to a connection");
       }
       long lostNanos = routing.snapshotLostNanos;
-      if (state.pinnedTs == 0 && lostNanos != 0 && System.nanoTime() - lostNanos < REST_NANOS) {
+      if (state.pinnedTs == 0 && lostNanos != 0 && routing.nowNanos() - lostNanos < REST_NANOS) {
         throw because("a transaction has lately lost its snapshot, when it needed PostgreSQL");
       }
       if (state.pinnedTs != 0 && state.token > state.pinnedTs) {
@@ -204,7 +204,7 @@ final class LocalQueries {
 
   /** Adds its queries to {@code tidemark.queries}. */
   void tally(long startNanos) {
-    long elapsedNanos = answered.isEmpty() ? 0 : System.nanoTime() - startNanos;
+    long elapsedNanos = answered.isEmpty() ? 0 : routing.nowNanos() - startNanos;
     for (Answered read : answered) {
       routing.tallies.of(read.sql, Kind.READ).add(read.place, elapsedNanos);
     }

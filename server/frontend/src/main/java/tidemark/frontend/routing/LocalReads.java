@@ -151,7 +151,7 @@ final class LocalReads {
         || !serves(fetch, verdict, token)
         || fetch.pinnedTs != state.pinnedTs
         || (verdict.query.isVolatile() && fetch.token < token)) {
-      if (verdict.gaveUpNanos != 0 && System.nanoTime() - verdict.gaveUpNanos < REST_NANOS) {
+      if (verdict.gaveUpNanos != 0 && routing.nowNanos() - verdict.gaveUpNanos < REST_NANOS) {
         throw LocalRun.because(verdict.whyGaveUp);
       }
       verdict.gaveUpNanos = 0;
@@ -161,16 +161,16 @@ final class LocalReads {
         verdict.pace = routing.tallies.knownPaceOf(verdict.shape.sql());
       }
       Pace pace = verdict.pace;
-      if (pace != null && pace.isHopeless(arguments, System.nanoTime())) {
+      if (pace != null && pace.isHopeless(arguments, routing.nowNanos())) {
         throw Call.tooSlow();
       }
       long patienceNanos =
-          pace == null ? Pace.LEAST_PATIENCE_NANOS : pace.patienceNanos(System.nanoTime());
+          pace == null ? Pace.LEAST_PATIENCE_NANOS : pace.patienceNanos(routing.nowNanos());
       long nowMicros = verdict.query.isVolatile() ? nowMicros(request) : 0;
       if (nowMicros < 0) {
         return null;
       }
-      Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.staleness.nanos());
+      Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.stalenessNanos());
       request.keep(index, asked);
       asked.isEarly = isAhead;
       asked.pinnedTs = state.pinnedTs;
@@ -233,7 +233,7 @@ final class LocalReads {
    * session has seen. It is -1 while the run waits for the log.
    */
   private long nowMicros(WaitingMessage request) {
-    LogSight sight = routing.backend.sight(0, state.staleness.nanos());
+    LogSight sight = routing.backend.sight(0, state.stalenessNanos());
     if (sight != null && sight.isFloorProved() && sight.closedTs() < state.token) {
       awaitLog(state.token, request);
       return -1;
@@ -248,7 +248,7 @@ final class LocalReads {
 
   private boolean serves(Fetch<?> fetch, Object basis, long token) {
     return fetch.basis.equals(basis)
-        && fetch.maxStalenessNanos <= state.staleness.nanos()
+        && fetch.maxStalenessNanos <= state.stalenessNanos()
         && (fetch.token >= token
             || !(fetch.value instanceof ReadResult result)
             || result.label() >= token);
@@ -259,7 +259,7 @@ final class LocalReads {
     if (usesCatalog && !hasProvedCatalog) {
       Fetch<?> fetch = last.fetch(0);
       if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
-        Fetch<Catalog> asked = new Fetch<>(last, state.token, state.staleness.nanos());
+        Fetch<Catalog> asked = new Fetch<>(last, state.token, state.stalenessNanos());
         last.keep(0, asked);
         routing.backend.catalog(asked.token, asked.maxStalenessNanos, 0, asked);
         fetch = asked;
@@ -285,7 +285,7 @@ final class LocalReads {
     // The first place may hold the outcome of an earlier run's read.
     Fetch<?> fetch = request.fetch(1);
     if (fetch == null || fetch.token < ts) {
-      Fetch<Catalog> asked = new Fetch<>(request, ts, state.staleness.nanos());
+      Fetch<Catalog> asked = new Fetch<>(request, ts, state.stalenessNanos());
       request.keep(1, asked);
       routing.backend.catalog(ts, asked.maxStalenessNanos, 0, asked);
       fetch = asked;
@@ -320,13 +320,13 @@ final class LocalReads {
     }
     if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
         && fetch.basis instanceof Verdict verdict) {
-      verdict.gaveUpNanos = System.nanoTime() | 1;
+      verdict.gaveUpNanos = routing.nowNanos() | 1;
       verdict.whyGaveUp = "as it ran in the site, " + error.getMessage();
       throw LocalRun.because(verdict.whyGaveUp);
     }
     if (error.is(SqlState.TOO_SLOW) && fetch.basis instanceof Verdict verdict) {
       verdict.pace = routing.tallies.paceOf(verdict.shape.sql());
-      verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), System.nanoTime());
+      verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), routing.nowNanos());
       throw error;
     }
     hasFallenBack = error.state().equals(SqlState.READ_REFUSED);

@@ -33,7 +33,7 @@ final class LocalTransaction {
     state.isolation = state.settings.isolation;
     state.isReadOnly = "on".equals(state.settings.get("default_transaction_read_only"));
     state.hasQueried = false;
-    state.beganNanos = System.nanoTime();
+    state.beganNanos = state.clock.getAsLong();
     state.deferred = "BEGIN" + adopt(modes) + ";";
   }
 

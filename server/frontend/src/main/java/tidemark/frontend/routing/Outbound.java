@@ -293,7 +293,12 @@ final class Outbound {
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
     return new Sent(
-        text, null, expectsTransaction, changes, () -> why.count(text, routing.tallies), false);
+        text,
+        null,
+        expectsTransaction,
+        changes,
+        () -> why.count(text, routing.tallies, routing.nowNanos()),
+        false);
   }
 
   private void close(WaitingMessage request) {

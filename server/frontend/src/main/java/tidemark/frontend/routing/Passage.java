@@ -155,7 +155,7 @@ final class Passage implements Pipe.Listener {
       descriptions.begin(state, hasTemporaries);
       transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
     }
-    sentNanos = isBusy() ? sentNanos : System.nanoTime();
+    sentNanos = isBusy() ? sentNanos : router.routing.nowNanos();
     transaction.onNews(null);
     descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
@@ -296,7 +296,7 @@ final class Passage implements Pipe.Listener {
           return false;
         }
         case FAILED -> {
-          router.routing.snapshotLostNanos = System.nanoTime() | 1;
+          router.routing.snapshotLostNanos = router.routing.nowNanos() | 1;
           failUnanswered(check.failure(), out);
           return true;
         }
@@ -455,7 +455,8 @@ final class Passage implements Pipe.Listener {
       outbound.expectsTransaction = isInTransaction();
       outbound.onAnswered();
       Routing routing = router.routing;
-      routing.leastTripNanos = Math.min(routing.leastTripNanos, System.nanoTime() - sentNanos);
+      routing.leastTripNanos =
+          Math.min(routing.leastTripNanos, router.routing.nowNanos() - sentNanos);
       router.timeouts.onPostgresReady();
       if (hold == Hold.LOAN) {
         close();

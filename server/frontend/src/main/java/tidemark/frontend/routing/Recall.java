@@ -176,7 +176,7 @@ final class Recall {
   }
 
   private LogSight sight() {
-    LogSight sight = routing.backend.sight(state.token, state.staleness.nanos());
+    LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
     if (sight == null) {
       throw missing();
     }

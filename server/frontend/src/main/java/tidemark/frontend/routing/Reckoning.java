@@ -143,7 +143,7 @@ final class Reckoning {
   private void share(long token, Doings doings) {
     if (router.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
       Committed write = writes.committed(token, doings, router.routing);
-      router.admission.sharedToken().share(write, System.nanoTime());
+      router.admission.sharedToken().share(write, router.routing.nowNanos());
     }
   }
 

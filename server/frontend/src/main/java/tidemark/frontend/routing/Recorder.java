@@ -91,7 +91,7 @@ final class Recorder {
     }
     stop();
     LogSight sight =
-        isWanted && state.status != 'E' ? routing.backend.sight(0, state.staleness.nanos()) : null;
+        isWanted && state.status != 'E' ? routing.backend.sight(0, state.stalenessNanos()) : null;
     if (sight != null) {
       Basis basis =
           new Basis(state.settings.bearingOnAnswers(), sight.history(), sight.redefinedTs());
@@ -272,7 +272,7 @@ final class Recorder {
     LogSight sight =
         answered.isEmpty() || token == 0
             ? null
-            : routing.backend.sight(0, State.Staleness.DEFAULT.nanos());
+            : routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
     for (Capture capture : answered) {
       if (sight != null) {
         KeptAnswers.Answer answer =

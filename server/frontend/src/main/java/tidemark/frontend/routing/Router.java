@@ -366,18 +366,18 @@ public final class Router {
   }
 
   private long waitedNanos() {
-    return waitingSinceNanos == 0 ? 0 : Math.max(1, System.nanoTime() - waitingSinceNanos);
+    return waitingSinceNanos == 0 ? 0 : Math.max(1, routing.nowNanos() - waitingSinceNanos);
   }
 
   /** When the turn of the group at the front came. */
   private long turnNanos() {
-    return waitingSinceNanos != 0 ? waitingSinceNanos : System.nanoTime();
+    return waitingSinceNanos != 0 ? waitingSinceNanos : routing.nowNanos();
   }
 
   /** Has the groups behind a waiting one ask for their rows too. */
   private void awaitSite(LocalRun run, List<WaitingMessage> requests, int start) {
     if (waitingSinceNanos == 0) {
-      waitingSinceNanos = System.nanoTime() | 1;
+      waitingSinceNanos = routing.nowNanos() | 1;
     }
     if (!willLook) {
       willLook = true;
@@ -406,7 +406,8 @@ public final class Router {
       @Nullable SqlException cause,
       @Nullable Text culprit,
       boolean isFallback) {
-    Departure why = new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos());
+    Departure why =
+        new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
     passage.send(group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - waitedNanos());
     finish(group);
   }

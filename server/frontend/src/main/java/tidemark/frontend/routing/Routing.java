@@ -1,13 +1,11 @@
 package tidemark.frontend.routing;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -42,7 +40,7 @@ public final class Routing {
   final RowFormat.Recent formats = new RowFormat.Recent();
   final Verdicts verdicts = new Verdicts(formats);
   final Footprints footprints = new Footprints(verdicts);
-  final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  final RandomGenerator random;
 
   /** Whether the node's log has reached a timestamp. */
   final LongPredicate isInLog = this::isInLog;
@@ -65,7 +63,9 @@ public final class Routing {
       Tallies tallies,
       Metrics metrics,
       Audits audits,
-      KeptAnswers kept) {
+      KeptAnswers kept,
+      RandomGenerator random) {
+    this.random = random;
     this.loop = loop;
     this.backend = backend;
     this.gateway = gateway;
@@ -80,6 +80,11 @@ public final class Routing {
 
   public Gateway gateway() {
     return gateway;
+  }
+
+  /** The gateway's clock, by which the writes in a shared token age too. */
+  public long nowNanos() {
+    return gateway.nowNanos();
   }
 
   public Gateway.Mode mode() {

@@ -74,7 +74,8 @@ final class SessionStatements implements SessionFunctions {
     State state =
         new State(
             PostgresSettings.atLogin(admission.profile(), changed),
-            staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness));
+            staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness),
+            routing::nowNanos);
     state.token = token == null ? 0 : routing.parseToken(token, state);
     state.sharesToken = token == null;
     return state;

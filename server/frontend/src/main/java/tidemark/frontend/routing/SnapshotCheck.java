@@ -92,7 +92,7 @@ final class SnapshotCheck {
         stage = Stage.FAILED;
       }
       case 'Z' -> {
-        answeredNanos = System.nanoTime();
+        answeredNanos = router.routing.nowNanos();
         stage = doubtedTables.isEmpty() ? Stage.PASSED : Stage.AWAITING_LOG;
       }
       default -> {}
@@ -140,7 +140,7 @@ final class SnapshotCheck {
     if (stage != Stage.AWAITING_LOG) {
       return stage;
     }
-    long waitedNanos = System.nanoTime() - answeredNanos;
+    long waitedNanos = router.routing.nowNanos() - answeredNanos;
     LogSight sight = router.routing.backend.sight(0, waitedNanos);
     if (sight == null
         || waitedNanos > PATIENCE_NANOS

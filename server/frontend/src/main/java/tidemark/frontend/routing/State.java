@@ -1,6 +1,7 @@
 package tidemark.frontend.routing;
 
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.session.Parameters;
@@ -30,10 +31,6 @@ final class State {
       return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS, 0);
     }
 
-    long nanos() {
-      return sinceNanos == 0 ? limitNanos : Math.min(limitNanos, System.nanoTime() - sinceNanos);
-    }
-
     Staleness since(long nanos) {
       return nanos == sinceNanos ? this : new Staleness(text, limitNanos, nanos);
     }
@@ -46,6 +43,8 @@ final class State {
    * @param before the session just before it was made
    */
   record Savepoint(String name, State before) {}
+
+  final LongSupplier clock;
 
   long token;
 
@@ -94,7 +93,8 @@ final class State {
   /** Whether the site has reported an error, and ignores messages until a Sync. */
   boolean skipsToSync;
 
-  State(PostgresSettings settings, Staleness staleness) {
+  State(PostgresSettings settings, Staleness staleness, LongSupplier clock) {
+    this.clock = clock;
     this.settings = settings;
     this.staleness = staleness;
     stalenessAfterCommit = staleness;
@@ -102,7 +102,7 @@ final class State {
   }
 
   State copy() {
-    State copy = new State(settings, staleness);
+    State copy = new State(settings, staleness, clock);
     copy.token = token;
     copy.sharesToken = sharesToken;
     copy.snapshot = snapshot;
@@ -128,6 +128,13 @@ final class State {
     return copy;
   }
 
+  /** How stale a read may be now. */
+  long stalenessNanos() {
+    return staleness.sinceNanos == 0
+        ? staleness.limitNanos
+        : Math.min(staleness.limitNanos, clock.getAsLong() - staleness.sinceNanos);
+  }
+
   void raiseToken(long ts) {
     token = Math.max(token, ts);
   }
@@ -145,7 +152,7 @@ final class State {
 
   /** Like a token, this outlasts a rollback. */
   void demandProofFromNow() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getAsLong();
     staleness = staleness.since(nowNanos);
     stalenessAfterCommit = stalenessAfterCommit.since(nowNanos);
     stalenessAfterRollback = stalenessAfterRollback.since(nowNanos);
@@ -153,7 +160,7 @@ final class State {
 
   /** Leaves a transaction failed, as PostgreSQL does after an error. */
   void fail(boolean isOpenAtHome) {
-    beganNanos = status == 'I' || beganNanos == 0 ? System.nanoTime() : beganNanos;
+    beganNanos = status == 'I' || beganNanos == 0 ? clock.getAsLong() : beganNanos;
     status = 'E';
     portals = null;
     // A rollback to a savepoint could not bring a snapshot back.

@@ -113,7 +113,7 @@ class GatewayTest {
 
   @Test
   void readsThatFallBackLeaveAQuarterOfTheConnectionsForOthers() {
-    sessions.forEach(session -> session.onAnswered(System.nanoTime() + 60 * SECONDS));
+    sessions.forEach(session -> session.onAnswered(node.nowNanos() + 60 * SECONDS));
     assertEquals(Collections.nCopies(25, "53000"), open(sessions, Need.FALLBACK));
     assertEquals(List.of(), open(sessions.subList(75, 100), Need.READ));
     sessions.subList(0, 10).forEach(LoginShare::stopFallingBack);

@@ -88,6 +88,8 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(SIMULATED)
+        .or()
+        .resideInAnyPackage(packages("frontend.routing frontend.gateway"))
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(
