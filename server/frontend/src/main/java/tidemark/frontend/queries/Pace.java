@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import tidemark.core.Scheduler;
 import tidemark.sql.Call;
+import tidemark.sql.Shape;
 
 /**
  * How long a site may work on one shape's calls before they are left to PostgreSQL. That is as long
@@ -21,7 +22,7 @@ public final class Pace {
 
   private static final int MAX_SLOW_CALLS = 32;
 
-  /** The hashes of the arguments of calls that have lately run out. */
+  /** The hashes of the calls that have lately run out. */
   private final SequencedSet<Integer> slowCalls = new LinkedHashSet<>();
 
   private long tripNanos;
@@ -39,12 +40,12 @@ public final class Pace {
   }
 
   /** Whether even a brief try would only delay a call, whose answer may well be kept. */
-  public boolean isHopeless(byte[] arguments, long nowNanos) {
-    return patienceNanos(nowNanos) == BRIEF_NANOS && slowCalls.contains(Arrays.hashCode(arguments));
+  public boolean isHopeless(Shape shape, byte[] arguments, long nowNanos) {
+    return patienceNanos(nowNanos) == BRIEF_NANOS && slowCalls.contains(hash(shape, arguments));
   }
 
   public void onTooSlow(Call call, long nowNanos) {
-    slowCalls.add(Arrays.hashCode(call.arguments()));
+    slowCalls.add(hash(call.shape(), call.arguments()));
     if (slowCalls.size() > MAX_SLOW_CALLS) {
       slowCalls.removeFirst();
     }
@@ -63,5 +64,10 @@ public final class Pace {
 
   void onTrip(long nanos) {
     tripNanos = tripNanos == 0 ? nanos : (3 * tripNanos + nanos) / 4;
+  }
+
+  /** A literal that was not lifted is in the text, and may be all that makes a call slow. */
+  private static int hash(Shape shape, byte[] arguments) {
+    return 31 * shape.sql().hashCode() + Arrays.hashCode(arguments);
   }
 }

@@ -161,7 +161,7 @@ final class LocalReads {
         verdict.pace = routing.tallies.knownPaceOf(verdict.shape.sql());
       }
       Pace pace = verdict.pace;
-      if (pace != null && pace.isHopeless(arguments, routing.nowNanos())) {
+      if (pace != null && pace.isHopeless(verdict.shape, arguments, routing.nowNanos())) {
         throw Call.tooSlow();
       }
       long patienceNanos =

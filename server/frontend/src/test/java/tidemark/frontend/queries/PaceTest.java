@@ -12,18 +12,27 @@ import tidemark.sql.Call;
 import tidemark.sql.Shape;
 
 class PaceTest {
+  private static final Shape SLOW = new Shape("SELECT * FROM item LIMIT 2000", List.of());
+
   private final Pace pace = new Pace();
 
   @Test
   void aShapeGetsAsLongAsATripTakesBeforeItIsGivenUp() {
     runOut(pace.patienceNanos(0), 0);
     assertEquals(Pace.BRIEF_NANOS, pace.patienceNanos(1));
-    assertTrue(pace.isHopeless(new byte[] {1}, 1));
-    assertFalse(pace.isHopeless(new byte[] {2}, 1));
+    assertTrue(pace.isHopeless(SLOW, new byte[] {1}, 1));
+    assertFalse(pace.isHopeless(SLOW, new byte[] {2}, 1));
     pace.onTrip(400 * MILLIS);
     assertEquals(400 * MILLIS, pace.patienceNanos(2));
     runOut(400 * MILLIS, 3);
     assertEquals(Pace.BRIEF_NANOS, pace.patienceNanos(4));
+  }
+
+  @Test
+  void aTextWithAnotherLiteralStillGetsItsBriefTry() {
+    runOut(pace.patienceNanos(0), 0);
+    assertFalse(
+        pace.isHopeless(new Shape("SELECT * FROM item LIMIT 3", List.of()), new byte[] {1}, 1));
   }
 
   @Test
@@ -39,7 +48,6 @@ class PaceTest {
   }
 
   private void runOut(long patienceNanos, long nowNanos) {
-    pace.onTooSlow(
-        new Call(new Shape("", List.of()), new byte[] {1}, "UTC", 0, patienceNanos), nowNanos);
+    pace.onTooSlow(new Call(SLOW, new byte[] {1}, "UTC", 0, patienceNanos), nowNanos);
   }
 }
