@@ -406,6 +406,9 @@ public final class HomeClient {
       case HomeProtocol.ELSEWHERE -> {
         String leader = in.string();
         noteObstacle(in.string());
+        if (!leader.isEmpty() && route.replicas().stream().map(Peer::name).noneMatch(leader::equals)) {
+          noteObstacle("The home node %s leads, but --db does not list it".formatted(leader));
+        }
         onRedirect(request, from, leader);
       }
       case HomeProtocol.RUNNING -> {

@@ -69,6 +69,7 @@ public final class CacheNode implements Backend {
   private final Resolver resolver;
   private final Practice practice;
   private final Entrance entrance;
+  private final Unreadiness unreadiness;
   private volatile @Nullable Holdings holdings;
 
   public CacheNode(
@@ -99,6 +100,7 @@ public final class CacheNode implements Backend {
     this.resolver = new Resolver(parts, activity, metrics);
     this.practice = new Practice(parts, resolver::newLoopReads);
     this.entrance = new Entrance(feed, metrics);
+    this.unreadiness = new Unreadiness(scheduler, home, this::isReady);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
     gauge(
         metrics, "tidemark_result_bytes", "Memory that results take", held -> held.results.bytes());
@@ -267,6 +269,11 @@ public final class CacheNode implements Backend {
   @Override
   public boolean isReady() {
     return holdings != null && feed.hasFreshProof();
+  }
+
+  @Override
+  public @Nullable String obstacle() {
+    return unreadiness.reason();
   }
 
   @Override
