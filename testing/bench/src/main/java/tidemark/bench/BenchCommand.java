@@ -107,6 +107,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Prints a scenario's faults when they are due, and does not cause them.")
   private boolean manualFaults;
 
+  @Option(
+      names = "--balance",
+      description = "Sends no requests to a cache whose /readyz fails, as a load balancer would.")
+  private boolean balances;
+
   @Mixin private TrafficOptions traffic;
 
   @Mixin private TeamOptions teamOptions;
@@ -178,7 +183,8 @@ public final class BenchCommand implements Callable<Integer> {
                     run,
                     settings.shares(),
                     out()::println);
-        var generator = new Generator(cluster, data, workload, model, labelled, settings, team)) {
+        var generator = new Generator(cluster, data, workload, model, labelled, settings, team);
+        var _ = new Balancer(balanced(settings), generator::setWithdrawn)) {
       if (database.passesThrough()) {
         generator.expectSeals();
       }
@@ -230,6 +236,13 @@ public final class BenchCommand implements Callable<Integer> {
             out());
       }
     }
+  }
+
+  private List<Node> balanced(LoadSettings settings) {
+    return settings.entrances().values().stream()
+        .flatMap(List::stream)
+        .filter(node -> balances && !node.isDatabase())
+        .toList();
   }
 
   private void warmUp(Timeline timeline) throws Exception {

@@ -1,8 +1,5 @@
 package tidemark.bench.scenario;
 
-import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,8 +15,6 @@ import tidemark.bench.report.Window;
  * stopped and started, and gets clients again once {@code /readyz} passes.
  */
 final class RollingRestart implements Scenario {
-  private static final int PROBE_MILLIS = 200;
-
   /** A node serves for this long before the next one leaves. */
   private static final int PAUSE_SECONDS = 2;
 
@@ -67,7 +62,7 @@ final class RollingRestart implements Scenario {
         }
       }
       case RESTORE -> {
-        if (passes(node, "/readyz")) {
+        if (node.passes("/readyz")) {
           stage.generator().setWithdrawn(node.name(), false);
           dueSecond = second + PAUSE_SECONDS;
           restarted++;
@@ -78,21 +73,7 @@ final class RollingRestart implements Scenario {
   }
 
   private static boolean hasEnded(Node node) {
-    return node.pid() == 0 ? !passes(node, "/healthz") : ProcessHandle.of(node.pid()).isEmpty();
-  }
-
-  private static boolean passes(Node node, String path) {
-    try {
-      URI uri = URI.create("http://%s:%d%s".formatted(node.host(), node.httpPort(), path));
-      var probe = (HttpURLConnection) uri.toURL().openConnection();
-      probe.setConnectTimeout(PROBE_MILLIS);
-      probe.setReadTimeout(PROBE_MILLIS);
-      int status = probe.getResponseCode();
-      probe.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
-    } catch (IOException _) {
-      return false;
-    }
+    return node.pid() == 0 ? !node.passes("/healthz") : ProcessHandle.of(node.pid()).isEmpty();
   }
 
   @Override
