@@ -406,7 +406,8 @@ public final class HomeClient {
       case HomeProtocol.ELSEWHERE -> {
         String leader = in.string();
         noteObstacle(in.string());
-        if (!leader.isEmpty() && route.replicas().stream().map(Peer::name).noneMatch(leader::equals)) {
+        if (!leader.isEmpty()
+            && route.replicas().stream().map(Peer::name).noneMatch(leader::equals)) {
           noteObstacle("The home node %s leads, but --db does not list it".formatted(leader));
         }
         onRedirect(request, from, leader);

@@ -62,6 +62,7 @@ final class CacheRole implements Role {
         disk,
         scheduler.newWorkers("disk-writer", 1),
         scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 4 * threads)),
+        scheduler.newWorkers("disk-loader", Math.max(MIN_WORKERS, threads)),
         DISK_QUEUE_BYTES);
   }
 

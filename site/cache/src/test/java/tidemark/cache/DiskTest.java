@@ -50,7 +50,7 @@ class DiskTest {
                   }
                 });
     MemoryDisk disk = disks.computeIfAbsent(process.self().name(), _ -> new MemoryDisk(diskBytes));
-    return new DiskSettings(disk, thread, thread, 1 << 20);
+    return new DiskSettings(disk, thread, thread, thread, 1 << 20);
   }
 
   private static CacheSettings settings(long memoryBytes, String... excluded) {

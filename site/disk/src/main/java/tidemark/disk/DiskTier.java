@@ -213,7 +213,7 @@ public final class DiskTier {
     return settings.readers();
   }
 
-  /** Reads something for each range on one of those, and gives what was found. */
+  /** Reads something for each range on a loader's thread, and gives what was found. */
   public void read(
       UUID history,
       List<KeyRange> ranges,
@@ -224,7 +224,8 @@ public final class DiskTier {
       return;
     }
     readsUnderWay++;
-    readers()
+    settings
+        .loaders()
         .execute(
             () -> {
               List<Slice> slices = new ArrayList<>();

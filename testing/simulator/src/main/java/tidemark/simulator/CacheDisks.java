@@ -41,6 +41,7 @@ final class CacheDisks {
         disk,
         new SerialThread(node, delay),
         task -> node.schedule(delay.getAsLong(), task),
+        task -> node.schedule(delay.getAsLong(), task),
         random.nextInt(4) == 0 ? 4_000 : 1 << 20);
   }
 

@@ -66,7 +66,9 @@ public final class ThreadPlacement {
   /** Until rows are unpacked and code is compiled, the loops have only slow work to do. */
   private static boolean isNeededToStart(String name) {
     return System.nanoTime() - START_ENDS_NANOS < 0
-        && (name.startsWith("query") || name.startsWith("C2 Compiler"));
+        && (name.startsWith("query")
+            || name.startsWith("disk-loader")
+            || name.startsWith("C2 Compiler"));
   }
 
   private void watch() {

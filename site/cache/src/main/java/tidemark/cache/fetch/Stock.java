@@ -18,7 +18,7 @@ import tidemark.rows.HeldRows;
  */
 final class Stock {
   /** Blocks on their way from the disk into memory. More would take the disk from the readers. */
-  private static final int MAX_LOADS = 16;
+  private static final int MAX_LOADS = 32;
 
   private static final double COLD_PART = 0.9;
   private static final int MAX_COPY_BYTES = 512 << 10;
