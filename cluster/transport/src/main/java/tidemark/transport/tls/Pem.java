@@ -49,7 +49,8 @@ public record Pem(String certificate, String privateKey) {
         return key;
       }
     }
-    throw new IOException("not an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
+    throw new IOException(
+        "not an unencrypted PEM key (BEGIN PRIVATE KEY, RSA PRIVATE KEY or EC PRIVATE KEY)");
   }
 
   private static void requireMatch(PrivateKey key, X509Certificate certificate) throws IOException {

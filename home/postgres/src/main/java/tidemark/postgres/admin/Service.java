@@ -40,9 +40,12 @@ enum Service {
   }
 
   String toReplicate(String user) {
-    return this == RDS
-        ? "GRANT rds_replication TO %s;".formatted(Link.quote(user))
-        : "ALTER ROLE %s REPLICATION;".formatted(Link.quote(user));
+    return switch (this) {
+      case RDS -> "GRANT rds_replication TO %s;".formatted(Link.quote(user));
+      case NEON -> "use a role that was made in Neon's console, and not by CREATE ROLE";
+      case OWN, CLOUD_SQL, AZURE, SUPABASE ->
+          "ALTER ROLE %s REPLICATION;".formatted(Link.quote(user));
+    };
   }
 
   String toSet(String name, String value) {

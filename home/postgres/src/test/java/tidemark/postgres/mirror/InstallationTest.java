@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -108,6 +109,32 @@ class InstallationTest extends MirrorTest {
     assertEquals(List.of(), Requirements.all(link, url()));
     startHome();
     assertMirrored("SELECT * FROM t");
+  }
+
+  @Test
+  void eachManagedServiceIsToldItsOwnRemedies() throws Exception {
+    discardServerAfterwards();
+    administer("ALTER ROLE app NOREPLICATION", "ALTER SYSTEM SET wal_level = replica");
+    server.stop();
+    server.resume();
+    // Aurora refuses these until wal_level is logical.
+    connect("tidemark")
+        .run("REVOKE EXECUTE ON FUNCTION pg_current_wal_lsn(), pg_control_system() FROM PUBLIC");
+    Map<String, String> remedies =
+        Map.of(
+            "rds_superuser", "rds.logical_replication to 1 in its DB parameter.*rds_replication",
+            "cloudsqlsuperuser", "cloudsql.logical_decoding to on.*ALTER ROLE",
+            "azure_pg_admin", "wal_level to logical in its server parameters.*ALTER ROLE",
+            "neon_superuser", "enable logical replication.*made in Neon's console",
+            "supabase_admin", "wal_level to logical in the project's.*ALTER ROLE");
+    Link link = closing(Link.open(url()));
+    for (Map.Entry<String, String> service : remedies.entrySet()) {
+      administer("CREATE ROLE " + service.getKey());
+      String lacks = Requirements.all(link, url()).toString();
+      assertTrue(lacks.matches(".*" + service.getValue() + ".*"), lacks);
+      assertFalse(lacks.contains("ALTER SYSTEM"), lacks);
+      administer("DROP ROLE " + service.getKey());
+    }
   }
 
   @Test

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;
@@ -95,13 +97,16 @@ final class NodeProblems {
     if (missing.isEmpty()) {
       return;
     }
-    long silentMillis = figures(missing, NodeState::heardMillisAgo).min().orElse(-1);
+    LongSummaryStatistics ages = figures(missing, NodeState::heardMillisAgo).summaryStatistics();
+    String age =
+        ages.getCount() == 0
+            ? ""
+            : Stream.of(ages.getMin(), ages.getMax())
+                .map(Words::duration)
+                .distinct()
+                .collect(Collectors.joining(" to ", " for ", ""));
     String silence =
-        "%s %s not reported%s."
-            .formatted(
-                names(missing),
-                agreeing(missing, "has", "have"),
-                silentMillis < 0 ? "" : " for " + duration(silentMillis));
+        "%s %s not reported%s.".formatted(names(missing), agreeing(missing, "has", "have"), age);
     String lost =
         !areCaches
             ? agreeing(missing, "A replica is", missing.size() + " replicas are")

@@ -39,6 +39,18 @@ class RosterTest {
   }
 
   @Test
+  void cachesThatWentAtDifferentTimesAreNotGivenOneAge() {
+    startEmpty("ap-2");
+    world.runFor(3_600 * SECOND);
+    node("ap-2").sim.kill();
+    world.runFor(2 * 3_600 * SECOND + 10 * SECOND);
+
+    assertEquals(
+        List.of("Site ap is missing: ap-1 and ap-2 have not reported for 2 h to 3 h."),
+        node("eu-1").problems());
+  }
+
+  @Test
   void itIsStillMissingAfterHoursAndARestartOfEveryReplica() {
     world.runFor(3 * 3_600 * SECOND);
     List.of("db-1", "db-2", "db-3").forEach(this::restart);

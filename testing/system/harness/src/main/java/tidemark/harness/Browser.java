@@ -30,6 +30,8 @@ public final class Browser {
                 "--disable-component-update",
                 "--disable-sync",
                 "--window-size=1280,1400");
+    // A test's certificates come from an authority of its own.
+    options.setAcceptInsecureCerts(true);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }

@@ -12,7 +12,11 @@ public final class StatusPage implements AutoCloseable {
   private final ChromeDriver browser = Browser.open();
 
   public void visit(DevCluster cluster, String node) {
-    browser.get(cluster.url(node, "/").toString());
+    visit(cluster.url(node, "/").toString());
+  }
+
+  public void visit(String url) {
+    browser.get(url);
   }
 
   public String run(String script, Object... arguments) {

@@ -5,16 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
-import tidemark.harness.Programs;
 import tidemark.harness.Session;
-import tidemark.testkit.FreePorts;
+import tidemark.harness.StatusPage;
 import tidemark.testkit.Postgres;
 
 /** Clients that will not send a password in clear, at a node whose home may read verifiers. */
@@ -23,36 +21,19 @@ class StrictLoginsTest {
 
   @TempDir private static Path dir;
   private static Postgres server;
-  private static Process node;
-  private static int port;
+  private static LoneHome home;
 
   @BeforeAll
   static void start() throws Exception {
     server = Postgres.startLogical(Postgres.versions().getLast());
     direct("CREATE ROLE ann LOGIN PASSWORD 'sécret'; CREATE ROLE bob LOGIN PASSWORD 'old'");
-    port = FreePorts.block();
-    Programs.run(Programs.tidemark("init", "--dir=" + dir.resolve("secrets"), "db-1=127.0.0.1"))
-        .requireSuccess();
-    node =
-        Programs.start(
-            Programs.tidemark(
-                "db",
-                "--name=db-1",
-                "--sql-port=" + port,
-                "--http-port=" + (port + 1),
-                "--node-port=" + (port + 2),
-                "--db=db-1=127.0.0.1:" + (port + 2),
-                "--memory=64m",
-                "--data-dir=" + dir.resolve("data"),
-                "--secrets=" + dir.resolve("secrets/nodes/db-1"),
-                "--postgres=postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres"),
-            dir.resolve("db-1.log"));
+    home = LoneHome.start(dir, "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres");
     Eventually.expect("the node to take logins", () -> roleAfter("ann", "sécret", "") != null);
   }
 
   @AfterAll
   static void stop() throws IOException {
-    Programs.kill(node);
+    home.close();
     server.close();
   }
 
@@ -65,10 +46,7 @@ class StrictLoginsTest {
   /** Logs in, and asks PostgreSQL itself who that was. */
   private static String roleAfter(String role, String password, String options)
       throws SQLException {
-    String url =
-        "jdbc:postgresql://127.0.0.1:%d/postgres?sslmode=verify-full&sslrootcert=%s%s"
-            .formatted(port, dir.resolve("secrets/ca.crt"), options);
-    try (Session session = new Session(DriverManager.getConnection(url, role, password))) {
+    try (Session session = home.connect("postgres", role, password, options)) {
       return session.read("SELECT usename FROM pg_stat_activity WHERE pid = pg_backend_pid()");
     }
   }
@@ -91,5 +69,15 @@ class StrictLoginsTest {
     assertEquals("bob", roleAfter("bob", "new", ""));
     Eventually.expect("the new verifier", () -> roleAfter("bob", "new", BOUND) != null);
     assertThrows(SQLException.class, () -> roleAfter("bob", "old", BOUND));
+  }
+
+  @Test
+  void theStatusPageWorksBehindTlsAndAPassword() throws Exception {
+    try (StatusPage page = new StatusPage()) {
+      page.visit(home.statusPage("wrong"));
+      assertEquals(0, page.count("#nodes"));
+      page.visit(home.statusPage(home.password()));
+      page.await("#nodes tbody tr", "^db-1\\thome");
+    }
   }
 }

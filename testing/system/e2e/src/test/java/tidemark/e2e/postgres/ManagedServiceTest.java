@@ -1,0 +1,120 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** One server with the limits of RDS, Aurora, Cloud SQL, Azure, Neon and Supabase all at once. */
+class ManagedServiceTest {
+  /** Aurora has no WAL files, and its replicas receive no stream. */
+  private static final String LIMITS =
+      """
+      DO $$ DECLARE f regprocedure; BEGIN
+        FOR f IN SELECT oid FROM pg_proc WHERE proname
+            ~ '^pg_(last_wal_|last_xact_replay|stat_get_wal($|_receiver)|walfile_|control_)' LOOP
+          EXECUTE format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', f);
+        END LOOP;
+      END $$;
+      CREATE TABLE item (id int PRIMARY KEY, n int);
+      INSERT INTO item VALUES (1, 0);
+      ALTER TABLE item OWNER TO app;
+      GRANT ALL ON item TO PUBLIC
+      """;
+
+  private static final String READ = "SELECT n FROM item WHERE id = 1";
+  private static final String WRITE = "UPDATE item SET n = n + 1 RETURNING n";
+
+  @TempDir private static Path dir;
+  private static Directory directory;
+  private static Postgres server;
+  private static LoneHome home;
+
+  @BeforeAll
+  static void start() throws Exception {
+    directory = new Directory();
+    server = Postgres.startLogical(Postgres.versions().getLast());
+    direct("postgres", "CREATE ROLE app LOGIN REPLICATION; CREATE ROLE web LOGIN");
+    direct("postgres", "CREATE DATABASE shop OWNER app");
+    direct("postgres", "ALTER SYSTEM SET max_slot_wal_keep_size = -1");
+    direct("shop", LIMITS);
+    Files.writeString(
+        server.data().resolve("pg_hba.conf"),
+        "host all tidemark 127.0.0.1/32 trust\nhost shop all 127.0.0.1/32 " + directory.method());
+    server.stop();
+    server.resume();
+    issueToHome("first");
+    String url = "postgresql://app@127.0.0.1:" + server.port() + "/shop";
+    String checked = Programs.run(LoneHome.command(dir, "postgres", "check", url)).requireSuccess();
+    assertTrue(checked.contains("public.item: served in the sites"), checked);
+    Programs.run(LoneHome.command(dir, "postgres", "setup", url)).requireSuccess();
+    home = LoneHome.start(dir, url);
+    awaitMirrored();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    home.close();
+    server.close();
+    directory.close();
+  }
+
+  @Test
+  void theMirrorLogsInWithWhatItsPasswordFileSaysNow() throws Exception {
+    issueToHome("second");
+    directory.validTokens.remove("first");
+    server.stop();
+    server.resume();
+    direct("shop", WRITE);
+    awaitMirrored();
+  }
+
+  @Test
+  void theServiceMayDropTheSlot() throws Exception {
+    String drop =
+        "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name)"
+            + " FROM pg_replication_slots";
+    Eventually.expect("the slot to go", () -> direct("shop", drop));
+    direct("shop", WRITE);
+    awaitMirrored();
+  }
+
+  private static void issueToHome(String token) throws IOException {
+    directory.validTokens.add(token);
+    Files.writeString(dir.resolve("pgpass"), "*:*:*:app:" + token + "\n");
+  }
+
+  private static Session logIn(String role, String token) throws SQLException {
+    directory.validTokens.add(token);
+    return home.connect("shop", role, token, "");
+  }
+
+  private static void awaitMirrored() throws Exception {
+    try (Session admin = new Session(Fronted.connect(server.port(), "shop", "tidemark", ""))) {
+      String expected = admin.read(READ);
+      Eventually.expect(
+          "the mirror to give " + expected,
+          () -> {
+            try (Session session = logIn("app", "lasting")) {
+              return session.read(READ).equals(expected) && !session.source().equals("postgres");
+            }
+          });
+    }
+  }
+
+  private static boolean direct(String database, String sql) throws SQLException {
+    try (Session admin = new Session(Fronted.connect(server.port(), database, "tidemark", ""))) {
+      return admin.jdbc().createStatement().execute(sql);
+    }
+  }
+}
