@@ -42,7 +42,7 @@ final class Interim {
         look -> {
           if (look == null
               || !look.server().equals(connection.residue().server)
-              || !look.graph().equals(transcript.graphBefore)) {
+              || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
             then.accept(null);
           } else {
             long token = pool.tokenOf(SessionSql.position(look.position()));

@@ -13,6 +13,7 @@ import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Meanings;
 import tidemark.pool.effects.Reach;
 
 /**
@@ -70,7 +71,7 @@ final class Review {
       return;
     }
     if (look != null && look.server().equals(residue.server)) {
-      judge(pool.timeline.tokenOf(SessionSql.position(look.definedBy())));
+      judge(look);
       onPosition(look.position());
       return;
     }
@@ -78,19 +79,20 @@ final class Review {
       pool.watch.redial();
     }
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
-    judge(Doings.INDIRECT);
+    judge(null);
     askForPosition();
   }
 
-  private void judge(long definedTs) {
+  private void judge(Lookout.@Nullable Look look) {
     Code code = transcript.code;
     if (state.hasTemporaries || code.has(Effect.RUNS_PREPARED)) {
       code.add(state.retained);
     }
     CatalogGraph graph = pool.watch.graph();
     reach.add(graph.reachOf(code));
-    boolean isProved = graph.equals(transcript.graphBefore) && !reach.has(Effect.RUNS_UNREAD_CODE);
-    if (!graph.equals(transcript.graphBefore)) {
+    boolean isAsBefore = graph.agreesOn(code, transcript.graphBefore);
+    boolean isProved = isAsBefore && !reach.has(Effect.RUNS_UNREAD_CODE);
+    if (!isAsBefore) {
       // It may have run under either, or under one between them.
       reach.add(transcript.graphBefore.reachOf(code));
       reach.widen(graph, code);
@@ -103,10 +105,13 @@ final class Review {
       connection.statements.doubtShared();
     }
     state.hidesState |= reach.has(Effect.HIDES_STATE);
+    Set<String> written = reach.written();
     doings =
         new Doings(
-            reach.written(),
-            isProved && !reach.has(Effect.WRITES_INDIRECTLY) ? definedTs : Doings.INDIRECT,
+            written,
+            look != null && written != null && isProved && !reach.has(Effect.WRITES_INDIRECTLY)
+                ? Meanings.of(written, transcript.graphBefore, look, pool.timeline::tokenOf)
+                : List.of(),
             isProved && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
   }
 

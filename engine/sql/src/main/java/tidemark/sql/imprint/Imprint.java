@@ -2,6 +2,7 @@ package tidemark.sql.imprint;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -69,6 +70,30 @@ public final class Imprint {
     return table;
   }
 
+  /**
+   * The same write under another definition of the same stored table, in which a column keeps its
+   * place. It may have done anything to the columns that are new there.
+   */
+  public Imprint under(Table other) {
+    return other.equals(table) ? this : fitted(other, changedColumns, before, after);
+  }
+
+  private static Imprint fitted(
+      Table table, long changed, List<Bounds> before, List<Bounds> after) {
+    int count = table.columns().size();
+    long added = 0;
+    for (int column = Math.max(before.size(), after.size()); column < count; column++) {
+      added |= Table.bit(column);
+    }
+    return new Imprint(table, changed | added, fitted(before, count), fitted(after, count));
+  }
+
+  private static List<Bounds> fitted(List<Bounds> row, int count) {
+    return IntStream.range(0, row.isEmpty() ? 0 : count)
+        .mapToObj(column -> column < row.size() ? row.get(column) : Bounds.Any.VALUE)
+        .toList();
+  }
+
   /** False only if the write cannot change what this range gave its scan. */
   boolean mayAffect(Scanned read, ScanFilters filters) {
     for (int i = 0; i < ranges.length; i++) {
@@ -124,12 +149,12 @@ public final class Imprint {
     return new Imprint(table, changedColumns, knownBefore, knownAfter);
   }
 
-  /** Leaves out its table, which the reader has to know. */
+  /** Leaves out its table, of which the reader has to know some definition. */
   public void writeTo(ByteWriter out) {
     out.int64(changedColumns).list(before, Bounds::writeTo).list(after, Bounds::writeTo);
   }
 
   public static Imprint readFrom(ByteReader in, Table table) {
-    return new Imprint(table, in.int64(), in.list(Bounds::readFrom), in.list(Bounds::readFrom));
+    return fitted(table, in.int64(), in.list(Bounds::readFrom), in.list(Bounds::readFrom));
   }
 }

@@ -26,9 +26,31 @@ public final class Imprints {
   private final Table table;
   private final GivenValues values;
 
-  private Imprints(Table table, GivenValues values) {
-    this.table = table;
+  /** Whether the statement may name columns that the table lacks, or has under other names. */
+  private final boolean isAltered;
+
+  /** The columns that may have other names or types by now, as {@link Table#bit}s. */
+  private final long doubtful;
+
+  private Imprints(Targets.Target target, long alteredNumbers, GivenValues values) {
+    table = target.table();
     this.values = values;
+    isAltered = alteredNumbers != 0;
+    List<Integer> numbers = target.numbers();
+    doubtful =
+        bitsOf(
+            IntStream.range(0, numbers.size())
+                .filter(position -> (alteredNumbers & Table.bit(numbers.get(position))) != 0));
+  }
+
+  private static long bitsOf(IntStream positions) {
+    return positions.mapToLong(Table::bit).reduce(0, (one, other) -> one | other);
+  }
+
+  /** -1 unless the name surely means that column. */
+  private int position(String name) {
+    int position = table.position(name);
+    return position < 0 || (doubtful & Table.bit(position)) != 0 ? -1 : position;
   }
 
   /** The name of the table that a mutation changes. */
@@ -44,10 +66,15 @@ public final class Imprints {
    * Null if the statement may change any row of the table.
    *
    * @param arguments for each parameter its text as a string, its binary form as bytes, or a value
+   * @param alteredNumbers those of the columns that may have been added, dropped or altered between
+   *     this definition and the statement, as {@link Table#bit}s
    */
   public static @Nullable List<Imprint> of(
-      Shape shape, List<? extends @Nullable Object> arguments, Table table) {
-    Imprints imprints = new Imprints(table, new GivenValues(shape, arguments));
+      Shape shape,
+      List<? extends @Nullable Object> arguments,
+      Targets.Target target,
+      long alteredNumbers) {
+    Imprints imprints = new Imprints(target, alteredNumbers, new GivenValues(shape, arguments));
     return switch (Parser.parse(shape).command()) {
       case Command.Insert insert -> imprints.of(insert);
       case Command.Modify modify -> imprints.of(modify);
@@ -58,17 +85,25 @@ public final class Imprints {
   private @Nullable List<Imprint> of(Command.Insert insert) {
     List<Integer> positions =
         insert.columns().isEmpty()
-            ? table.visiblePositions().boxed().toList()
-            : insert.columns().stream().map(table::position).toList();
-    if (insert.query() != null || insert.rows().size() > MAX_ROWS || positions.contains(-1)) {
+            ? table
+                .visiblePositions()
+                .takeWhile(position -> (doubtful & Table.bit(position)) == 0)
+                .boxed()
+                .toList()
+            : insert.columns().stream().map(this::position).toList();
+    if (insert.query() != null
+        || insert.rows().size() > MAX_ROWS
+        || (positions.contains(-1) && !isAltered)) {
       return null;
     }
     List<Imprint> imprints = new ArrayList<>();
     for (List<Node> given : insert.rows()) {
       List<Bounds> row = unbounded();
       for (int i = 0; i < Math.min(given.size(), positions.size()); i++) {
-        row.set(
-            positions.get(i), values.stored(given.get(i), table.columns().get(positions.get(i))));
+        int position = positions.get(i);
+        if (position >= 0) {
+          row.set(position, values.stored(given.get(i), table.columns().get(position)));
+        }
       }
       imprints.add(new Imprint(table, Rows.ALL_COLUMNS, List.of(), row));
       Command.OnConflict conflict = insert.onConflict();
@@ -87,7 +122,7 @@ public final class Imprints {
   private List<Bounds> conflicting(List<Bounds> inserted, List<String> arbiter) {
     List<Bounds> row = unbounded();
     arbiter.stream()
-        .mapToInt(table::position)
+        .mapToInt(this::position)
         .filter(position -> position >= 0 && !table.columns().get(position).type().isText())
         .forEach(position -> row.set(position, inserted.get(position)));
     return row;
@@ -107,17 +142,18 @@ public final class Imprints {
     List<Bounds> after = new ArrayList<>(before);
     // A hidden column may be made of the others.
     long changed =
-        IntStream.range(0, after.size())
-            .filter(position -> table.columns().get(position).isHidden())
-            .mapToLong(Table::bit)
-            .reduce(0, (one, other) -> one | other);
+        doubtful
+            | bitsOf(
+                IntStream.range(0, after.size())
+                    .filter(position -> table.columns().get(position).isHidden()));
     for (Command.Assignment assignment : assignments) {
-      int position = table.position(assignment.column());
-      if (position < 0) {
+      int position = position(assignment.column());
+      if (position >= 0) {
+        changed |= Table.bit(position);
+        after.set(position, values.stored(assignment.value(), table.columns().get(position)));
+      } else if (!isAltered) {
         return null;
       }
-      changed |= Table.bit(position);
-      after.set(position, values.stored(assignment.value(), table.columns().get(position)));
     }
     return new Imprint(table, changed, before, after);
   }
@@ -143,7 +179,7 @@ public final class Imprints {
       List<Bounds> row, Node operand, String alias, Function<Column, Bounds> boundsOf) {
     if (operand instanceof Node.ColumnName(String relation, String name)
         && (relation == null || relation.equals(alias))) {
-      int position = table.position(name);
+      int position = position(name);
       if (position >= 0) {
         row.set(position, row.get(position).and(boundsOf.apply(table.columns().get(position))));
       }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
@@ -16,9 +17,12 @@ public final class Targets {
   private static final Set<String> OPERATORS = Set.of("=", "<", "<=", ">", ">=");
   private static final int MAX_NAMES = 4_096;
 
+  /** A table, and the number that PostgreSQL has for each of its columns. */
+  public record Target(Table table, List<Integer> numbers) {}
+
   private final Catalog catalog;
   private final List<Definitions.Schema> schemas;
-  private final Map<String, List<Table>> byName = new HashMap<>();
+  private final Map<String, List<Target>> byName = new HashMap<>();
 
   public Targets(Catalog catalog) {
     this.catalog = catalog;
@@ -40,19 +44,22 @@ public final class Targets {
   }
 
   /** Those of this name in any schema. There are none if imprints would not cover the write. */
-  public List<Table> named(String name) {
+  public List<Target> named(String name) {
     if (byName.size() == MAX_NAMES) {
       byName.clear();
     }
     return byName.computeIfAbsent(name, this::find);
   }
 
-  private List<Table> find(String name) {
-    List<Table> tables = new ArrayList<>();
+  private List<Target> find(String name) {
+    List<Target> tables = new ArrayList<>();
     for (Definitions.Schema schema : schemas) {
       Definitions.Entry entry = schema.relations().get(name);
       if (entry instanceof Definitions.Mirrored mirrored) {
-        tables.add(catalog.requireTable(mirrored.name()));
+        tables.add(
+            new Target(
+                catalog.requireTable(mirrored.name()),
+                mirrored.columns().stream().map(ColumnSource::number).toList()));
       } else if (entry != null) {
         return List.of();
       }

@@ -105,6 +105,35 @@ class ReachTest {
     assertEquals(isReached, reaches(List.of(writes.split("; ", -1)), read));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | DELETE FROM t WHERE a = 1 | SELECT n FROM t WHERE a = 2 | true
+          2 | UPDATE t SET other = 2 WHERE id = 1 | SELECT id FROM t WHERE a = 2 | true
+          2 | UPDATE t SET a = 5 WHERE id = 1 | SELECT n FROM t WHERE id = 2 | false
+          2 | INSERT INTO t VALUES (9, 1) | SELECT id FROM t WHERE a = 2 | true
+          3 | INSERT INTO t VALUES (9, 1, 1) | SELECT id FROM t WHERE a = 2 | false
+          4 | INSERT INTO t VALUES (9, 1, 1, 1, NULL) | SELECT id FROM t WHERE s > '' | true
+          6 | INSERT INTO t (id, added) VALUES (9, 1) | SELECT n FROM t WHERE id = 2 | false
+          """)
+  void anAlteredColumnGivesNoBoundsAndTheOthersDo(
+      int number, String write, String read, boolean isReached) {
+    assertEquals(isReached, reach(imprintsOf(List.of(write), Table.bit(number)), read));
+  }
+
+  @Test
+  void anImprintOutlastsANewColumnAndANewIndex() {
+    Imprint earlier = imprintsOf(List.of("UPDATE t SET n = 7 WHERE id = 1"), 0).getFirst();
+    tables.execute("ALTER TABLE t ADD COLUMN added int");
+    tables.execute("CREATE INDEX ON t (n)");
+    List<Imprint> later = List.of(earlier.under(table()));
+    assertTrue(reach(later, "SELECT added FROM t WHERE id = 1"));
+    assertTrue(reach(later, "SELECT id FROM t WHERE n = 7"));
+    assertFalse(reach(later, "SELECT * FROM t WHERE id = 2"));
+  }
+
   @Test
   void aParameterThatAnotherPlaceMayTypeIsNotRead() {
     String read = "SELECT id FROM t WHERE s = '7'";
@@ -122,21 +151,25 @@ class ReachTest {
   }
 
   private boolean reachesWith(String write, Object argument, String read) {
-    return reach(Imprints.of(new Shape(write, List.of()), List.of(argument), table()), read);
+    return reach(Imprints.of(new Shape(write, List.of()), List.of(argument), target(), 0), read);
   }
 
   private boolean reaches(List<String> writes, String read) {
+    return reach(imprintsOf(writes, 0), read);
+  }
+
+  private List<Imprint> imprintsOf(List<String> writes, long alteredNumbers) {
     List<Imprint> imprints = new ArrayList<>();
     for (String write : writes) {
       Parsed parsed = Statements.simple(write).getFirst();
       Shape shape = ((Statement.Plannable) parsed.statement()).shape();
-      for (Imprint imprint : Imprints.of(shape, parsed.literals(), table())) {
+      for (Imprint imprint : Imprints.of(shape, parsed.literals(), target(), alteredNumbers)) {
         ByteWriter sent = new ByteWriter();
         imprint.writeTo(sent);
         imprints.add(Imprint.readFrom(new ByteReader(sent.toBytes()), table()));
       }
     }
-    return reach(imprints, read);
+    return imprints;
   }
 
   private boolean reach(List<Imprint> imprints, String read) {
@@ -153,6 +186,10 @@ class ReachTest {
                 .map(row -> table.decode(row, 0, row.length))
                 .findFirst()
                 .orElse(null));
+  }
+
+  private Targets.Target target() {
+    return new Targets.Target(table(), List.of(1, 2, 3, 4, 5));
   }
 
   private Table table() {

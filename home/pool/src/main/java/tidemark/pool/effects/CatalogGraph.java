@@ -1,6 +1,7 @@
 package tidemark.pool.effects;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,21 @@ public final class CatalogGraph {
   private final Map<Name, Reach> reaches = new HashMap<>();
   private Reach anywhere = new Reach();
   private final Set<String> customSettings = new LinkedHashSet<>();
+
+  final Stamps stamps;
+
+  /** A position of the WAL before which the catalog had come to this state; 0 if it is empty. */
+  final long position;
+
+  /** One that knows nothing. */
+  public CatalogGraph() {
+    this(new Stamps(""), 0);
+  }
+
+  CatalogGraph(Stamps stamps, long position) {
+    this.stamps = stamps;
+    this.position = position;
+  }
 
   /** What is run by one use of a name. */
   Code node(Use use, String name) {
@@ -93,6 +109,19 @@ public final class CatalogGraph {
     return reach;
   }
 
+  /** Whether some code sets off the same by this graph, an earlier one, and all between them. */
+  public boolean agreesOn(Code code, CatalogGraph earlier) {
+    if (equals(earlier)) {
+      return true;
+    }
+    List<Name> starts = new ArrayList<>(List.of(new Name(Use.CALL, ANYWHERE)));
+    forEachName(code, starts::add);
+    return stamps.hasSameGround(earlier.stamps)
+        && !reachOf(code).has(Effect.NAMES_ANY_RELATION)
+        && reachedFrom(starts).stream()
+            .allMatch(name -> stamps.hasSameRelation(name.name(), earlier.stamps));
+  }
+
   private Reach ofAllRelations() {
     Reach reach = walk(nodes.keySet().stream().filter(name -> name.use() != Use.CALL).toList());
     reach.written.clear();
@@ -117,14 +146,22 @@ public final class CatalogGraph {
 
   private Reach walk(List<Name> starts) {
     Reach reach = new Reach();
-    Set<Name> seen = new HashSet<>(starts);
-    ArrayDeque<Name> rest = new ArrayDeque<>(starts);
-    while (!rest.isEmpty()) {
-      Name name = rest.remove();
+    for (Name name : reachedFrom(starts)) {
       addLeaf(name, reach);
       Code code = nodes.get(name);
       if (code != null) {
         reach.addOwn(code);
+      }
+    }
+    return reach;
+  }
+
+  private Set<Name> reachedFrom(List<Name> starts) {
+    Set<Name> seen = new HashSet<>(starts);
+    ArrayDeque<Name> rest = new ArrayDeque<>(starts);
+    while (!rest.isEmpty()) {
+      Code code = nodes.get(rest.remove());
+      if (code != null) {
         forEachName(
             code,
             next -> {
@@ -134,7 +171,7 @@ public final class CatalogGraph {
             });
       }
     }
-    return reach;
+    return seen;
   }
 
   private void addLeaf(Name name, Reach reach) {

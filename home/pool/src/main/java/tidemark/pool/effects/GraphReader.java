@@ -9,38 +9,57 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.pool.effects.Code.Use;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /** Reads a {@link CatalogGraph}. It takes no lock on any of the user's objects. */
 final class GraphReader {
   private static final String RELATIONS =
       """
-      WITH relations AS MATERIALIZED (SELECT oid, xmin, relname, relkind, relispartition FROM pg_class
+      WITH relations AS MATERIALIZED (SELECT oid, xmin, relname, relkind, relispartition, reltype,
+        relhastriggers, relhasrules, relhassubclass FROM pg_class
         WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'v', 'm', 'f'))
       """;
 
   private static final String OURS = " IN (SELECT oid FROM relations)";
 
-  /** Changes with any row that the graph is read from. */
+  /**
+   * Two hashes, of which one changes with any row that the graph is read from, and a position of
+   * the WAL after those rows. The second hash is of what belongs to no relation.
+   */
   static final String HASH =
       RELATIONS
-          + Stream.of(
-                  "relations",
-                  "pg_rewrite WHERE ev_class" + OURS,
-                  "pg_trigger WHERE tgrelid" + OURS,
-                  "pg_policy WHERE polrelid" + OURS,
-                  "pg_attrdef WHERE adrelid" + OURS,
-                  "pg_index WHERE indrelid" + OURS,
-                  "pg_inherits WHERE inhrelid" + OURS,
-                  "pg_constraint WHERE conrelid = 0 OR conrelid" + OURS,
-                  "pg_class WHERE relkind = 'S' AND relpersistence <> 't'",
-                  "pg_type WHERE typtype = 'd'",
-                  "pg_proc WHERE oid >= 16384",
-                  "pg_operator WHERE oid >= 16384",
-                  "pg_cast WHERE oid >= 16384",
-                  "pg_event_trigger")
-              .map(rows -> "hash_array_extended(ARRAY(SELECT xmin FROM " + rows + "), 0)")
-              .collect(Collectors.joining(", ", "SELECT concat_ws(' ', ", ")"));
+          + "SELECT %s, %s, pg_current_wal_insert_lsn()::text"
+              .formatted(
+                  hashOf(
+                      "relations",
+                      "pg_attribute WHERE attnum > 0 AND attrelid" + OURS,
+                      "pg_rewrite WHERE ev_class" + OURS,
+                      "pg_trigger WHERE tgrelid" + OURS,
+                      "pg_policy WHERE polrelid" + OURS,
+                      "pg_attrdef WHERE adrelid" + OURS,
+                      "pg_index WHERE indrelid" + OURS,
+                      "pg_inherits WHERE inhrelid" + OURS,
+                      "pg_constraint WHERE conrelid" + OURS,
+                      "pg_class WHERE relkind = 'S' AND relpersistence <> 't'"),
+                  hashOf(
+                      "pg_constraint WHERE conrelid = 0",
+                      "pg_type WHERE typtype = 'd'",
+                      "pg_proc WHERE oid >= 16384",
+                      "pg_operator WHERE oid >= 16384",
+                      "pg_cast WHERE oid >= 16384",
+                      "pg_event_trigger"));
+
+  /** Any alteration writes a relation's own row, but only a new name or owner that of its type. */
+  private static final String STAMPED_RELATIONS =
+      RELATIONS
+          + """
+          SELECT r.oid, relname, relkind, relispartition, hashtextextended(
+              concat_ws(' ', r.oid, t.xmin, relhastriggers, relhasrules, relhassubclass), 0),
+            ARRAY(SELECT hashtextextended(xmin::text, attrelid::int8) FROM pg_attribute
+              WHERE attrelid = r.oid AND attnum > 0 AND NOT relispartition ORDER BY attnum)
+          FROM relations r JOIN pg_type t ON t.oid = reltype
+          """;
 
   private static final String ROUTINES =
       """
@@ -54,32 +73,41 @@ final class GraphReader {
       WHERE oid >= 16384 AND prokind = 'a'
       """;
 
-  /** A relation, what of it has a tree, and the tree. A trigger's routine is given as a call. */
+  /**
+   * A relation, what of it has a tree, the tree and its stamp. A trigger's routine is given as a
+   * call. A constant runs nothing.
+   */
   private static final String TREES =
       """
-      SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END, concat(ev_action, ev_qual)
-        FROM pg_rewrite WHERE ev_class >= 16384
-      UNION ALL SELECT polrelid, 'read', concat(polqual, polwithcheck) FROM pg_policy
-      UNION ALL SELECT tgrelid, 'rule', concat(':funcid ', tgfoid, ' ', tgqual) FROM pg_trigger
-        WHERE NOT tgisinternal OR tgfoid >= 16384
-      UNION ALL SELECT adrelid, CASE attgenerated WHEN '' THEN 'default' ELSE 'check' END, adbin::text
-        FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-      UNION ALL SELECT refobjid, 'default', ':funcid ' || 'nextval'::regproc::oid
-        FROM pg_depend JOIN pg_sequence ON seqrelid = objid
-        WHERE classid = 'pg_class'::regclass AND deptype = 'i'
-      UNION ALL SELECT conrelid, 'check', conbin::text FROM pg_constraint WHERE conbin IS NOT NULL
-      UNION ALL SELECT indrelid, 'check', concat(indexprs, indpred) FROM pg_index
-        WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
-      UNION ALL SELECT partrelid, 'check', concat(partexprs) FROM pg_partitioned_table
+      SELECT relation, kind, tree, hashtextextended(writer::text, 0) FROM (
+        SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END,
+          concat(ev_action, ev_qual), xmin FROM pg_rewrite WHERE ev_class >= 16384
+        UNION ALL SELECT polrelid, 'read', concat(polqual, polwithcheck), xmin FROM pg_policy
+        UNION ALL SELECT tgrelid, 'rule', concat(':funcid ', tgfoid, ' ', tgqual), xmin
+          FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
+        UNION ALL SELECT adrelid, CASE attgenerated WHEN '' THEN 'default' ELSE 'check' END,
+          adbin::text, d.xmin FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+          WHERE NOT starts_with(adbin::text, '{CONST') OR adbin::text ~ ':consttype 25 '
+        UNION ALL SELECT refobjid, 'default', ':funcid ' || 'nextval'::regproc::oid, d.xmin
+          FROM pg_depend d JOIN pg_sequence ON seqrelid = objid
+          WHERE classid = 'pg_class'::regclass AND deptype = 'i'
+        UNION ALL SELECT conrelid, 'check', conbin::text, xmin FROM pg_constraint
+          WHERE conbin IS NOT NULL
+        UNION ALL SELECT indrelid, 'check', concat(indexprs, indpred), xmin FROM pg_index
+          WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+        UNION ALL SELECT partrelid, 'check', concat(partexprs), xmin FROM pg_partitioned_table
+      ) AS trees (relation, kind, tree, writer)
       """;
 
-  /** A write to the first relation may be one to the second, and whether by a cascade. */
+  /** A write to the first relation may be one to the second, whether by a cascade, and a stamp. */
   private static final String SPREADS =
       """
-      SELECT inhparent, inhrelid, false FROM pg_inherits
-      UNION ALL SELECT inhrelid, inhparent, false FROM pg_inherits
-      UNION ALL SELECT confrelid, conrelid, true FROM pg_constraint
-        WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
+      SELECT source, target, cascades, hashtextextended(writer::text, 0) FROM (
+        SELECT inhparent, inhrelid, false, xmin FROM pg_inherits
+        UNION ALL SELECT inhrelid, inhparent, false, xmin FROM pg_inherits
+        UNION ALL SELECT confrelid, conrelid, true, xmin FROM pg_constraint
+          WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
+      ) AS spreads (source, target, cascades, writer)
       """;
 
   /** Trees by the routine that they count for. Compiled code that only a type calls is left out. */
@@ -98,40 +126,33 @@ final class GraphReader {
       UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
       """;
 
-  private interface RowAction {
-    void take(ResultSet row) throws SQLException;
-  }
-
-  private final Link link;
-  private final CatalogGraph graph = new CatalogGraph();
+  private final CatalogGraph graph;
   private final Map<Long, String> relations = new HashMap<>();
 
-  private GraphReader(Link link) {
-    this.link = link;
+  private GraphReader(CatalogGraph graph) {
+    this.graph = graph;
   }
 
-  /** Call it in a transaction that has one snapshot. */
-  static CatalogGraph read(Link link) throws SQLException {
-    GraphReader reader = new GraphReader(link);
-    reader.each(
-        RELATIONS + "SELECT oid, relname, relkind, relispartition FROM relations",
-        reader::addRelation);
-    reader.each("SELECT 'pg_prepared_statements'::regclass::oid", reader::addListOfPrepared);
-    reader.each(ROUTINES, reader::addRoutine);
-    reader.each(TREES, reader::addTree);
-    reader.each(SPREADS, reader::addSpread);
-    reader.each(UNNAMED, reader::addUnnamed);
+  private static String hashOf(String... selections) {
+    return Stream.of(selections)
+        .map(rows -> "hash_array_extended(ARRAY(SELECT xmin FROM " + rows + "), 0)")
+        .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
+  }
+
+  /** Fills a new graph, and ends the transaction of one snapshot that the link must be in. */
+  static CatalogGraph read(Link link, CatalogGraph empty) throws SQLException {
+    GraphReader reader = new GraphReader(empty);
+    Batch batch = new Batch();
+    batch.each(STAMPED_RELATIONS, reader::addRelation);
+    batch.each("SELECT 'pg_prepared_statements'::regclass::oid", reader::addListOfPrepared);
+    batch.each(ROUTINES, reader::addRoutine);
+    batch.each(TREES, reader::addTree);
+    batch.each(SPREADS, reader::addSpread);
+    batch.each(UNNAMED, reader::addUnnamed);
+    batch.execute("COMMIT");
+    batch.run(link);
     reader.graph.finish();
     return reader.graph;
-  }
-
-  private void each(String sql, RowAction action) throws SQLException {
-    link.list(
-        sql,
-        row -> {
-          action.take(row);
-          return true;
-        });
   }
 
   private void addRelation(ResultSet row) throws SQLException {
@@ -139,6 +160,8 @@ final class GraphReader {
     String kind = row.getString(3);
     relations.put(row.getLong(1), name);
     graph.relations.add(name);
+    graph.stamps.addToRelation(name, row.getLong(5));
+    graph.stamps.addColumns(name, (Long[]) row.getArray(6).getArray());
     if ("rp".contains(kind) && !row.getBoolean(4)) {
       graph.tables.add(name);
     }
@@ -199,6 +222,7 @@ final class GraphReader {
     if (name == null) {
       return;
     }
+    graph.stamps.addToRelation(name, row.getLong(4));
     Code code = TreeScan.of(row.getString(3), relations);
     switch (row.getString(2)) {
       case "view" -> {
@@ -219,11 +243,15 @@ final class GraphReader {
   private void addSpread(ResultSet row) throws SQLException {
     String from = relations.get(row.getLong(1));
     String to = relations.get(row.getLong(2));
-    if (from != null && to != null && row.getBoolean(3)) {
+    if (from == null || to == null) {
+      return;
+    }
+    graph.stamps.addToRelation(from, row.getLong(4));
+    if (row.getBoolean(3)) {
       Code change = graph.node(Use.CHANGE, from);
       change.effects.add(Effect.WRITES_INDIRECTLY);
       change.use(Use.CHANGE, to);
-    } else if (from != null && to != null) {
+    } else {
       spread(from, to);
     }
   }

@@ -1,8 +1,12 @@
 package tidemark.pool.effects;
 
 import java.sql.SQLException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -34,19 +38,29 @@ public final class Lookout implements AutoCloseable {
    *
    * @param position the end of the WAL, as PostgreSQL prints it
    * @param graph the same object for as long as the catalog's code is the same
-   * @param definedBy a position before which every relation had got its present definition
+   * @param settled the graph of a few seconds ago, whose catalog the sites should have by now
    */
-  public record Look(String server, String position, CatalogGraph graph, String definedBy) {}
+  public record Look(String server, String position, CatalogGraph graph, CatalogGraph settled) {}
 
   private record Seen(boolean hasTripped, String position, String sign, boolean routinesStirred) {}
+
+  private record Hashes(String ofRelations, String ofGround, long position) {}
+
+  private static final long SETTLING_NANOS = 2 * Scheduler.SECONDS;
 
   private final PostgresUrl url;
   private volatile @Nullable Link link;
   private String server = "";
   private String sign = "";
   private String hash = "";
-  private String definedBy = "";
+  private long routineStirs;
   private CatalogGraph graph = new CatalogGraph();
+  private CatalogGraph settled = graph;
+
+  /** The next to count as settled, and since when. */
+  private CatalogGraph settling = graph;
+
+  private long settlingNanos;
 
   public Lookout(PostgresUrl url) {
     this.url = url;
@@ -84,26 +98,47 @@ public final class Lookout implements AutoCloseable {
                     row.getString(4),
                     row.getString(5),
                     row.getLong(6) != row.getLong(8)));
-    if (seen.routinesStirred) {
-      // One may have been made, run and dropped. A new graph says so, though it is like the last.
-      hash = "";
-    }
+    // One may have been made, run and dropped. A new graph says so, though it is like the last.
+    routineStirs += seen.routinesStirred ? 1 : 0;
     if (seen.hasTripped || seen.routinesStirred || !seen.sign.equals(sign)) {
       catchUp(open);
       sign = seen.sign;
-      definedBy = seen.position;
     }
-    return new Look(server, seen.position, graph, definedBy);
+    maybeSettle(System.nanoTime());
+    return new Look(server, seen.position, graph, settled);
+  }
+
+  private void maybeSettle(long nowNanos) {
+    if (nowNanos - settlingNanos > SETTLING_NANOS) {
+      settled = settling;
+    }
+    if (settling.equals(settled) && !graph.equals(settled)) {
+      settling = graph;
+      settlingNanos = nowNanos;
+    }
   }
 
   private void catchUp(Link open) throws SQLException {
-    open.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
-    String newHash = open.one(GraphReader.HASH, row -> row.getString(1));
-    if (!newHash.equals(hash)) {
-      graph = GraphReader.read(open);
+    Batch batch = new Batch();
+    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    Supplier<Hashes> found =
+        batch.one(
+            GraphReader.HASH,
+            row ->
+                new Hashes(
+                    row.getString(1),
+                    row.getString(2),
+                    LogSequenceNumber.valueOf(row.getString(3)).asLong()));
+    batch.run(open);
+    Hashes hashes = found.get();
+    String ground = String.join(" ", server, hashes.ofGround, Long.toString(routineStirs));
+    String newHash = ground + " " + hashes.ofRelations;
+    if (newHash.equals(hash)) {
+      open.execute("COMMIT");
+    } else {
+      graph = GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position));
       hash = newHash;
     }
-    open.execute("COMMIT");
   }
 
   /** Any thread may call it. The next look connects again. */

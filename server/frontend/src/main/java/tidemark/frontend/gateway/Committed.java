@@ -15,16 +15,12 @@ import tidemark.sql.imprint.Imprint;
  *
  * @param wholeTables the names of those in which it may have changed any row; null for all
  * @param imprints what it did to others
- * @param catalogVersion of the catalog that the imprints' tables are from
  */
 public record Committed(
-    long token,
-    @Nullable Collection<String> wholeTables,
-    List<Imprint> imprints,
-    long catalogVersion) {
+    long token, @Nullable Collection<String> wholeTables, List<Imprint> imprints) {
 
   void writeTo(ByteWriter out) {
-    out.varLong(token).varLong(catalogVersion).bool(wholeTables == null);
+    out.varLong(token).bool(wholeTables == null);
     out.list(
         wholeTables == null ? List.of() : List.copyOf(wholeTables), (name, to) -> to.string(name));
     out.list(
@@ -32,27 +28,27 @@ public record Committed(
         (imprint, to) -> {
           ByteWriter bounds = new ByteWriter();
           imprint.writeTo(bounds);
-          to.string(imprint.table().name()).bytes(bounds.toBytes());
+          to.string(imprint.table().name())
+              .varLong(imprint.table().primaryKey().id())
+              .bytes(bounds.toBytes());
         });
   }
 
-  /** Under another catalog than the sender's, an imprint counts for its whole table. */
+  /** An imprint counts for its whole table unless the catalog has the sender's copy of that. */
   static Committed readFrom(ByteReader in, @Nullable Catalog catalog) {
     long token = in.varLong();
-    long version = in.varLong();
     boolean isAnything = in.bool();
     List<String> whole = new ArrayList<>(in.list(ByteReader::string));
     List<Imprint> imprints = new ArrayList<>();
-    record Sent(String table, byte[] bounds) {}
-    for (Sent sent : in.list(from -> new Sent(from.string(), from.bytes()))) {
-      Table table =
-          catalog != null && catalog.version() == version ? catalog.table(sent.table) : null;
-      if (table == null) {
+    record Sent(String table, int primaryIndexId, byte[] bounds) {}
+    for (Sent sent : in.list(from -> new Sent(from.string(), (int) from.varLong(), from.bytes()))) {
+      Table table = catalog == null ? null : catalog.table(sent.table);
+      if (table == null || table.primaryKey().id() != sent.primaryIndexId) {
         whole.add(sent.table);
       } else {
         imprints.add(Imprint.readFrom(new ByteReader(sent.bounds), table));
       }
     }
-    return new Committed(token, isAnything ? null : whole, imprints, version);
+    return new Committed(token, isAnything ? null : whole, imprints);
   }
 }

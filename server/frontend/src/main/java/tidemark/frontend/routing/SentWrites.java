@@ -16,7 +16,6 @@ import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
-import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Targets;
@@ -69,33 +68,41 @@ final class SentWrites {
   }
 
   Committed committed(long token, Doings doings, Routing routing) {
-    Targets targets = routing.targetsAt(doings.definedTs());
     Set<String> names = doings.written();
-    if (names != null && targets != null && isComplete) {
-      Set<String> wholeTables = new HashSet<>(names);
-      List<Imprint> imprints = new ArrayList<>();
-      if (sent.stream().allMatch(write -> addImprints(write, targets, imprints, wholeTables))) {
-        return new Committed(token, wholeTables, imprints, targets.catalog().version());
+    for (Doings.Basis basis : doings.bases()) {
+      Targets targets = routing.targetsAt(basis.ts());
+      if (names != null && targets != null && isComplete) {
+        Set<String> wholeTables = new HashSet<>(names);
+        List<Imprint> imprints = new ArrayList<>();
+        if (sent.stream()
+            .allMatch(write -> addImprints(write, targets, basis, imprints, wholeTables))) {
+          return new Committed(token, wholeTables, imprints);
+        }
       }
     }
-    return new Committed(token, names, List.of(), 0);
+    return new Committed(token, names, List.of());
   }
 
   /** Gives false if it may have changed any row of some table. */
   private static boolean addImprints(
-      Sent write, Targets targets, List<Imprint> imprints, Set<String> wholeTables) {
+      Sent write,
+      Targets targets,
+      Doings.Basis basis,
+      List<Imprint> imprints,
+      Set<String> wholeTables) {
     try {
       for (Parsed parsed : statementsOf(write)) {
         switch (parsed.statement()) {
           case Statement.Plannable mutation when mutation.kind() == Statement.Kind.MUTATION -> {
             String name = Imprints.targetOf(mutation.shape());
-            List<Table> tables = targets.named(name);
+            List<Targets.Target> tables = targets.named(name);
             if (tables.isEmpty()) {
               return false;
             }
             List<?> values = write.bind == null ? parsed.literals() : valuesOf(write.bind);
-            for (Table table : tables) {
-              List<Imprint> found = Imprints.of(mutation.shape(), values, table);
+            long altered = basis.alteredColumns().getOrDefault(name, 0L);
+            for (Targets.Target table : tables) {
+              List<Imprint> found = Imprints.of(mutation.shape(), values, table, altered);
               if (found == null || imprints.size() + found.size() > MAX_IMPRINTS) {
                 return false;
               }

@@ -26,11 +26,11 @@ record PendingCheck(Lookup lookup) implements Reach.RowFinder {
     List<Imprint> imprints = new ArrayList<>(writes.all().size());
     for (Pending write : writes.all()) {
       if (write.ts() > frontier.ts()) {
-        Table table = write.imprint().table();
-        if (!table.equals(frontier.catalog().tableOfIndex(table.primaryKey().id()))) {
+        Table table = frontier.catalog().tableOfIndex(write.imprint().table().primaryKey().id());
+        if (table == null) {
           return true;
         }
-        imprints.add(write.imprint());
+        imprints.add(write.imprint().under(table));
       }
     }
     return Reach.mayAffect(imprints, fill.scanned(), lookup.query().filters(call), this);

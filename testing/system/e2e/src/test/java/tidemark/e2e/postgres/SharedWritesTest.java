@@ -104,6 +104,32 @@ class SharedWritesTest {
   }
 
   @Test
+  void norDoesItWaitForAMigrationThatTheSiteLacks() throws Exception {
+    String read = "SELECT count FROM stock WHERE id = 2";
+    try (Session postgres = fronted.admin()) {
+      Eventually.expect(
+          "an answer from before the migration",
+          () -> {
+            fronted.awaitLocal(read);
+            try (Session writer = fronted.far();
+                Session reader = fronted.far()) {
+              assertEquals("0", reader.read(read));
+              fronted.cluster().fault("stall", "eu");
+              postgres
+                  .jdbc()
+                  .createStatement()
+                  .execute("ALTER TABLE stock DROP IF EXISTS note, ADD note text");
+              writer.write("UPDATE stock SET count = count + 1, note = 'new' WHERE id = 1");
+              assertEquals("0", reader.read(read));
+              return reader.source().equals("node") && reader.snapshot() < writer.token();
+            } finally {
+              fronted.cluster().fault("heal");
+            }
+          });
+    }
+  }
+
+  @Test
   void whatANewTriggerWritesIsSeenAtOnce() throws Exception {
     try (Session writer = fronted.far();
         Session reader = fronted.far();
