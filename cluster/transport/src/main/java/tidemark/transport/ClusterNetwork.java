@@ -3,7 +3,6 @@ package tidemark.transport;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.quic.QuicEndpoint;
 import tidemark.transport.tcp.TcpConnection;
 import tidemark.transport.tls.Credentials;
-import tidemark.transport.wire.Backoff;
 import tidemark.transport.wire.Complaints;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.NetworkCounters;
@@ -36,14 +34,6 @@ import tidemark.transport.wire.PeerConnection;
  */
 public final class ClusterNetwork implements Network, AutoCloseable {
 
-  /** Keeps a receiver that resends on every failure from spinning. */
-  private static final Backoff REDIAL = new Backoff(10 * Scheduler.MILLIS, 200 * Scheduler.MILLIS);
-
-  /** Failures that are closer together than this belong to one outage. */
-  private static final long OUTAGE_GAP_NANOS = Scheduler.SECONDS;
-
-  private record Outage(long sinceNanos, long lastFailureNanos) {}
-
   private static final long KEEP_CONNECTED_PERIOD_NANOS = 250 * Scheduler.MILLIS;
 
   /** Whom an injected fault hides from this node. Messages vanish both ways, with no hint. */
@@ -56,10 +46,10 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   private final NodeContext node;
   private final QuicEndpoint farSites;
   private final Map<Service, Receiver> receivers = new ConcurrentHashMap<>();
-  private final Map<Service, EventLoopScheduler> threads = new ConcurrentHashMap<>();
+  private final Map<Service, SideNetwork> sides = new ConcurrentHashMap<>();
   private final Map<String, PeerConnection> connections = new ConcurrentHashMap<>();
-  private final Map<String, Peer> keptConnected = new HashMap<>();
-  private final Map<String, Outage> outages = new HashMap<>();
+  private final Map<String, Peer> keptConnected = new ConcurrentHashMap<>();
+  private final Redials redials;
   private final Set<String> hintsDue = new HashSet<>();
   private volatile Cut cut = Cut.NONE;
   private volatile boolean acceptsFarSites;
@@ -78,6 +68,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
             new NetworkCounters(metrics),
             new Complaints());
     farSites = new QuicEndpoint(node);
+    redials = new Redials(scheduler);
   }
 
   /**
@@ -113,38 +104,38 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     return node.credentials();
   }
 
-  /**
-   * The network for services that live on another thread, and are called on that. What they
-   * exchange with other sites does not touch the node's thread, so it cannot delay the log.
-   */
+  /** The network for services that live on another thread, and are called on that. */
   public Network on(EventLoopScheduler thread) {
-    return new Network() {
-      @Override
-      public Peer self() {
-        return node.self();
-      }
-
-      @Override
-      public void listen(Service service, Receiver receiver) {
-        threads.put(service, thread);
-        receivers.put(service, receiver);
-      }
-
-      @Override
-      public void send(Peer to, Service service, Lane lane, byte[] message) {
-        PeerConnection connection = connections.get(to.name());
-        Envelope envelope = Envelope.of(service, lane, message);
-        if (connection != null && !isCutFrom(to) && connection.sendFrom(thread, envelope)) {
-          node.traffic().sent(to, envelope);
-        } else {
-          node.scheduler().execute(() -> ClusterNetwork.this.send(to, service, lane, message));
-        }
-      }
-    };
+    return new SideNetwork(this, node, thread);
   }
 
-  private EventLoopScheduler threadOf(Service service) {
-    return threads.getOrDefault(service, node.scheduler());
+  void listen(Service service, Receiver receiver, SideNetwork side) {
+    sides.put(service, side);
+    receivers.put(service, receiver);
+  }
+
+  /** From a side's thread. Only a first message, which may dial, goes by way of the node's. */
+  void sendFar(EventLoopScheduler thread, Peer to, Envelope message) {
+    PeerConnection connection = connections.get(to.name());
+    if (connection != null && connection.sendFrom(thread, message)) {
+      node.traffic().sent(to, message);
+    } else {
+      node.scheduler().execute(() -> send(to, message.service(), message.lane(), message.body()));
+    }
+  }
+
+  EventLoopScheduler threadOf(Service service) {
+    SideNetwork side = sides.get(service);
+    return (side == null ? node : side.context).scheduler();
+  }
+
+  /** With the address that it was last said to be kept connected at. */
+  Peer addressed(Peer peer) {
+    return keptConnected.getOrDefault(peer.name(), peer);
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   public void cut(Cut from) {
@@ -223,9 +214,9 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     if (connection != null || closed) {
       return connection;
     }
-    Peer target = keptConnected.getOrDefault(peer.name(), peer);
+    Peer target = addressed(peer);
     if (isInSite(target)) {
-      connection = TcpConnection.dial(node, target, redialDelayNanos(target.name()));
+      connection = TcpConnection.dial(node, target, null, redials.delayNanos(target.name()));
     } else if (!acceptsFarSites) {
       connection = farSites.dial(target);
     } else {
@@ -235,36 +226,28 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     return connection;
   }
 
-  private long redialDelayNanos(String name) {
-    Outage outage = outages.get(name);
-    if (outage == null) {
-      return 0;
-    }
-    long waitNanos = REDIAL.waitNanos(outage.lastFailureNanos() - outage.sinceNanos());
-    return Math.max(0, outage.lastFailureNanos() + waitNanos - node.scheduler().nowNanos());
-  }
-
-  private void noteFailure(String name) {
-    long nowNanos = node.scheduler().nowNanos();
-    Outage earlier = outages.get(name);
-    Outage outage = new Outage(earlier == null ? nowNanos : earlier.sinceNanos(), nowNanos);
-    outages.put(name, outage);
-    node.scheduler().schedule(OUTAGE_GAP_NANOS, () -> outages.remove(name, outage));
-  }
-
   private void connectKeptPeers() {
     keptConnected.values().forEach(this::connectionTo);
   }
 
-  private boolean isInSite(Peer peer) {
+  boolean isInSite(Peer peer) {
     return peer.site().equals(self().site());
   }
 
-  private boolean isCutFrom(Peer peer) {
+  boolean isCutFrom(Peer peer) {
     return cut == Cut.ALL_NODES || (cut == Cut.OTHER_SITES && !isInSite(peer));
   }
 
-  private void deliver(Peer from, Envelope message) {
+  void receive(Peer from, Envelope message) {
+    if (isCutFrom(from)) {
+      node.traffic().dropped(Drop.CUT, 1);
+    } else {
+      node.traffic().received(from, message);
+      deliver(from, message);
+    }
+  }
+
+  void deliver(Peer from, Envelope message) {
     Receiver receiver = receivers.get(message.service());
     EventLoopScheduler thread = threadOf(message.service());
     if (!thread.eventLoop().inEventLoop()) {
@@ -316,12 +299,13 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       if (node.scheduler().eventLoop().inEventLoop()) {
         connections.putIfAbsent(from.name(), connection);
       }
-      if (isCutFrom(from)) {
-        node.traffic().dropped(Drop.CUT, 1);
-      } else {
-        node.traffic().received(from, message);
-        deliver(from, message);
-      }
+      receive(from, message);
+    }
+
+    @Override
+    public @Nullable NodeContext sideFor(Service service) {
+      SideNetwork side = sides.get(service);
+      return side == null ? null : side.context;
     }
 
     @Override
@@ -338,7 +322,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     public void onClosed(PeerConnection connection) {
       String name = connection.peer().name();
       if (connections.remove(name, connection) && !closed) {
-        noteFailure(name);
+        redials.noteFailure(name);
         hintUnreachable(connection.peer());
       }
     }

@@ -14,6 +14,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.core.ByteReader;
@@ -22,6 +25,7 @@ import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Hello;
 
@@ -46,6 +50,39 @@ class InSiteTest {
     assertEquals(
         sizes.length,
         a.counter("tidemark_network_messages_total direction sent lane request peer_site eu"));
+  }
+
+  @Test
+  void aServiceWithItsOwnThreadNeedsNeitherNodesThread() throws Exception {
+    TestNode a = cluster.start("a", "eu");
+    TestNode b = cluster.start("b", "eu");
+    BlockingQueue<byte[]> echoes = new LinkedBlockingQueue<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try (EventLoopScheduler asking = new EventLoopScheduler("asking");
+        EventLoopScheduler answering = new EventLoopScheduler("answering")) {
+      Network asker = a.network.on(asking);
+      Network answerer = b.network.on(answering);
+      asker.listen(Service.POSTGRES_REPLY, (_, message) -> echoes.add(message));
+      answerer.listen(
+          Service.POSTGRES,
+          (from, message) -> answerer.send(from, Service.POSTGRES_REPLY, Lane.REQUEST, message));
+      for (int round = 0; round < 2; round++) {
+        List<byte[]> sent = List.of(new byte[] {1}, randomBytes(3_000_000, round), new byte[] {2});
+        asking.execute(
+            () -> sent.forEach(each -> asker.send(b.peer, Service.POSTGRES, Lane.REQUEST, each)));
+        for (byte[] each : sent) {
+          assertArrayEquals(each, TestNode.next(echoes));
+        }
+        if (round == 0) {
+          a.send(b.peer, Lane.REQUEST, new byte[] {3});
+          assertArrayEquals(new byte[] {3}, b.receive().message());
+          a.scheduler.execute(release::join);
+          b.scheduler.execute(release::join);
+        }
+      }
+    } finally {
+      release.complete(null);
+    }
   }
 
   @Test

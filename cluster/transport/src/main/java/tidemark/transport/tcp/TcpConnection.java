@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
+import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.SocketTypes;
@@ -33,8 +34,9 @@ import tidemark.transport.wire.NodeContext;
 import tidemark.transport.wire.PeerConnection;
 
 /**
- * A connection inside the site, on the node's own thread. Messages gather in a buffer that is
- * written when the loop has handled its ready sockets, so one system call carries a turn's worth.
+ * A connection inside the site, on the thread of the node or of one service. Messages gather in a
+ * buffer that is written when the loop has handled its ready sockets, so one system call carries a
+ * turn's worth.
  */
 public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements PeerConnection {
@@ -48,10 +50,18 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final int KEEP_ALIVE_IDLE_SECONDS = 5;
 
-  private final NodeContext node;
   private final FrameReader frames;
   private final List<Envelope> unsent = new ArrayList<>();
   private final Runnable flushTask = this::flush;
+
+  /** It changes once, if a connection that has been accepted turns out to be a service's own. */
+  private volatile NodeContext node;
+
+  private @Nullable Service side;
+
+  /** What has been read while it moves to that service's thread. Null at other times. */
+  private @Nullable List<Envelope> early;
+
   private @Nullable Peer peer;
   private @Nullable Channel channel;
   private @Nullable SSLEngine tlsEngine;
@@ -84,9 +94,17 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
         .bind(address);
   }
 
-  /** Takes messages at once, and starts to connect after the delay. */
-  public static TcpConnection dial(NodeContext node, Peer peer, long delayNanos) {
+  /**
+   * Takes messages at once, and starts to connect after the delay.
+   *
+   * @param side the service whose thread is to take it at the peer; null for the node's
+   */
+  public static TcpConnection dial(
+      NodeContext node, Peer peer, @Nullable Service side, long delayNanos) {
     TcpConnection connection = new TcpConnection(node, peer);
+    if (side != null) {
+      connection.send(Envelope.side(side));
+    }
     connection.send(Hello.write(node.self(), peer));
     node.scheduler()
         .schedule(
@@ -198,17 +216,53 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
     Envelope envelope;
     while (!closed && (envelope = frames.next(in)) != null) {
-      if (peer == null) {
+      if (peer == null && side == null && envelope.tag() == Envelope.SIDE) {
+        side = envelope.sideService();
+      } else if (peer == null) {
         Peer caller = Hello.read(envelope, node.self());
         prove(caller);
         peer = caller;
         frames.allow(Network.MAX_MESSAGE_BYTES);
-        node.events().onAccepted(this);
-      } else if (proven && envelope.isMessage()) {
-        node.events().onMessage(this, envelope);
-      } else {
+        accept(context.channel());
+      } else if (!proven || !envelope.isMessage()) {
         throw ByteReader.malformed();
+      } else if (early != null) {
+        early.add(envelope);
+      } else {
+        node.events().onMessage(this, envelope);
       }
+    }
+  }
+
+  private void accept(Channel socket) {
+    NodeContext owner = side == null ? null : node.events().sideFor(side);
+    if (side == null) {
+      node.events().onAccepted(this);
+    } else if (owner == null) {
+      close();
+    } else {
+      early = new ArrayList<>();
+      socket.deregister().addListener(_ -> moveTo(owner, socket));
+    }
+  }
+
+  private void moveTo(NodeContext owner, Channel socket) {
+    node = owner;
+    owner
+        .scheduler()
+        .eventLoop()
+        .register(socket)
+        .addListener(moved -> owner.scheduler().execute(() -> onMoved(moved.isSuccess())));
+  }
+
+  private void onMoved(boolean isRegistered) {
+    List<Envelope> messages = Objects.requireNonNull(early);
+    early = null;
+    if (!isRegistered) {
+      close();
+    } else if (!closed) {
+      node.events().onAccepted(this);
+      messages.forEach(message -> node.events().onMessage(this, message));
     }
   }
 

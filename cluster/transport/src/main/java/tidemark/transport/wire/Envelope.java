@@ -1,6 +1,7 @@
 package tidemark.transport.wire;
 
 import io.netty.buffer.ByteBuf;
+import tidemark.core.ByteReader;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 
@@ -13,12 +14,25 @@ public record Envelope(int tag, byte[] body) {
   public static final int HELLO = 0xFF;
   public static final int PARCEL = 0xFE;
 
+  /** Comes before the hello of a connection that is for one service's own thread. */
+  public static final int SIDE = 0xFD;
+
   private static final Service[] SERVICES = Service.values();
   private static final Lane[] LANES = Lane.values();
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   public static Envelope of(Service service, Lane lane, byte[] body) {
     return new Envelope(service.ordinal() * LANES.length + lane.ordinal(), body);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
+  public static Envelope side(Service service) {
+    return new Envelope(SIDE, new byte[] {(byte) service.ordinal()});
+  }
+
+  /** The service that a {@link #side} names. */
+  public Service sideService() {
+    return new ByteReader(body).oneOf(SERVICES);
   }
 
   /** Whether this is for a receiver, so that it has a service and a lane. */

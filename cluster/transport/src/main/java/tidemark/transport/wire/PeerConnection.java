@@ -1,6 +1,7 @@
 package tidemark.transport.wire;
 
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 
@@ -16,6 +17,9 @@ public interface PeerConnection {
 
     /** Where a service's messages are taken. Any thread may ask. */
     Executor threadOf(Service service);
+
+    /** Null unless the service has a thread of its own, to which its connections belong. */
+    @Nullable NodeContext sideFor(Service service);
 
     /** The peer is not answering, though the connection may yet recover. */
     void onSilent(PeerConnection connection);
