@@ -141,7 +141,11 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         }
       }
       requireUnhidden(mentions, path);
-      steadiness.addText(mentions, form);
+// A view or a policy holds on to what it names.
+if (mentions.namesCollation && (depth == 1 || form != Form.STATEMENT)) {
+  throw Refusal.because("it names a collation, and sites do not know which ones exist");
+}
+steadiness.addText(mentions, form);
       depth--;
       return mentions;
     }
@@ -163,17 +167,16 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       return isFound;
     }
 
-    /** Nothing tells a site of a type or a collation that is made and dropped within one seal. */
+    /** Nothing tells a site of a type that is made and dropped within one seal. */
     private void requireUnhidden(Mentions mentions, Collection<String> path) {
       for (String schemaName : path) {
         Schema schema = definitions.schemas().get(schemaName);
         if (schema != null
             && !schemaName.matches("pg_catalog|information_schema")
             && canBeHidden(schemaName, path)
-            && (mentions.namesCollation
-                || schema.types().stream().anyMatch(mentions::looksUpType))) {
+            && schema.types().stream().anyMatch(mentions::looksUpType)) {
           throw Refusal.because(
-              "it names a type or a collation that another schema in its search path could hide");
+              "it names a type that another schema in its search path could hide");
         }
       }
     }

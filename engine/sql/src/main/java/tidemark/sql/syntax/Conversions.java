@@ -20,7 +20,13 @@ public final class Conversions {
       Mentions.words("date_bin date_trunc make_date make_timestamp timezone to_date to_timestamp");
   private static final Set<String> BEFORE_VALUES =
       Mentions.words("select distinct where and or not on by having when then else between");
-  private static final Set<String> BEFORE_STATEMENTS = Mentions.words("; begin then else loop >>");
+  /** PostgreSQL lets no type of a user's have one of these names unquoted. */
+private static final Set<String> BEFORE_STRINGS = Mentions.words("""
+      all and asymmetric between both case default distinct else for from having ilike in leading like
+      limit not offset on or placing precision select similar symmetric then to trailing variadic when
+      where""");
+
+private static final Set<String> BEFORE_STATEMENTS = Mentions.words("; begin then else loop >>");
 
   /** What is converted. */
   public enum Source {
@@ -95,7 +101,7 @@ public final class Conversions {
         name.equals("timezone")
             || (at(i).is("at") && (at(i + 1).is("time") || at(i + 1).is("local")));
     if (at(i + 1).kind() == Kind.STRING) {
-      casts.add(new Cast(name, Operand.HARMLESS, false));
+      casts.add(new Cast(name, Operand.HARMLESS, !isKeywordBeforeString(i)));
     } else if (at(i + 1).is("(")) {
       int end = find(i + 2, ",");
       if (DATED.contains(name) && at(end).is(")") && !name.matches("time|timestamp")) {
@@ -108,7 +114,19 @@ public final class Conversions {
     }
   }
 
-  /** PL/pgSQL converts whatever it assigns, by way of text if need be. */
+  /** Any other word there names a type, though perhaps one that exists only for a moment. */
+private boolean isKeywordBeforeString(int i) {
+  String word = at(i).keyword();
+  return switch (word) {
+    case "zone" -> at(i - 1).is("time");
+    case "by" -> at(i - 1).keyword().matches("order|group|partition");
+    case "escape" -> at(i - 1).is(")") || at(i - 2).is("::") || at(i - 1).kind() == Kind.STRING || at(i - 1).kind() == Kind.PARAMETER;
+    case "varying" -> at(i - 1).keyword().matches("bit|char|character");
+    default -> BEFORE_STRINGS.contains(word) || (form == Form.PROGRAM && word.matches("return|next|raise|exception|if|elsif|perform"));
+  };
+}
+
+/** PL/pgSQL converts whatever it assigns, by way of text if need be. */
   private void takeInProgram(int i) {
     Token token = at(i);
     Token previous = at(i - 1);

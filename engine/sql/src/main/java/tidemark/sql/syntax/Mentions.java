@@ -119,7 +119,7 @@ public final class Mentions {
   /** Whether it has a type whose values are looked up in the catalog. */
   public boolean namesObjects;
 
-  /** Whether it names a collation, without a schema, that not every database has. */
+  /** Whether it names a collation that not every database has. */
   public boolean namesCollation;
 
   boolean callsInFrom;
@@ -313,7 +313,7 @@ public final class Mentions {
     allNames.add(token.text);
     namesObjects |= OBJECT_TYPES.contains(token.text);
     namesCollation |=
-        at(i - 1).is("collate") && !at(i + 1).is(".") && !token.text.matches("C|POSIX|default");
+        token.is("collate") && !at(i + (at(i + 1).text.equals("pg_catalog") ? 3 : 1)).text.matches("C|POSIX|default");
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
       (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);

@@ -145,6 +145,9 @@ class KeptAnswersTest {
           same('07'::code::text) | CREATE DOMAIN front.code AS int | DROP DOMAIN front.code
           same('a' < 'B' COLLATE sorted) | CREATE COLLATION front.sorted FROM "en-x-icu" \
             | DROP COLLATION front.sorted
+          same('a' COLLATE brief) | CREATE COLLATION brief FROM "C" | DROP COLLATION brief
+          same('a' COLLATE public.brief) | CREATE COLLATION brief FROM "C" | DROP COLLATION brief
+          length(brief 'a') | CREATE DOMAIN brief AS text | DROP DOMAIN brief
           to_tsvector('words', 'cats') | CREATE TEXT SEARCH CONFIGURATION front.words (COPY = english) \
             | DROP TEXT SEARCH CONFIGURATION front.words
           """)
