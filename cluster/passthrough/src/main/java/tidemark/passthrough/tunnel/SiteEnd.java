@@ -136,8 +136,7 @@ public final class SiteEnd implements Network.Receiver {
       return !isSuspect && !isSilent();
     }
 
-    @Override
-    public boolean isSilent() {
+    private boolean isSilent() {
       return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
     }
 
@@ -152,7 +151,10 @@ public final class SiteEnd implements Network.Receiver {
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
         endAll();
       } else {
-        transfers.tick();
+        if (isSilent()) {
+List.copyOf(streams.values()).forEach(stream -> stream.onSilence(scheduler.nowNanos()));
+}
+transfers.tick();
         streams.values().forEach(Stream::tick);
       }
     }

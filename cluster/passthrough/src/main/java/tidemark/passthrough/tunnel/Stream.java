@@ -46,9 +46,7 @@ public final class Stream {
 
     void onClose(Stream stream);
 
-    default boolean isSilent() {
-      return false;
-    }
+    
   }
 
   final long id;
@@ -74,7 +72,8 @@ public final class Stream {
   /** From when it has much on its way until it has nothing. */
   private boolean isLong;
 
-  private boolean over;
+  private long dueNanos;
+private boolean over;
 
   Stream(
       long epoch,
@@ -120,9 +119,16 @@ public final class Stream {
     }
   }
 
-  /** Ends it early if it has had no answer, and its replica answers no ping either. */
-  public void endIfSilent() {
-    if (!over && lastReceived == 0 && carrier.isSilent()) {
+  /**
+   * If it has had no answer by then or soon after, and its replica answers no ping either, it ends
+   * early. Later on it must be PostgreSQL that takes its time, and a short silence is waited out.
+   */
+  public void expectAnswerAt(long nanos) {
+    dueNanos = nanos;
+  }
+
+  void onSilence(long nowNanos) {
+    if (!over && lastReceived == 0 && dueNanos != 0 && nowNanos - dueNanos >= 0 && nowNanos - dueNanos < SiteEnd.DOUBT_NANOS) {
       carrier.onClose(this);
       end();
     }

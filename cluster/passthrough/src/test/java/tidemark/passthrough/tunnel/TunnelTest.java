@@ -64,7 +64,8 @@ class TunnelTest {
   private static final class Rig {
     final World world;
     final List<End> accepted = new ArrayList<>();
-    final SiteEnd site;
+    final SimNode node;
+final SiteEnd site;
     SimNode home;
 
     Rig(long seed, Weather weather) {
@@ -73,7 +74,7 @@ class TunnelTest {
       world.links().setWeather(Weather.CALM, weather);
       home = startHome();
       Peer replica = home.self();
-      SimNode node = world.start("eu-1", "eu");
+      node = world.start("eu-1", "eu");
       site =
           new SiteEnd(
               node,
@@ -121,16 +122,21 @@ class TunnelTest {
   @Test
   void anOverdueStreamEndsEarlyOnlyIfItsReplicaIsSilent() {
     Rig rig = new Rig(1, Weather.CALM);
-    End slow = rig.open(new byte[] {1});
+    End due = rig.open(new byte[] {1});
+    End early = rig.open(new byte[] {1});
+    End running = rig.open(new byte[] {1});
+    long nowNanos = rig.node.nowNanos();
+    running.stream().expectAnswerAt(nowNanos + SECONDS);
+    due.stream().expectAnswerAt(nowNanos + 2_500 * MILLIS);
+    early.stream().expectAnswerAt(nowNanos + 10 * SECONDS);
     rig.world.runFor(2 * SECONDS);
-    slow.stream().endIfSilent();
-    assertFalse(slow.hasEnded);
-
     rig.world.links().cutSite("eu");
+    rig.world.runFor(600 * MILLIS);
+    assertFalse(due.hasEnded || early.hasEnded || running.hasEnded);
+
     rig.world.runFor(SiteEnd.DOUBT_NANOS);
-    assertFalse(slow.hasEnded);
-    slow.stream().endIfSilent();
-    assertTrue(slow.hasEnded);
+    assertTrue(due.hasEnded);
+    assertFalse(early.hasEnded || running.hasEnded);
   }
 
   @ParameterizedTest

@@ -28,8 +28,11 @@ public final class Pipe {
     void onEnd(boolean wasOpen);
   }
 
-  /** For how long after its deadline a pipe that opened late waits for a silent replica. */
-  private static final long GRACE_NANOS = 500 * Scheduler.MILLIS;
+  /**
+ * The pool stops waiting for a connection this long before the deadline. Should home die in the last moment of that
+ * wait, its silence then shows in time. A pipe that opens later still gets as long.
+ */
+private static final long MARGIN_NANOS = 500 * Scheduler.MILLIS;
 
   /** With less time left than this, a statement cannot wait its full turn in the pool. */
   private static final long LATE_NANOS = 3 * Scheduler.SECONDS;
@@ -135,17 +138,15 @@ public final class Pipe {
     if (opened != null) {
       gateway.unopened.remove(this);
       stream = opened;
-      long leftNanos = deadlineNanos + GRACE_NANOS - gateway.scheduler.nowNanos();
+      long leftNanos = deadlineNanos - MARGIN_NANOS - gateway.scheduler.nowNanos();
       if (leftNanos < LATE_NANOS) {
-        byte[] late = new Note.Late(Math.max(leftNanos, GRACE_NANOS)).message().bytes();
+        byte[] late = new Note.Late(Math.max(leftNanos, MARGIN_NANOS)).message().bytes();
         ownBytes = late.length;
         opened.write(late);
       }
       early.forEach(opened::write);
       early.clear();
-      if (leftNanos < SiteEnd.GIVE_UP_NANOS) {
-        gateway.scheduler.schedule(Math.max(leftNanos, SiteEnd.DOUBT_NANOS), opened::endIfSilent);
-      }
+      opened.expectAnswerAt(gateway.scheduler.nowNanos() + Math.max(leftNanos + 2 * MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
     } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
       giveUp();
     }
