@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -54,7 +55,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private static final int MAX_MESSAGE_BYTES = 10_000;
   private static final int MAX_EARLY_BYTES = 64 << 10;
   private static final long TIME_LIMIT_MILLIS = 10_000;
-  private static final int CANCEL_REQUEST = 80877102;
+  private static final long MODE_LOOK_MILLIS = 50;
+private static final int MODE_LOOKS = 60;
+private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
   private static final int TLS_HANDSHAKE = 22;
@@ -204,8 +207,31 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       send(out);
     }
     startup = options;
-    Security security = port.security;
-    if ((security == null || encrypted) && isForPostgres(options)) {
+chooseDatabase(options, MODE_LOOKS);
+}
+
+/** A node that has only just started does not know what a database named like the built-in one is. */
+private void chooseDatabase(StartupOptions options, int looksLeft) {
+awaitsHome = looksLeft > 0 && mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
+if (!awaitsHome) {
+  authenticate(options);
+  return;
+}
+Runnable again = () -> {
+  try {
+    if (channel.isActive()) {
+      chooseDatabase(options, looksLeft - 1);
+    }
+  } catch (SqlException refusal) {
+    refuse(refusal);
+  }
+};
+var _ = channel.eventLoop().schedule(again, MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+}
+
+private void authenticate(StartupOptions options) {
+Security security = port.security;
+if ((security == null || encrypted) && isForPostgres(options)) {
       logInToPostgres("");
     } else if (security == null) {
       logIn(true);
@@ -224,9 +250,13 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     send(out);
   }
 
-  /** A node that has not heard from home goes by the database's name. */
+  private Gateway.Mode mode() {
+return port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
+}
+
+/** A node that has not heard from home goes by the database's name. */
   private boolean isForPostgres(StartupOptions options) {
-    Gateway.Mode mode = port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
+    Gateway.Mode mode = mode();
     return mode == Gateway.Mode.POSTGRES
         || (mode == Gateway.Mode.UNKNOWN && !options.asksForBuiltInDatabase());
   }
@@ -366,8 +396,18 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
     BuiltInDialogue session = new BuiltInDialogue(port, channel.eventLoop(), connection, identity);
     session.parameters().startWith(options.settings);
-    handOver(connection, session, identity.processId());
-  }
+handOver(connection, session, identity.processId());
+endIfMistaken(connection);
+}
+
+/** A session of the wrong database would give errors for as long as its client kept it. */
+private void endIfMistaken(Connection connection) {
+if (mode() == Gateway.Mode.POSTGRES) {
+  connection.evict(new SqlException("57P03", "this node has now heard from home: connect again"));
+} else if (mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
+  var _ = channel.eventLoop().schedule(() -> endIfMistaken(connection), MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+}
+}
 
   private void requireNotDraining() {
     if (port.clients.isDraining()) {
