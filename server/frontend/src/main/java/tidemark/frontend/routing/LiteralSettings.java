@@ -10,15 +10,16 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexeme;
 
 /**
- * The settings under which a date, a time or an interval in a statement's text is read. PostgreSQL
- * reads it once, as the statement is prepared, and a later {@code SET} does not move it.
+ * The settings under which the literals in a statement's text are read. PostgreSQL reads them once, as the statement is prepared, and a later {@code SET} does not move them.
  */
 record LiteralSettings(List<String> values) {
-  /** As PostgreSQL reports them. */
-  private static final List<String> NAMES = List.of("TimeZone", "DateStyle", "IntervalStyle");
+  /** Spelt as PostgreSQL reports them, if it does. */
+  private static final List<String> NAMES = List.of("TimeZone", "DateStyle", "IntervalStyle", "standard_conforming_strings", "client_encoding", "timezone_abbreviations", "array_nulls", "lc_monetary", "transform_null_equals");
 
-  private static final Pattern MAY_BE_TIME =
-      Pattern.compile("(?i)\\d\\D*+\\d|today|tomorrow|yesterday");
+  /** A string that may be a time, a sum of money, or an array with a null. */
+private static final Pattern OPEN_STRING = Pattern.compile("(?i)\\d\\D*+\\d|today|tomorrow|yesterday|null");
+
+private static final Pattern OPEN_TEXT = Pattern.compile("(?i)[\\\\\\P{ASCII}]|= *null|null *=");
 
   static LiteralSettings of(Function<String, @Nullable String> byName) {
     return new LiteralSettings(NAMES.stream().map(byName).map(String::valueOf).toList());
@@ -37,11 +38,11 @@ record LiteralSettings(List<String> values) {
 
   /** Whether they can matter to a text. It errs towards yes. */
   static boolean bearOn(String sql) {
-    return (sql.indexOf('\'') >= 0 || sql.indexOf('$') >= 0)
+    return OPEN_TEXT.matcher(sql).find() || ((sql.indexOf('\'') >= 0 || sql.indexOf('$') >= 0)
         && Lexeme.of(sql).stream()
             .anyMatch(
                 each ->
-                    each.kind() == Lexeme.Kind.STRING && MAY_BE_TIME.matcher(each.value()).find());
+                    each.kind() == Lexeme.Kind.STRING && OPEN_STRING.matcher(each.value()).find()));
   }
 
   /** A query of no rows that puts them in force, and sets aside those that were. */
@@ -49,7 +50,8 @@ record LiteralSettings(List<String> values) {
     List<String> calls = new ArrayList<>();
     for (int i = 0; i < NAMES.size(); i++) {
       calls.add(copy(NAMES.get(i), aside(NAMES.get(i))));
-      calls.add(set(NAMES.get(i), Sql.string(values.get(i))));
+      // The site knows of no value for one that is at its built-in default.
+calls.add(set(NAMES.get(i), values.get(i).equals("null") ? "NULL" : Sql.string(values.get(i))));
     }
     return query(calls);
   }

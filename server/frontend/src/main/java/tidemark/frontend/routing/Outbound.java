@@ -55,10 +55,13 @@ final class Outbound {
   /** Whether the settings may differ by now from those that PostgreSQL last reported. */
   private boolean areSettingsInDoubt;
 
-  /** Whether a write has been sent since then. */
-  private boolean hasWritten;
+  /** The last Parse of an unnamed statement among those at hand. The others are gone at once. */
+private @Nullable WaitingMessage lastUnnamed;
 
-  private final ByteWriter bytes = new ByteWriter();
+  /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
+private boolean hasFailed;
+
+private final ByteWriter bytes = new ByteWriter();
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
@@ -77,9 +80,16 @@ final class Outbound {
 
   /** PostgreSQL has answered all that was sent. */
   void onAnswered() {
-    areSettingsInDoubt = false;
-    hasWritten = false;
+// PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
+areSettingsInDoubt &= expectsTransaction;
+}
+
+/** Takes the requests that are about to be sent. */
+void foresee(List<WaitingMessage> requests) {
+  for (WaitingMessage request : requests) {
+    lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
   }
+}
 
   /** Takes all that has been written. */
   byte[] take() {
@@ -99,6 +109,7 @@ final class Outbound {
   /** Brings PostgreSQL up to date with what the site has answered since the last group. */
   void beginGroup(List<WaitingMessage> group, State state) {
     ensured.clear();
+hasFailed = state.status == 'E';
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
     String settings = ownSettings.beginGroup(namesOurs, state);
@@ -195,9 +206,9 @@ final class Outbound {
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
     awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
-    // A trigger can change a setting too. An unnamed statement is too common to ask each time.
-    boolean isInDoubt = areSettingsInDoubt || (hasWritten && !statement.name.isEmpty());
-    if (isInDoubt && statement.text.mayHaveTimes()) {
+    boolean mayBeParsedAgain = !statement.name.isEmpty() || request.equals(lastUnnamed);
+lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
+if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
       runUnseen(LiteralSettings.show(), statement);
     } else {
       statement.literals = reporter.literals();
@@ -205,8 +216,8 @@ final class Outbound {
   }
 
   private void bind(WaitingMessage request) {
-    RoutedStatement statement = ensureAsPrepared(request.statement);
-    if (portals.size() >= MAX_PORTALS) {
+    RoutedStatement statement = ensureAsPrepared(request.statement, Use.BOUND);
+if (portals.size() >= MAX_PORTALS) {
       portals.clear();
     }
     portals.remove(request.portal);
@@ -218,7 +229,7 @@ final class Outbound {
 
   private void describe(WaitingMessage request) {
     RoutedStatement statement =
-        request.isOfPortal ? portals.get(request.portal) : ensureAsPrepared(request.statement);
+        request.isOfPortal ? portals.get(request.portal) : ensureAsPrepared(request.statement, Use.BOUND);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
     pass(request, null, matters ? statement : null, List.of());
@@ -315,9 +326,9 @@ final class Outbound {
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
-    areSettingsInDoubt |=
-        !traits.keepsMeanings || !SteadyFunctions.NAMES.containsAll(traits.routines);
-    hasWritten |= traits.writes;
+    hasFailed = false;
+// A trigger, a view or a policy can change a setting too.
+areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
         .stream().map(name -> namespace.propose(name, null)).toList();
@@ -337,15 +348,16 @@ final class Outbound {
   }
 
   /** Its literals keep the values that they had when the client prepared it. */
-  private @Nullable RoutedStatement ensureAsPrepared(String name) {
+  private @Nullable RoutedStatement ensureAsPrepared(String name, Use use) {
     RoutedStatement statement = namespace.get(name);
     if (statement == null
         || statement.literals == null
-        || ensured.contains(statement)
+|| hasFailed
+        || (use == Use.BOUND && ensured.contains(statement))
         || !(areSettingsInDoubt
-            ? statement.text.mayHaveTimes()
+            ? statement.text.hasOpenLiterals()
             : statement.isReadOtherwise(reporter.literals()))) {
-      return ensure(name, Use.BOUND);
+      return ensure(name, use);
     }
     runUnseen(FramedMessage.fromText(statement.literals.enter()));
     ensure(name, Use.NAMED);
@@ -357,7 +369,7 @@ final class Outbound {
   private void ensureExecuted(Text text) {
     Traits traits = text.traits();
     (traits.listsPrepared ? namespace.names() : traits.executed)
-        .forEach(name -> ensure(name, Use.NAMED));
+        .forEach(name -> ensureAsPrepared(name, Use.NAMED));
   }
 
   private @Nullable RoutedStatement ensure(String name, Use use) {

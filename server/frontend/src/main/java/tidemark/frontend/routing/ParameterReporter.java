@@ -51,7 +51,7 @@ final class ParameterReporter {
   /** As they were at the last ReadyForQuery. */
   LiteralSettings literals() {
     if (literals == null) {
-      literals = LiteralSettings.of(name -> FramedMessage.toText(told.getOrDefault(name, "")));
+      literals = LiteralSettings.of(name -> told.containsKey(name) ? FramedMessage.toText(told.get(name)) : settings == null ? null : settings.get(name));
     }
     return literals;
   }
@@ -82,6 +82,7 @@ final class ParameterReporter {
     boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
     if (isTheSites && !state.settings.equals(settings)) {
       settings = state.settings;
+literals = null;
       state
           .settings
           .profile

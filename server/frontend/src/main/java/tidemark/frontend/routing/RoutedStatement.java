@@ -43,12 +43,12 @@ final class RoutedStatement {
 
   /** Whether preparing it under these settings might give its literals other values. */
   boolean isReadOtherwise(LiteralSettings current) {
-    return literals != null && !literals.equals(current) && text.mayHaveTimes();
+    return literals != null && !literals.equals(current) && text.hasOpenLiterals();
   }
 
   void requireReadAsUnder(PostgresSettings settings) {
     if (isReadOtherwise(settings.literals())) {
-      throw LocalRun.because("it was prepared under another time zone or date style");
+      throw LocalRun.because("it was prepared under another time zone, or other such settings");
     }
   }
 

@@ -34,9 +34,14 @@ final class Text {
   /** Whether it has proved to be a write outside the SQL that sites know. */
   boolean isUnreadableWrite;
 
-  private @Nullable Traits traits;
+  // For Presumptions: what Harm found in one version of the catalog, and whether home has disagreed.
+long weighedVersion = -1;
+boolean isHarmless;
+boolean metObjection;
+
+private @Nullable Traits traits;
   private @Nullable String shown;
-  private @Nullable Boolean mayHaveTimes;
+  private @Nullable Boolean hasOpenLiterals;
   private @Nullable List<Parsed> statements;
   private List<@Nullable Phrase> phrases = List.of();
   private @Nullable SqlException failure;
@@ -66,16 +71,16 @@ final class Text {
     return shown;
   }
 
-  /** Whether it is a query or a write with a string that may be read as a date or a time. */
-  boolean mayHaveTimes() {
-    if (mayHaveTimes == null) {
+  /** Whether it is a query or a write to which the {@link LiteralSettings} may matter. */
+  boolean hasOpenLiterals() {
+    if (hasOpenLiterals == null) {
       try {
-        mayHaveTimes = traits().isData && LiteralSettings.bearOn(FramedMessage.toText(sql));
+        hasOpenLiterals = traits().isData && LiteralSettings.bearOn(FramedMessage.toText(sql));
       } catch (SqlException _) {
-        mayHaveTimes = true;
+        hasOpenLiterals = true;
       }
     }
-    return mayHaveTimes;
+    return hasOpenLiterals;
   }
 
   boolean isParsed() {
