@@ -37,6 +37,10 @@ final class CatalogWatch {
   private CatalogGraph graph = new CatalogGraph();
   private long changes;
   private long lookedNanos;
+
+  // When the look that is under way began, and the last that succeeded.
+  private long beganNanos;
+  private long seenNanos;
   private long nextRedialNanos;
 
   /**
@@ -53,6 +57,10 @@ final class CatalogWatch {
   /** As of the last look. */
   CatalogGraph graph() {
     return graph;
+  }
+
+  boolean hasLookedSince(long nanos) {
+    return seenNanos != 0 && seenNanos - nanos > 0;
   }
 
   long changes() {
@@ -80,6 +88,7 @@ final class CatalogWatch {
     if (served == null && !next.isEmpty()) {
       served = next;
       next = new ArrayList<>();
+      beganNanos = scheduler.nowNanos();
       thread.execute(this::lookOnThread);
     }
   }
@@ -100,6 +109,7 @@ final class CatalogWatch {
     List<Waiter> waiters = served == null ? List.of() : served;
     served = null;
     lookedNanos = scheduler.nowNanos();
+    seenNanos = look == null ? seenNanos : beganNanos;
     if (look != null && !look.graph().equals(graph)) {
       graph = look.graph();
       changes++;

@@ -51,6 +51,8 @@ final class Dialler {
   private static final AttributeKey<Function<Channel, SslHandler>> TLS =
       AttributeKey.valueOf("tls");
 
+  private static final AttributeKey<PostgresUrl.Host> HOST = AttributeKey.valueOf("host");
+
   private final EventLoopScheduler scheduler;
   private final PostgresUrl url;
   private final Tls tls;
@@ -83,6 +85,19 @@ final class Dialler {
       Consumer<Authentication> onAuthenticated,
       Reply<ServerConnection> reply) {
     new Attempt(login, firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
+  }
+
+  boolean hasStandbys() {
+    return url.hosts().size() > 1;
+  }
+
+  /** Says whether no standby had taken over from a connection's server by now. */
+  void confirmPrimary(ServerConnection connection, Consumer<Boolean> then) {
+
+    var _ =
+        url.succession()
+            .confirm(connection.channel.attr(HOST).get())
+            .thenAccept(isPrimary -> scheduler.execute(() -> then.accept(isPrimary)));
   }
 
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
@@ -231,6 +246,7 @@ final class Dialler {
       }
       ServerConnection opened = new ServerConnection(scheduler, channel, login, this);
       connection = opened;
+      channel.attr(HOST).set(host);
       url.succession()
           .enter(
               channel,

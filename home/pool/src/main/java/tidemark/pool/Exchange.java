@@ -2,6 +2,7 @@ package tidemark.pool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -22,9 +23,15 @@ import tidemark.pool.effects.Effect;
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final long CANCEL_RETRY_NANOS = 20 * Scheduler.MILLIS;
 
+  /** That there is no row is as much of a finding as a row. */
+  private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
+
   /** The session's side. */
   interface Owner {
     void tell(FramedMessage message);
+
+    /** The next messages tell of rows, though they may show none. */
+    void expectRows();
 
     /** Offers whatever is waiting, and sends what has been told. */
     void proceed();
@@ -33,6 +40,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     void onSettled(boolean usedSequences);
 
     void lose();
+
+    /** When the last of its messages came. */
+    long arrivalNanos();
   }
 
   /**
@@ -60,6 +70,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private boolean settlesAfterErrands;
   private boolean isAskedSoFar;
+  private boolean hasObjected;
+
   private boolean nextCopies;
   private boolean takesCopyData;
   private boolean dropsPieces;
@@ -95,6 +107,21 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   boolean isBusy() {
     return !awaited.isEmpty() || errands > 0;
+  }
+
+  /** Whether what it has been given since the last transaction is meant to change rows. */
+  boolean hasWritten() {
+    return transcript != null && transcript.namesWrite();
+  }
+
+  /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
+  boolean hasObjected() {
+    return hasObjected;
+  }
+
+  void onHeard() {
+    hasObjected = false;
+    errands--;
   }
 
   /** Gives false if the message has to wait. */
@@ -250,9 +277,34 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       case Note.AskSoFar _ -> isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
+      case Note.Presume presume -> weigh(presume.sql());
       default -> throw ByteReader.malformed();
     }
     return true;
+  }
+
+  private void weigh(String sql) {
+    if (pool.watch.hasLookedSince(owner.arrivalNanos())) {
+      objectUnless(transcript().wouldOnlyRead(sql, pool.watch.graph()), sql);
+      return;
+    }
+    errands++;
+    pool.watch.look(
+        look -> {
+          if (connection.isOpen()) {
+            errands--;
+            objectUnless(look != null && transcript().wouldOnlyRead(sql, look.graph()), sql);
+            owner.proceed();
+          }
+        });
+  }
+
+  private void objectUnless(boolean onlyReads, String sql) {
+    if (!onlyReads) {
+      errands++;
+      hasObjected = true;
+      owner.tell(new Note.Objection(sql).message());
+    }
   }
 
   private void replay(Note.Replay replay) {
@@ -331,8 +383,13 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     releaseCompletion();
     switch (message.type()) {
       case 'C' -> {
-        preparations.onCompleted(FramedMessage.string(message.body()));
+        String tag = FramedMessage.string(message.body());
+        preparations.onCompleted(tag);
+        if (FINDS_NONE.contains(tag)) {
+          owner.expectRows();
+        }
         if (groupHasEnded) {
+
           held.add(message);
           return;
         }
@@ -423,6 +480,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     clearances.endGroup();
     groups++;
     isAskedSoFar = false;
+
     groupHasEnded = false;
     drains = false;
   }

@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import java.nio.BufferUnderflowException;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -28,13 +29,14 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   private @Nullable SessionState state;
 
   /** Taken from the input, and waiting for its turn. */
-  private @Nullable FramedMessage next;
+  private final ArrayDeque<FramedMessage> taken = new ArrayDeque<>(1);
 
   private @Nullable ServerConnection connection;
 
   /** Null while the connection is being made ready. */
   private @Nullable Exchange exchange;
 
+  private long arrivalNanos;
   private long consumedBytes;
   private boolean isWaiting;
   private boolean hasRun;
@@ -45,12 +47,15 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     this.checks = checks;
     this.site = site;
     this.stream = stream;
-    replies = new Replies(pool, site, stream, this::lose);
+    replies =
+        new Replies(
+            pool, site, stream, () -> exchange != null && exchange.hasWritten(), this::lose);
   }
 
   @Override
   public void onBytes(byte[] bytes) {
     if (!isOver) {
+      arrivalNanos = pool.scheduler.nowNanos();
       input.add(bytes);
       proceed();
     }
@@ -71,27 +76,51 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   }
 
   private boolean step() {
-    FramedMessage message = next != null ? next : input.next();
-    next = message;
+    if (exchange != null && exchange.hasObjected()) {
+      return seekHeard(exchange);
+    }
+    FramedMessage message = peek();
     if (message == null) {
       return false;
     }
     if (open == null) {
-      next = null;
+      taken.remove();
       begin(Note.read(message));
     } else if (exchange != null) {
       if (!exchange.offer(message)) {
         return false;
       }
-      next = null;
+      taken.remove();
     } else if (connection != null || isWaiting) {
       return false;
     } else if (Exchange.isCopyData(message) || message.type() == 'H') {
-      next = null;
+      taken.remove();
     } else {
       isWaiting = true;
       pool.borrow(this);
       return false;
+    }
+    return true;
+  }
+
+  private @Nullable FramedMessage peek() {
+    FramedMessage more = taken.isEmpty() ? input.next() : null;
+    if (more != null) {
+      taken.add(more);
+    }
+    return taken.peek();
+  }
+
+  /** It sets aside only what the site has sent within one round trip. */
+  private boolean seekHeard(Exchange objector) {
+    FramedMessage message = input.next();
+    if (message == null) {
+      return false;
+    }
+    if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard) {
+      objector.onHeard();
+    } else {
+      taken.add(message);
     }
     return true;
   }
@@ -206,8 +235,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
       pool.keep(held, true);
     } else {
       // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.
-      next = next != null ? next : input.next();
-      if (next == null) {
+      if (peek() == null) {
         connection = null;
         exchange = null;
         replies.flush();
@@ -222,6 +250,16 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
       connection.pause();
     }
+  }
+
+  @Override
+  public long arrivalNanos() {
+    return arrivalNanos;
+  }
+
+  @Override
+  public void expectRows() {
+    replies.expectRows();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.pool.effects.CatalogGraph;
@@ -138,6 +139,18 @@ final class Transcript {
       foreseen = graphBefore.reachOf(code);
     }
     return foreseen.has(effect);
+  }
+
+  /** By the catalog as it was last seen. */
+  boolean namesWrite() {
+    Set<String> written = graphBefore.reachOf(code).written();
+    return written != null && !written.isEmpty();
+  }
+
+  /** Whether a text, which has not been added, is proved to leave the database as it is. */
+  boolean wouldOnlyRead(String sql, CatalogGraph graph) {
+    Reach reach = graph.reachOf(read(sql).code());
+    return Set.of().equals(reach.written()) && !reach.has(Effect.ADVANCES_SEQUENCES);
   }
 
   private Statement read(String sql) {

@@ -152,9 +152,9 @@ public final class SiteEnd implements Network.Receiver {
         endAll();
       } else {
         if (isSilent()) {
-List.copyOf(streams.values()).forEach(stream -> stream.onSilence(scheduler.nowNanos()));
-}
-transfers.tick();
+          List.copyOf(streams.values()).forEach(stream -> stream.onSilence(scheduler.nowNanos()));
+        }
+        transfers.tick();
         streams.values().forEach(Stream::tick);
       }
     }

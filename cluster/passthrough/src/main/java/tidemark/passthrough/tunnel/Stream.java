@@ -45,8 +45,6 @@ public final class Stream {
     void send(TunnelMessage frame, Lane lane);
 
     void onClose(Stream stream);
-
-    
   }
 
   final long id;
@@ -73,7 +71,7 @@ public final class Stream {
   private boolean isLong;
 
   private long dueNanos;
-private boolean over;
+  private boolean over;
 
   Stream(
       long epoch,
@@ -128,7 +126,11 @@ private boolean over;
   }
 
   void onSilence(long nowNanos) {
-    if (!over && lastReceived == 0 && dueNanos != 0 && nowNanos - dueNanos >= 0 && nowNanos - dueNanos < SiteEnd.DOUBT_NANOS) {
+    if (!over
+        && lastReceived == 0
+        && dueNanos != 0
+        && nowNanos - dueNanos >= 0
+        && nowNanos - dueNanos < SiteEnd.DOUBT_NANOS) {
       carrier.onClose(this);
       end();
     }

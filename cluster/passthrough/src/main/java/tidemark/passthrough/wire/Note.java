@@ -161,6 +161,21 @@ public sealed interface Note {
   /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
   record Covered(long token) implements Note {}
 
+  /** Comes before rows, and covers all that they may show. */
+  record Seen(long token) implements Note {}
+
+  /**
+   * The site cannot prove that the next statement only reads, and goes by its words. So home runs
+   * it only once its own catalog proves that, or an {@link Objection} has been heard.
+   */
+  record Presume(String sql) implements Note {}
+
+  /** The statement may write. It waits, with all that follows it, for a {@link Heard}. */
+  record Objection(String sql) implements Note {}
+
+  /** Overtakes the messages that wait. */
+  record Heard() implements Note {}
+
   /** The first Sync that awaits its answer will have none. */
   record SyncIgnored() implements Note {}
 
@@ -230,6 +245,10 @@ public sealed interface Note {
               .list(soFar.written, (name, to) -> to.string(name))
               .bool(soFar.ranRoutines);
       case Covered covered -> out.int8('v').varLong(covered.token);
+      case Seen seen -> out.int8('V').varLong(seen.token);
+      case Presume presume -> out.int8('P').string(presume.sql);
+      case Objection objection -> out.int8('O').string(objection.sql);
+      case Heard _ -> out.int8('H');
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error);
       case Lost _ -> out.int8('l');
@@ -270,6 +289,10 @@ public sealed interface Note {
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)), in.bool());
       case 'v' -> new Covered(in.varLong());
+      case 'V' -> new Seen(in.varLong());
+      case 'P' -> new Presume(in.string());
+      case 'O' -> new Objection(in.string());
+      case 'H' -> new Heard();
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes());
       case 'l' -> new Lost();

@@ -65,7 +65,7 @@ class TunnelTest {
     final World world;
     final List<End> accepted = new ArrayList<>();
     final SimNode node;
-final SiteEnd site;
+    final SiteEnd site;
     SimNode home;
 
     Rig(long seed, Weather weather) {

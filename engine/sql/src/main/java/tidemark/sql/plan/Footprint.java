@@ -141,11 +141,11 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         }
       }
       requireUnhidden(mentions, path);
-// A view or a policy holds on to what it names.
-if (mentions.namesCollation && (depth == 1 || form != Form.STATEMENT)) {
-  throw Refusal.because("it names a collation, and sites do not know which ones exist");
-}
-steadiness.addText(mentions, form);
+      // A view or a policy holds on to what it names.
+      if (mentions.namesCollation && (depth == 1 || form != Form.STATEMENT)) {
+        throw Refusal.because("it names a collation, and sites do not know which ones exist");
+      }
+      steadiness.addText(mentions, form);
       depth--;
       return mentions;
     }

@@ -20,13 +20,16 @@ public final class Conversions {
       Mentions.words("date_bin date_trunc make_date make_timestamp timezone to_date to_timestamp");
   private static final Set<String> BEFORE_VALUES =
       Mentions.words("select distinct where and or not on by having when then else between");
+
   /** PostgreSQL lets no type of a user's have one of these names unquoted. */
-private static final Set<String> BEFORE_STRINGS = Mentions.words("""
+  private static final Set<String> BEFORE_STRINGS =
+      Mentions.words(
+          """
       all and asymmetric between both case default distinct else for from having ilike in leading like
       limit not offset on or placing precision select similar symmetric then to trailing variadic when
       where""");
 
-private static final Set<String> BEFORE_STATEMENTS = Mentions.words("; begin then else loop >>");
+  private static final Set<String> BEFORE_STATEMENTS = Mentions.words("; begin then else loop >>");
 
   /** What is converted. */
   public enum Source {
@@ -115,18 +118,25 @@ private static final Set<String> BEFORE_STATEMENTS = Mentions.words("; begin the
   }
 
   /** Any other word there names a type, though perhaps one that exists only for a moment. */
-private boolean isKeywordBeforeString(int i) {
-  String word = at(i).keyword();
-  return switch (word) {
-    case "zone" -> at(i - 1).is("time");
-    case "by" -> at(i - 1).keyword().matches("order|group|partition");
-    case "escape" -> at(i - 1).is(")") || at(i - 2).is("::") || at(i - 1).kind() == Kind.STRING || at(i - 1).kind() == Kind.PARAMETER;
-    case "varying" -> at(i - 1).keyword().matches("bit|char|character");
-    default -> BEFORE_STRINGS.contains(word) || (form == Form.PROGRAM && word.matches("return|next|raise|exception|if|elsif|perform"));
-  };
-}
+  private boolean isKeywordBeforeString(int i) {
+    String word = at(i).keyword();
+    return switch (word) {
+      case "zone" -> at(i - 1).is("time");
+      case "by" -> at(i - 1).keyword().matches("order|group|partition");
+      case "escape" ->
+          at(i - 1).is(")")
+              || at(i - 2).is("::")
+              || at(i - 1).kind() == Kind.STRING
+              || at(i - 1).kind() == Kind.PARAMETER;
+      case "varying" -> at(i - 1).keyword().matches("bit|char|character");
+      default ->
+          BEFORE_STRINGS.contains(word)
+              || (form == Form.PROGRAM
+                  && word.matches("return|next|raise|exception|if|elsif|perform"));
+    };
+  }
 
-/** PL/pgSQL converts whatever it assigns, by way of text if need be. */
+  /** PL/pgSQL converts whatever it assigns, by way of text if need be. */
   private void takeInProgram(int i) {
     Token token = at(i);
     Token previous = at(i - 1);

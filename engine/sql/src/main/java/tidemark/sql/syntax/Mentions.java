@@ -313,7 +313,10 @@ public final class Mentions {
     allNames.add(token.text);
     namesObjects |= OBJECT_TYPES.contains(token.text);
     namesCollation |=
-        token.is("collate") && !at(i + (at(i + 1).text.equals("pg_catalog") ? 3 : 1)).text.matches("C|POSIX|default");
+        token.is("collate")
+            && !at(i + (at(i + 1).text.equals("pg_catalog") ? 3 : 1))
+                .text
+                .matches("C|POSIX|default");
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
       (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);

@@ -14,7 +14,7 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 public final class HostWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
 
-  /** For this long after a promotion, a read could still be passed to the old primary. */
+  /** For this long after a promotion, a write could still be passed to the old primary. */
   private static final Duration STANDBY_PERIOD = Duration.ofMillis(20);
 
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -48,29 +48,33 @@ public final class HostWatch implements AutoCloseable {
 
   private void watch(Host host) {
     boolean isFirst = true;
+    Standby standby = url.succession().newStandby();
     try {
       while (true) {
         try (Link link = Link.openUnguarded(url, host)) {
           long system = system(link);
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
+            standby.beginLook();
             long timeline = link.one(TIMELINE, row -> row.getLong(1));
             if (timeline != 0) {
               url.succession().onPrimary(host, new Succession.Reign(system, timeline));
             }
+            standby.endLook(timeline == 0);
             noteLook(isFirst);
-            Thread.sleep(timeline == 0 ? STANDBY_PERIOD : PERIOD);
+            standby.rest(timeline == 0 ? STANDBY_PERIOD : PERIOD);
             isWorthKeeping = timeline == 0 || url.succession().allows(host);
           }
         } catch (SQLException e) {
           LOG.debug("Cannot watch {}", host, e);
+          standby.endLook(false);
           noteLook(isFirst);
           isFirst = false;
         }
         Thread.sleep(PERIOD);
       }
     } catch (InterruptedException _) {
-      // It has been closed.
+      standby.endLook(false);
     }
   }
 

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -29,6 +31,21 @@ public final class Succession {
   private final Map<Host, Reign> reigns = new HashMap<>();
 
   private final Map<Object, Use> uses = new HashMap<>();
+
+  private final List<Standby> standbys = new CopyOnWriteArrayList<>();
+
+  Standby newStandby() {
+    Standby standby = new Standby();
+    standbys.add(standby);
+    return standby;
+  }
+
+  /** Whether a host may be used, by what every standby within reach says after this call. */
+  public CompletableFuture<Boolean> confirm(Host host) {
+    return CompletableFuture.allOf(
+            standbys.stream().map(Standby::ask).toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> allows(host));
+  }
 
   public synchronized boolean allows(Host host) {
     Reign own = reigns.get(host);

@@ -29,10 +29,11 @@ public final class Pipe {
   }
 
   /**
- * The pool stops waiting for a connection this long before the deadline. Should home die in the last moment of that
- * wait, its silence then shows in time. A pipe that opens later still gets as long.
- */
-private static final long MARGIN_NANOS = 500 * Scheduler.MILLIS;
+   * The pool stops waiting for a connection this long before the deadline. Should home die in the
+   * last moment of that wait, its silence then shows in time. A pipe that opens later still gets as
+   * long.
+   */
+  private static final long MARGIN_NANOS = 500 * Scheduler.MILLIS;
 
   /** With less time left than this, a statement cannot wait its full turn in the pool. */
   private static final long LATE_NANOS = 3 * Scheduler.SECONDS;
@@ -146,7 +147,9 @@ private static final long MARGIN_NANOS = 500 * Scheduler.MILLIS;
       }
       early.forEach(opened::write);
       early.clear();
-      opened.expectAnswerAt(gateway.scheduler.nowNanos() + Math.max(leftNanos + 2 * MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
+      opened.expectAnswerAt(
+          gateway.scheduler.nowNanos()
+              + Math.max(leftNanos + 2 * MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
     } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
       giveUp();
     }

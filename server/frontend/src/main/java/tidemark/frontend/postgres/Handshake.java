@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +56,8 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private static final int MAX_EARLY_BYTES = 64 << 10;
   private static final long TIME_LIMIT_MILLIS = 10_000;
   private static final long MODE_LOOK_MILLIS = 50;
-private static final int MODE_LOOKS = 60;
-private static final int CANCEL_REQUEST = 80877102;
+  private static final int MODE_LOOKS = 60;
+  private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
   private static final int TLS_HANDSHAKE = 22;
@@ -207,31 +207,35 @@ private static final int CANCEL_REQUEST = 80877102;
       send(out);
     }
     startup = options;
-chooseDatabase(options, MODE_LOOKS);
-}
-
-/** A node that has only just started does not know what a database named like the built-in one is. */
-private void chooseDatabase(StartupOptions options, int looksLeft) {
-awaitsHome = looksLeft > 0 && mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
-if (!awaitsHome) {
-  authenticate(options);
-  return;
-}
-Runnable again = () -> {
-  try {
-    if (channel.isActive()) {
-      chooseDatabase(options, looksLeft - 1);
-    }
-  } catch (SqlException refusal) {
-    refuse(refusal);
+    chooseDatabase(options, MODE_LOOKS);
   }
-};
-var _ = channel.eventLoop().schedule(again, MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
-}
 
-private void authenticate(StartupOptions options) {
-Security security = port.security;
-if ((security == null || encrypted) && isForPostgres(options)) {
+  /**
+   * A node that has only just started does not know what a database named like the built-in one is.
+   */
+  private void chooseDatabase(StartupOptions options, int looksLeft) {
+    awaitsHome =
+        looksLeft > 0 && mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
+    if (!awaitsHome) {
+      authenticate(options);
+      return;
+    }
+    Runnable again =
+        () -> {
+          try {
+            if (channel.isActive()) {
+              chooseDatabase(options, looksLeft - 1);
+            }
+          } catch (SqlException refusal) {
+            refuse(refusal);
+          }
+        };
+    var _ = channel.eventLoop().schedule(again, MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void authenticate(StartupOptions options) {
+    Security security = port.security;
+    if ((security == null || encrypted) && isForPostgres(options)) {
       logInToPostgres("");
     } else if (security == null) {
       logIn(true);
@@ -251,10 +255,10 @@ if ((security == null || encrypted) && isForPostgres(options)) {
   }
 
   private Gateway.Mode mode() {
-return port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
-}
+    return port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
+  }
 
-/** A node that has not heard from home goes by the database's name. */
+  /** A node that has not heard from home goes by the database's name. */
   private boolean isForPostgres(StartupOptions options) {
     Gateway.Mode mode = mode();
     return mode == Gateway.Mode.POSTGRES
@@ -396,18 +400,22 @@ return port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
     BuiltInDialogue session = new BuiltInDialogue(port, channel.eventLoop(), connection, identity);
     session.parameters().startWith(options.settings);
-handOver(connection, session, identity.processId());
-endIfMistaken(connection);
-}
+    handOver(connection, session, identity.processId());
+    endIfMistaken(connection);
+  }
 
-/** A session of the wrong database would give errors for as long as its client kept it. */
-private void endIfMistaken(Connection connection) {
-if (mode() == Gateway.Mode.POSTGRES) {
-  connection.evict(new SqlException("57P03", "this node has now heard from home: connect again"));
-} else if (mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
-  var _ = channel.eventLoop().schedule(() -> endIfMistaken(connection), MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
-}
-}
+  /** A session of the wrong database would give errors for as long as its client kept it. */
+  private void endIfMistaken(Connection connection) {
+    if (mode() == Gateway.Mode.POSTGRES) {
+      connection.evict(
+          new SqlException("57P03", "this node has now heard from home: connect again"));
+    } else if (mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(() -> endIfMistaken(connection), MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
 
   private void requireNotDraining() {
     if (port.clients.isDraining()) {

@@ -10,16 +10,28 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexeme;
 
 /**
- * The settings under which the literals in a statement's text are read. PostgreSQL reads them once, as the statement is prepared, and a later {@code SET} does not move them.
+ * The settings under which the literals in a statement's text are read. PostgreSQL reads them once,
+ * as the statement is prepared, and a later {@code SET} does not move them.
  */
 record LiteralSettings(List<String> values) {
   /** Spelt as PostgreSQL reports them, if it does. */
-  private static final List<String> NAMES = List.of("TimeZone", "DateStyle", "IntervalStyle", "standard_conforming_strings", "client_encoding", "timezone_abbreviations", "array_nulls", "lc_monetary", "transform_null_equals");
+  private static final List<String> NAMES =
+      List.of(
+          "TimeZone",
+          "DateStyle",
+          "IntervalStyle",
+          "standard_conforming_strings",
+          "client_encoding",
+          "timezone_abbreviations",
+          "array_nulls",
+          "lc_monetary",
+          "transform_null_equals");
 
   /** A string that may be a time, a sum of money, or an array with a null. */
-private static final Pattern OPEN_STRING = Pattern.compile("(?i)\\d\\D*+\\d|today|tomorrow|yesterday|null");
+  private static final Pattern OPEN_STRING =
+      Pattern.compile("(?i)\\d\\D*+\\d|today|tomorrow|yesterday|null");
 
-private static final Pattern OPEN_TEXT = Pattern.compile("(?i)[\\\\\\P{ASCII}]|= *null|null *=");
+  private static final Pattern OPEN_TEXT = Pattern.compile("(?i)[\\\\\\P{ASCII}]|= *null|null *=");
 
   static LiteralSettings of(Function<String, @Nullable String> byName) {
     return new LiteralSettings(NAMES.stream().map(byName).map(String::valueOf).toList());
@@ -38,11 +50,13 @@ private static final Pattern OPEN_TEXT = Pattern.compile("(?i)[\\\\\\P{ASCII}]|=
 
   /** Whether they can matter to a text. It errs towards yes. */
   static boolean bearOn(String sql) {
-    return OPEN_TEXT.matcher(sql).find() || ((sql.indexOf('\'') >= 0 || sql.indexOf('$') >= 0)
-        && Lexeme.of(sql).stream()
-            .anyMatch(
-                each ->
-                    each.kind() == Lexeme.Kind.STRING && OPEN_STRING.matcher(each.value()).find()));
+    return OPEN_TEXT.matcher(sql).find()
+        || ((sql.indexOf('\'') >= 0 || sql.indexOf('$') >= 0)
+            && Lexeme.of(sql).stream()
+                .anyMatch(
+                    each ->
+                        each.kind() == Lexeme.Kind.STRING
+                            && OPEN_STRING.matcher(each.value()).find()));
   }
 
   /** A query of no rows that puts them in force, and sets aside those that were. */
@@ -51,7 +65,8 @@ private static final Pattern OPEN_TEXT = Pattern.compile("(?i)[\\\\\\P{ASCII}]|=
     for (int i = 0; i < NAMES.size(); i++) {
       calls.add(copy(NAMES.get(i), aside(NAMES.get(i))));
       // The site knows of no value for one that is at its built-in default.
-calls.add(set(NAMES.get(i), values.get(i).equals("null") ? "NULL" : Sql.string(values.get(i))));
+      calls.add(
+          set(NAMES.get(i), values.get(i).equals("null") ? "NULL" : Sql.string(values.get(i))));
     }
     return query(calls);
   }

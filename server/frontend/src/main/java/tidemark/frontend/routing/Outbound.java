@@ -13,7 +13,6 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Prepare.Use;
-import tidemark.sql.plan.SteadyFunctions;
 
 /** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
@@ -56,12 +55,12 @@ final class Outbound {
   private boolean areSettingsInDoubt;
 
   /** The last Parse of an unnamed statement among those at hand. The others are gone at once. */
-private @Nullable WaitingMessage lastUnnamed;
+  private @Nullable WaitingMessage lastUnnamed;
 
   /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
-private boolean hasFailed;
+  private boolean hasFailed;
 
-private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter bytes = new ByteWriter();
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
@@ -80,16 +79,16 @@ private final ByteWriter bytes = new ByteWriter();
 
   /** PostgreSQL has answered all that was sent. */
   void onAnswered() {
-// PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
-areSettingsInDoubt &= expectsTransaction;
-}
-
-/** Takes the requests that are about to be sent. */
-void foresee(List<WaitingMessage> requests) {
-  for (WaitingMessage request : requests) {
-    lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
+    // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
+    areSettingsInDoubt &= expectsTransaction;
   }
-}
+
+  /** Takes the requests that are about to be sent. */
+  void foresee(List<WaitingMessage> requests) {
+    for (WaitingMessage request : requests) {
+      lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
+    }
+  }
 
   /** Takes all that has been written. */
   byte[] take() {
@@ -109,7 +108,7 @@ void foresee(List<WaitingMessage> requests) {
   /** Brings PostgreSQL up to date with what the site has answered since the last group. */
   void beginGroup(List<WaitingMessage> group, State state) {
     ensured.clear();
-hasFailed = state.status == 'E';
+    hasFailed = state.status == 'E';
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
     String settings = ownSettings.beginGroup(namesOurs, state);
@@ -207,8 +206,8 @@ hasFailed = state.status == 'E';
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
     awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
     boolean mayBeParsedAgain = !statement.name.isEmpty() || request.equals(lastUnnamed);
-lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
-if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
+    lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
+    if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
       runUnseen(LiteralSettings.show(), statement);
     } else {
       statement.literals = reporter.literals();
@@ -217,7 +216,7 @@ if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) 
 
   private void bind(WaitingMessage request) {
     RoutedStatement statement = ensureAsPrepared(request.statement, Use.BOUND);
-if (portals.size() >= MAX_PORTALS) {
+    if (portals.size() >= MAX_PORTALS) {
       portals.clear();
     }
     portals.remove(request.portal);
@@ -229,7 +228,9 @@ if (portals.size() >= MAX_PORTALS) {
 
   private void describe(WaitingMessage request) {
     RoutedStatement statement =
-        request.isOfPortal ? portals.get(request.portal) : ensureAsPrepared(request.statement, Use.BOUND);
+        request.isOfPortal
+            ? portals.get(request.portal)
+            : ensureAsPrepared(request.statement, Use.BOUND);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
     pass(request, null, matters ? statement : null, List.of());
@@ -327,8 +328,8 @@ if (portals.size() >= MAX_PORTALS) {
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
     hasFailed = false;
-// A trigger, a view or a policy can change a setting too.
-areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;
+    // A trigger, a view or a policy can change a setting too.
+    areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;
     traits.deallocated.forEach(this::occupy);
     return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
         .stream().map(name -> namespace.propose(name, null)).toList();
@@ -352,7 +353,7 @@ areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;
     RoutedStatement statement = namespace.get(name);
     if (statement == null
         || statement.literals == null
-|| hasFailed
+        || hasFailed
         || (use == Use.BOUND && ensured.contains(statement))
         || !(areSettingsInDoubt
             ? statement.text.hasOpenLiterals()

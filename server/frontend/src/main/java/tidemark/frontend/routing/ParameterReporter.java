@@ -51,7 +51,12 @@ final class ParameterReporter {
   /** As they were at the last ReadyForQuery. */
   LiteralSettings literals() {
     if (literals == null) {
-      literals = LiteralSettings.of(name -> told.containsKey(name) ? FramedMessage.toText(told.get(name)) : settings == null ? null : settings.get(name));
+      literals =
+          LiteralSettings.of(
+              name ->
+                  told.containsKey(name)
+                      ? FramedMessage.toText(told.get(name))
+                      : settings == null ? null : settings.get(name));
     }
     return literals;
   }
@@ -82,7 +87,7 @@ final class ParameterReporter {
     boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
     if (isTheSites && !state.settings.equals(settings)) {
       settings = state.settings;
-literals = null;
+      literals = null;
       state
           .settings
           .profile

@@ -151,6 +151,7 @@ final class Passage implements Pipe.Listener {
     State state = router.state;
     if (!isBusy() && !isInTransaction()) {
       reckoning.writes.clear();
+      reckoning.presumptions.clear();
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
       transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
@@ -174,6 +175,7 @@ final class Passage implements Pipe.Listener {
               state.token));
       outbound.handOver(state.cursors);
     }
+    outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
         beginGroup(requests, state);
@@ -184,6 +186,11 @@ final class Passage implements Pipe.Listener {
         descriptions.onRun(outbound.textOf(request));
         reckoning.writes.add(request, router.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
+        Note presume =
+            hasTemporaries ? null : reckoning.presumptions.onRun(outbound.textOf(request));
+        if (presume != null) {
+          outbound.note(presume);
+        }
       }
       if (Awaited.endsGroup(request.type) && transaction.wantsNews()) {
         outbound.note(new Note.AskSoFar());
@@ -380,6 +387,7 @@ final class Passage implements Pipe.Listener {
       }
       case 'E' -> {
         if (reply.isFatal()) {
+          router.reporter.reportLabels(router.state, out);
           onFatal(reply, request);
           return;
         }
@@ -413,6 +421,11 @@ final class Passage implements Pipe.Listener {
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
+      case Note.Seen seen -> router.state.raiseToken(seen.token());
+      case Note.Objection objection -> {
+        reckoning.presumptions.onObjection(objection.sql());
+        Objects.requireNonNull(pipe).write(new Note.Heard().message().bytes());
+      }
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);
@@ -482,7 +495,7 @@ final class Passage implements Pipe.Listener {
   }
 
   private boolean mayDoHarm(@Nullable Text text) {
-    return text != null && !reckoning.isHarmless(text);
+    return text != null && !reckoning.presumptions.isHarmless(text);
   }
 
   private Loss.Stake stake() {
@@ -500,6 +513,7 @@ final class Passage implements Pipe.Listener {
     if (isInMessage) {
       router.end(null);
     } else if (loss.endsSession()) {
+      router.reporter.reportLabels(router.state, out);
       router.end(FramedMessage.error("FATAL", loss.error()));
     } else {
       failUnanswered(

@@ -12,7 +12,6 @@ import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
-import tidemark.sql.catalog.Catalog;
 
 /**
  * What has come of a session's statements since PostgreSQL was last outside a transaction, and what
@@ -31,6 +30,7 @@ final class Reckoning {
   }
 
   final SentWrites writes = new SentWrites();
+  final Presumptions presumptions;
   private final Router router;
 
   /** Those that look harmless. Only a failure makes it worth proving that they are. */
@@ -44,19 +44,12 @@ final class Reckoning {
 
   Reckoning(Router router) {
     this.router = router;
+    presumptions = new Presumptions(router);
   }
 
   /** Whether all that has run is proved to have left the database as it was. */
   boolean isHarmless() {
-    return deed == Deed.QUERIES && queries.stream().allMatch(this::isHarmless);
-  }
-
-  boolean isHarmless(Text text) {
-    Routing routing = router.routing;
-    Catalog catalog = routing.backend.catalogAt(0);
-    return catalog != null
-        && (Harm.isRuledOut(text, catalog.origin())
-            || routing.footprints.on(text, router.state.settings, catalog).footprint() != null);
+    return deed == Deed.QUERIES && queries.stream().allMatch(presumptions::isHarmless);
   }
 
   void onError() {

@@ -34,12 +34,13 @@ final class Text {
   /** Whether it has proved to be a write outside the SQL that sites know. */
   boolean isUnreadableWrite;
 
-  // For Presumptions: what Harm found in one version of the catalog, and whether home has disagreed.
-long weighedVersion = -1;
-boolean isHarmless;
-boolean metObjection;
+  // For Presumptions: what Harm found in one version of the catalog, and whether home has
+  // disagreed.
+  long weighedVersion = -1;
+  boolean isHarmless;
+  boolean metObjection;
 
-private @Nullable Traits traits;
+  private @Nullable Traits traits;
   private @Nullable String shown;
   private @Nullable Boolean hasOpenLiterals;
   private @Nullable List<Parsed> statements;

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -45,6 +46,8 @@ class SessionDetailsTest {
             CREATE TABLE reading (id int PRIMARY KEY, wide float8, narrow float4, many float8[]);
             INSERT INTO reading VALUES (1, '-NaN', '-NaN', '{-NaN}'), (2, 'NaN', 'NaN', '{NaN}');
             CREATE FUNCTION noise() RETURNS float8 LANGUAGE plpgsql AS 'BEGIN RETURN random(); END';
+            CREATE VIEW eastward AS SELECT set_config('timezone', 'Asia/Tokyo', true);
+            CREATE TABLE trip (zone text CHECK (set_config('timezone', zone, true) <> ''));
             CREATE TABLE fee (id int PRIMARY KEY);
             CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
               'BEGIN UPDATE account SET balance = balance - 1 WHERE id = 1; RETURN NEW; END';
@@ -255,6 +258,10 @@ class SessionDetailsTest {
         "SELECT set_config('timezone', 'Asia/Tokyo', true) FROM moment; prepare",
         "SET TIME ZONE 9; sync; prepare; SET TIME ZONE 0",
         "prepare; sync; SET TIME ZONE 9; bind",
+        "prepare; sync; SET TIME ZONE 9; EXECUTE early",
+        "prepare; sync; TABLE eastward; bind",
+        "prepare; sync; INSERT INTO trip VALUES ('Asia/Tokyo'); bind",
+        "TABLE eastward; prepare",
         "prepare; sync; BEGIN; SET LOCAL TIME ZONE 9; bind; COMMIT"
       })
   void aPreparedLiteralTakesTheZoneOfItsPlaceInAPipeline(String steps) throws Exception {
@@ -267,6 +274,77 @@ class SessionDetailsTest {
             client.run("SET TIME ZONE '" + zone + "'");
           }
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          '2024-01-01 00:00'::timestamptz = at | TIME ZONE 9
+          '01/02/2024'::date - at::date | datestyle = dmy
+          extract(epoch FROM '-1 2:00'::interval) | intervalstyle = sql_standard
+          '2024-01-01 00:00 IST'::timestamptz - at | timezone_abbreviations = 'India'
+          length('a\\b') | standard_conforming_strings = off
+          length('é') | client_encoding = latin1
+          ('{NULL}'::text[])[1] IS NULL | array_nulls = off
+          at = NULL | transform_null_equals = on
+          """)
+  void aPreparedLiteralOutlastsAnySettingThatItWasReadUnder(String value, String setting)
+      throws Exception {
+    for (String set : List.of("SET ", "BEGIN; SET LOCAL ")) {
+      for (FramedMessage[] use :
+          List.of(pipeline("bind"), new FramedMessage[] {RawClient.query("EXECUTE early")})) {
+        assertSame(
+            (client, lines) -> {
+              client.exchange(parse("early", "SELECT " + value + " FROM moment"), SYNC);
+              client.run(set + setting);
+              client.exchange(use).stream()
+                  .filter(line -> line.matches("(?s)[DE] .*"))
+                  .forEach(lines::add);
+            },
+            "timezone",
+            "UTC");
+      }
+    }
+  }
+
+  @Test
+  void theTokenCoversWhatATransactionHasRead() throws Exception {
+    try (RawClient reader = far();
+        RawClient carrier = far("tidemark.token", "0");
+        RawClient writer = direct()) {
+      reader.run("BEGIN; SET LOCAL work_mem = '8MB'");
+      for (int i = 0; i < TRIES; i++) {
+        writer.run(insertJob());
+        assertFindsJob(reader, "");
+        assertFindsJob(carrier, tokenOf(reader));
+        writer.run("DELETE FROM job WHERE id = " + lastJob);
+        String find = "SELECT id FROM job WHERE id = " + lastJob;
+        assertTrue(reader.run(find).contains("C SELECT 0|"));
+        assertTrue(carrier.run(tokenOf(reader) + find).contains("C SELECT 0|"));
+      }
+    }
+  }
+
+  @Test
+  void theTokenCoversTheRowsOfAPipelineThatBreaksOff() throws Exception {
+    try (RawClient carrier = far("tidemark.token", "0");
+        RawClient writer = direct()) {
+      for (int i = 0; i < TRIES; i++) {
+        try (RawClient reader = far()) {
+          writer.run(insertJob());
+          reader.send(
+              pipeline(
+                  "SELECT id FROM job WHERE id = "
+                      + lastJob
+                      + "; SELECT pg_terminate_backend(pg_backend_pid())"));
+          assertTrue(reader.until("E").contains("C SELECT 1|"));
+          assertFindsJob(carrier, tokenOf(reader));
+        }
+      }
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** Sessions share one connection to PostgreSQL, and none can tell. */
@@ -46,6 +47,8 @@ class SessionStateTest {
             CREATE SCHEMA billing;
             CREATE FUNCTION billing.reverse(int) RETURNS int LANGUAGE sql
               AS 'UPDATE counter SET n = n + 1 RETURNING length(pg_sleep($1)::text)';
+            CREATE VIEW reversal AS SELECT billing.reverse(0);
+            CREATE UNLOGGED TABLE unlogged (id int);
             """);
     fronted.trustEveryone();
     fronted.awaitLocal("SELECT n FROM counter");
@@ -230,15 +233,41 @@ class SessionStateTest {
   }
 
   @Test
-  void aQueryThatWritesIsInDoubtIfItsConnectionIsLost() throws Exception {
-    try (RawClient client = connect("app")) {
-      client.send(RawClient.query("SELECT billing.reverse(30)"));
-      awaitWaiting("PgSleep");
-      fronted.cluster().fault("kill", "db-1");
-      fronted.cluster().fault("start", "db-1");
-      assertEquals("08007", valuesIn(client.until("Z")));
+  void onlyAQueryThatMayWriteIsInDoubtIfItsConnectionIsLost() throws Exception {
+    for (String sql :
+        List.of("SELECT billing.reverse(0)", "TABLE reversal", "SELECT * FROM unlogged")) {
+      try (RawClient client = connect("app");
+          Session locker = fronted.admin()) {
+        locker.jdbc().createStatement().execute("BEGIN; LOCK counter, unlogged");
+        client.send(RawClient.query(sql));
+        awaitWaiting("relation");
+
+        fronted.cluster().fault("kill", "db-1");
+        fronted.cluster().fault("start", "db-1");
+        assertEquals(sql.endsWith("unlogged") ? "72000" : "08007", valuesIn(client.until("Z")));
+      }
+      Eventually.expect(
+          "home to be back", () -> askOnce("app", "SELECT 1" + ELSEWHERE).equals("1"));
     }
-    Eventually.expect("home to be back", () -> askOnce("app", "SELECT 1" + ELSEWHERE).equals("1"));
+  }
+
+  @Test
+  void aQueryThatWritesUnexpectedlyRunsOnceAndInItsPlace() throws Exception {
+    try (RawClient client = connect("app")) {
+      int before = Integer.parseInt(ask(client, "SELECT n FROM counter"));
+      List<FramedMessage> pipeline = new ArrayList<>();
+      for (String sql :
+          List.of(
+              "TABLE unlogged",
+              "SELECT 7 FROM reversal r(x) WHERE x = 0",
+              "SELECT n FROM counter")) {
+        pipeline.addAll(
+            List.of(RawClient.parse("", sql), RawClient.bind("", ""), RawClient.execute("", 0)));
+      }
+      pipeline.add(FramedMessage.SYNC);
+      assertEquals(
+          "7 " + (before + 1), valuesIn(client.exchange(pipeline.toArray(FramedMessage[]::new))));
+    }
   }
 
   @Test
