@@ -1,10 +1,8 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.session.Courtesy;
@@ -12,21 +10,29 @@ import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Turn;
+import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
 
 /** A session of the built-in database: feeds its {@link Conversation}, and cancels statements. */
 final class BuiltInDialogue implements Dialogue {
+  /** So much is read ahead in search of the end of a transaction. */
+  private static final Inbox.Limits LIMITS =
+      new Inbox.Limits(Integer.MAX_VALUE, 8 << 20, (16 << 20) + FramedMessage.HEADER_BYTES);
+
   private final EventExecutor loop;
   private final Waker waker;
-  private final MessageDecoder decoder = new MessageDecoder();
-  private final Shortcut shortcut;
-  private final Inbox inbox;
+  private final Inbox<Message> inbox = new Inbox<>(LIMITS, this::read);
   private final LongTexts longTexts;
-  private final Consumer<Message> onMessage = this::onMessage;
   private final Output out;
   private final Session session;
   private final Conversation conversation;
   private @Nullable SqlException cancellation;
+  private long arrivalNanos;
+
+  /** Whether the inbox starts with a transaction that has only just come. */
+  private boolean isFresh;
+
   private long cancelledStatement;
   private long timedStatement = -1;
   private @Nullable Future<?> timeout;
@@ -34,13 +40,11 @@ final class BuiltInDialogue implements Dialogue {
   BuiltInDialogue(SqlPort port, EventExecutor loop, Waker waker, Identity identity) {
     this.loop = loop;
     this.waker = waker;
-    shortcut = port.shortcut;
     out = port.output;
     session =
         port.sessions.open(
             identity, waker::wake, new Courtesy(() -> waker.wakeAfter(0), port.parsers, loop));
-    inbox = new Inbox(session::nowNanos);
-    longTexts = new LongTexts(port.parsers, loop, session, inbox, this::onParsed);
+    longTexts = new LongTexts(port.parsers, loop, session, this::onParsed);
     conversation = new Conversation(session, inbox, out, port.rowFormats);
   }
 
@@ -56,23 +60,18 @@ final class BuiltInDialogue implements Dialogue {
   }
 
   @Override
-  public boolean isAtRest() {
-    return decoder.isBetweenMessages() && conversation.isAtRest();
+  public void take(byte[] bytes) {
+    isFresh |= conversation.isAtRest();
+    arrivalNanos = session.nowNanos();
+    inbox.add(bytes);
+    inbox.fill();
   }
 
-  @Override
-  public void takeShortcut(ByteBuf in, Turn turn) {
-    shortcut.take(in, conversation, session.scope(), out, turn);
-  }
-
-  @Override
-  public void take(ByteBuf in) {
-    decoder.decode(in, onMessage);
-  }
-
-  private void onMessage(Message message) {
-    inbox.add(message);
+  private Message read(FramedMessage framed) {
+    Message message = Message.of(framed);
+    message.arrivalNanos = arrivalNanos;
     longTexts.onArrival(message);
+    return message;
   }
 
   private void onParsed(@Nullable Throwable bug) {
@@ -98,8 +97,13 @@ final class BuiltInDialogue implements Dialogue {
   }
 
   @Override
-  public boolean step() {
-    return longTexts.areBack() && conversation.step();
+  public boolean step(Turn turn) {
+    boolean mayCutShort = isFresh;
+    isFresh = false;
+    return longTexts.areBack()
+        && ((mayCutShort && Shortcut.take(inbox, conversation, session.scope(), out, turn))
+            || conversation.step()
+            || inbox.fill());
   }
 
   @Override
@@ -156,14 +160,18 @@ final class BuiltInDialogue implements Dialogue {
 
   @Override
   public boolean isOver() {
-    return conversation.lastWord() != null || (inbox.peek(0) instanceof Message.Last && !isBusy());
+    return conversation.lastWord() != null || (hasLeft() && !isBusy());
+  }
+
+  private boolean hasLeft() {
+    return inbox.has(0, 'X') || (inbox.isEmpty() && inbox.violation() != null);
   }
 
   @Override
   public byte @Nullable [] lastWord() {
     SqlException reason = conversation.lastWord();
-    if (reason == null && inbox.peek(0) instanceof Message.Last last) {
-      reason = last.error;
+    if (reason == null && inbox.isEmpty()) {
+      reason = inbox.violation();
     }
     return reason == null ? null : SqlPort.fatal(explain(reason));
   }
@@ -175,7 +183,7 @@ final class BuiltInDialogue implements Dialogue {
 
   @Override
   public long heldBytes() {
-    return inbox.heldBytes() + conversation.heldBytes();
+    return inbox.heldBytes() + longTexts.heldBytes() + conversation.heldBytes();
   }
 
   @Override

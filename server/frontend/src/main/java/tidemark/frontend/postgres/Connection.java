@@ -1,12 +1,12 @@
 package tidemark.frontend.postgres;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 
 /** Joins a logged-in client's {@link Dialogue} to its socket, with back-pressure both ways. */
-final class Connection extends ByteToMessageDecoder implements Client, Dialogue.Waker {
+final class Connection extends ChannelInboundHandlerAdapter implements Client, Dialogue.Waker {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /**
@@ -69,34 +69,17 @@ final class Connection extends ByteToMessageDecoder implements Client, Dialogue.
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    Dialogue session = Objects.requireNonNull(dialogue);
-    if (!ended && session.isAtRest() && channel.isWritable()) {
-      takeShortcut(session, in);
-    }
-    if (ended) {
-      in.skipBytes(in.readableBytes());
-    } else if (in.isReadable()) {
-      session.take(in);
-    }
-  }
-
-  private void takeShortcut(Dialogue session, ByteBuf in) {
-    try {
-      session.takeShortcut(in, turn);
-      if (!in.isReadable() && session.isAtRest()) {
-        flush(session);
-      } else {
-        write();
-      }
-    } catch (RuntimeException bug) {
-      closeAfter(bug);
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    byte[] bytes = ByteBufUtil.getBytes(in);
+    in.release();
+    if (!ended) {
+      Objects.requireNonNull(dialogue).take(bytes);
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
     run();
   }
 
@@ -207,7 +190,7 @@ final class Connection extends ByteToMessageDecoder implements Client, Dialogue.
   private void converse(Dialogue session) {
     for (int steps = 1;
         (channel.isWritable() || (!channel.isActive() && session.outlastsClient()))
-            && session.step();
+            && session.step(turn);
         steps++) {
       if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
         flush(session);
@@ -250,7 +233,7 @@ final class Connection extends ByteToMessageDecoder implements Client, Dialogue.
         reading = !reading;
         channel.config().setAutoRead(reading);
       }
-      account.hold(session.heldBytes() + actualReadableBytes() + Clients.unsentBytes(channel));
+      account.hold(session.heldBytes() + Clients.unsentBytes(channel));
     }
   }
 

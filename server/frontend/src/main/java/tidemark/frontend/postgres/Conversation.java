@@ -11,6 +11,7 @@ import tidemark.frontend.session.Session;
 import tidemark.frontend.session.Setting;
 import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.syntax.Statement;
@@ -38,7 +39,7 @@ final class Conversation implements Script {
   static final int CHUNK_BYTES = 64 << 10;
 
   private final Session session;
-  private final Inbox inbox;
+  private final Inbox<Message> inbox;
   private final Output out;
   private final RowFormat.Recent rowFormats;
   private final StatusReporter status;
@@ -47,7 +48,7 @@ final class Conversation implements Script {
   /** The Query or Execute in progress, which has left the inbox. */
   private Message.@Nullable SimpleQuery query;
 
-  private Message.@Nullable Execute execute;
+  private @Nullable Message execute;
 
   /** What the statement in progress is doing, once it has started to answer. */
   private @Nullable Transfer transfer;
@@ -64,7 +65,7 @@ final class Conversation implements Script {
 
   private long statementsStarted;
 
-  Conversation(Session session, Inbox inbox, Output out, RowFormat.Recent rowFormats) {
+  Conversation(Session session, Inbox<Message> inbox, Output out, RowFormat.Recent rowFormats) {
     this.session = session;
     this.inbox = inbox;
     this.out = out;
@@ -95,14 +96,14 @@ final class Conversation implements Script {
         return continueExecute(execute);
       }
       Message message = inbox.peek(0);
-      if (message == null || message instanceof Message.Last) {
+      if (message == null || message.type == 'X') {
         return false;
       }
-      session.onTurnOf(inbox.arrivalNanos());
+      session.onTurnOf(message.arrivalNanos);
       if (!handle(message)) {
         return false;
       }
-      inbox.remove();
+      inbox.remove(1);
     } catch (SqlException error) {
       fail(error);
     }
@@ -141,18 +142,19 @@ final class Conversation implements Script {
    * Answers the Bind that made an unnamed portal, its Describe if there was one, and its Execute.
    * Gives false if that failed, or if {@link #step} has to finish it.
    */
-  boolean runBound(Portal portal, boolean describes) {
+  boolean runBound(Portal portal, boolean describes, Message itsExecute) {
+    execute = itsExecute;
     ready = false;
     session.onTurnOfNew();
     out.signal('2');
     describeIsDue = describes;
     try {
       if (start(portal, Long.MAX_VALUE) && transfer == null) {
+        execute = null;
         statementsStarted++;
         return true;
       }
       namespace.bindUnnamed(portal);
-      execute = Message.Execute.UNNAMED;
     } catch (SqlException error) {
       fail(error);
     }
@@ -185,8 +187,8 @@ final class Conversation implements Script {
     if (query != null) {
       query = null;
       readyForQuery();
-    } else if (execute == null && inbox.peek(0) == Message.SYNC) {
-      inbox.remove();
+    } else if (execute == null && inbox.has(0, 'S')) {
+      inbox.remove(1);
       readyForQuery();
     } else {
       execute = null;
@@ -215,32 +217,23 @@ final class Conversation implements Script {
   }
 
   private boolean handle(Message message) {
-    if (message == Message.SYNC) {
+    if (message.type == 'S') {
       skipsToSync = false;
       return endGroup();
     }
-    if (skipsToSync || message == Message.FLUSH) {
+    if (skipsToSync || message.type == 'H') {
       session.onFlush();
       isAwaited = true;
       return true;
     }
     // What is left of a COPY that failed is dropped.
-    if (message instanceof Message.CopyData || message instanceof Message.CopyEnd) {
+    if (message.isOfCopy()) {
       return true;
     }
     ready = false;
     switch (message) {
       case Message.Bind bind -> {
         return acknowledge(namespace.bind(bind, session.scope()), '2');
-      }
-      case Message.Execute next -> {
-        if (!inbox.holdsWholeGroup()) {
-          return false;
-        }
-        execute = next;
-      }
-      case Message.Describe describe -> {
-        return describe(describe);
       }
       case Message.Parse parse -> {
         return acknowledge(namespace.parse(parse, session.scope()), '1');
@@ -249,17 +242,25 @@ final class Conversation implements Script {
         namespace.closeUnnamed();
         query = next;
       }
-      case Message.Close close -> {
-        if (close.ofPortal) {
-          namespace.finishPortal(close.name);
-        }
-        namespace.close(close);
-        out.signal('3');
-      }
       case Message.Invalid invalid -> throw invalid.error;
-      default -> throw new IllegalStateException("unhandled " + message);
+      case Message _ when message.type == 'E' -> {
+        execute = inbox.holdsWholeGroup() ? message : null;
+        return execute != null;
+      }
+      case Message _ when message.type == 'D' -> {
+        return describe(message);
+      }
+      default -> close(message);
     }
     return true;
+  }
+
+  private void close(Message message) {
+    if (message.isOfPortal) {
+      namespace.finishPortal(message.portal);
+    }
+    namespace.close(message);
+    out.signal('3');
   }
 
   private boolean acknowledge(boolean done, char type) {
@@ -277,10 +278,10 @@ final class Conversation implements Script {
     return true;
   }
 
-  private boolean describe(Message.Describe message) {
+  private boolean describe(Message message) {
     StatementContext scope = session.scope();
-    if (!message.ofPortal) {
-      Prepared prepared = namespace.statement(message.name).describe(scope);
+    if (!message.isOfPortal) {
+      Prepared prepared = namespace.statement(message.statement).describe(scope);
       if (prepared == null) {
         return false;
       }
@@ -288,12 +289,14 @@ final class Conversation implements Script {
       describe(prepared, Formats.TEXT);
       return true;
     }
-    Portal portal = namespace.portal(message.name);
+    Portal portal = namespace.portal(message.portal);
     if (!inbox.holdsWholeGroup()) {
       return false;
     }
-    if (inbox.peek(1) instanceof Message.Execute next
-        && next.portalName.equals(message.name)
+    Message next = inbox.peek(1);
+    if (next != null
+        && next.type == 'E'
+        && next.portal.equals(message.portal)
         && !portal.started
         && !isCopy(portal.execution.statement())) {
       describeIsDue = true;
@@ -340,8 +343,8 @@ final class Conversation implements Script {
     return progress != Transfer.Progress.WAITING;
   }
 
-  private boolean continueExecute(Message.Execute current) {
-    if (transfer == null && !start(namespace.portal(current.portalName), current.maxRows)) {
+  private boolean continueExecute(Message current) {
+    if (transfer == null && !start(namespace.portal(current.portal), current.maxRows)) {
       return false;
     }
     Transfer.Progress progress = proceed();

@@ -2,6 +2,7 @@ package tidemark.frontend.postgres;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import tidemark.frontend.session.Script;
 import tidemark.frontend.session.Session;
 import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.plan.Signature;
@@ -41,7 +43,7 @@ final class CopyIn implements Transfer {
 
   private final Session session;
   private final Execution insert;
-  private final Inbox inbox;
+  private final Inbox<Message> inbox;
   private final Conversation conversation;
   private final Statement.CopyIn statement;
   private LineReader lines;
@@ -79,7 +81,7 @@ final class CopyIn implements Transfer {
       Session session,
       Execution insert,
       Statement.CopyIn statement,
-      Inbox inbox,
+      Inbox<Message> inbox,
       Conversation conversation,
       Output out) {
     this.session = session;
@@ -232,22 +234,20 @@ final class CopyIn implements Transfer {
       return true;
     }
     Message message = inbox.peek(0);
-    switch (message) {
-      case null -> {
-        return false;
-      }
-      case Message.CopyEnd end when end.failure != null -> {
-        inbox.remove();
-        throw new SqlException("57014", "COPY from stdin failed: " + end.failure);
-      }
-      case Message.CopyData _, Message.CopyEnd _ -> {
-        inbox.remove();
-        keptBytes = kept == null ? 0 : keptBytes + message.heldBytes();
-        parse(message);
-      }
-      // A client sends these before it learns that the statement is a COPY.
-      case Message.Sync _, Message.Flush _ -> inbox.remove();
-      default -> throw Fields.violation("unexpected message during COPY from stdin");
+    if (message == null && inbox.violation() == null) {
+      return false;
+    }
+    // A client sends the latter two before it learns that the statement is a COPY.
+    if (message == null || (!message.isOfCopy() && message.type != 'S' && message.type != 'H')) {
+      throw Fields.violation("unexpected message during COPY from stdin");
+    }
+    inbox.remove(1);
+    if (message.type == 'f') {
+      throw new SqlException("57014", "COPY from stdin failed: " + message.rest().string());
+    }
+    if (message.isOfCopy()) {
+      keptBytes = kept == null ? 0 : keptBytes + message.heldBytes();
+      parse(message);
     }
     return true;
   }
@@ -257,9 +257,10 @@ final class CopyIn implements Transfer {
       kept.add(input);
     }
     try {
-      if (input instanceof Message.CopyData data) {
-        dataBytes += data.bytes.length;
-        lines.read(data.bytes);
+      if (input.type == 'd') {
+        byte[] bytes = input.message.bytes();
+        dataBytes += bytes.length - input.valuesStart;
+        lines.read(Arrays.copyOfRange(bytes, input.valuesStart, bytes.length));
       } else {
         lines.finish();
         ended = true;

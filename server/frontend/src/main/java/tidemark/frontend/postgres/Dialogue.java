@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.session.Turn;
@@ -23,25 +22,14 @@ interface Dialogue {
   /** Ends the start-up. */
   void greet(int processId, int secretKey);
 
-  /**
-   * Whether it has a shortcut, is idle and has nothing queued, so that the next bytes start a
-   * group.
-   */
-  default boolean isAtRest() {
-    return false;
-  }
-
-  /** While at rest, answers what it can straight from the front of the bytes, and skips that. */
-  default void takeShortcut(ByteBuf in, Turn turn) {}
-
-  /** Queues the client's messages. It may leave the start of one for the next call. */
-  void take(ByteBuf in);
+  /** Queues what the client has sent. */
+  void take(byte[] bytes);
 
   /** Gives false if the turn has been put off. */
   boolean beginTurn();
 
   /** Takes one step, unless it has to wait for the client, the backend or home. */
-  boolean step();
+  boolean step(Turn turn);
 
   void endTurn();
 

@@ -17,24 +17,19 @@ final class LongTexts {
   private final Parsers parsers;
   private final Executor loop;
   private final Session session;
-  private final Inbox inbox;
   private final Consumer<@Nullable Throwable> onDone;
   private final ArrayDeque<Message.Text> waiting = new ArrayDeque<>(1);
+
+  private long preparedBytes;
 
   /** What the queued task is to work on. A connection that ends takes it back, and so frees it. */
   private final AtomicReference<Message.@Nullable Text> lent = new AtomicReference<>();
 
   /** {@code onDone} runs on the loop after each message, and is given the bug if there was one. */
-  LongTexts(
-      Parsers parsers,
-      Executor loop,
-      Session session,
-      Inbox inbox,
-      Consumer<@Nullable Throwable> onDone) {
+  LongTexts(Parsers parsers, Executor loop, Session session, Consumer<@Nullable Throwable> onDone) {
     this.parsers = parsers;
     this.loop = loop;
     this.session = session;
-    this.inbox = inbox;
     this.onDone = onDone;
   }
 
@@ -45,6 +40,11 @@ final class LongTexts {
         lend(text);
       }
     }
+  }
+
+  /** Of what has been made of messages that are still queued. */
+  long heldBytes() {
+    return preparedBytes;
   }
 
   boolean areBack() {
@@ -78,7 +78,8 @@ final class LongTexts {
   private void takeBack() {
     Message.Text text = waiting.poll();
     if (text != null) {
-      inbox.onPrepared(text);
+      preparedBytes += text.preparedBytes();
+      text.onTurn = () -> preparedBytes -= text.preparedBytes();
       if (!waiting.isEmpty()) {
         lend(waiting.getFirst());
       }

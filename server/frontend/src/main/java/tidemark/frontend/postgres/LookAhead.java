@@ -4,13 +4,14 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.session.Script;
 import tidemark.frontend.session.StatementContext;
+import tidemark.frontend.wire.Inbox;
 
 /**
  * Plays the queued messages on a fork of the namespace, to learn which statements they will run. It
  * calls what their turns will call, so it fails exactly where they will.
  */
 final class LookAhead implements Script.Cursor {
-  private final Inbox inbox;
+  private final Inbox<Message> inbox;
   private final Namespace original;
   private @Nullable Namespace fork;
   private int nextMessage;
@@ -18,7 +19,7 @@ final class LookAhead implements Script.Cursor {
   private int nextStatement;
 
   /** Starts after the statement that is running, be it of {@code query} or an Execute. */
-  LookAhead(Inbox inbox, Namespace namespace, Message.@Nullable SimpleQuery query) {
+  LookAhead(Inbox<Message> inbox, Namespace namespace, Message.@Nullable SimpleQuery query) {
     this.inbox = inbox;
     this.original = namespace;
     this.query = query;
@@ -29,13 +30,16 @@ final class LookAhead implements Script.Cursor {
   public Script.Next next(StatementContext scope) {
     while (query == null) {
       Message message = inbox.peek(nextMessage++);
-      if (message == Message.SYNC) {
+      if (message == null) {
+        return Script.Gap.UNKNOWN;
+      }
+      if (message.type == 'S') {
         return endGroup(scope);
       }
-      if (message instanceof Message.Execute execute) {
-        return foresee(namespace().portal(execute.portalName));
+      if (message.type == 'E') {
+        return foresee(namespace().portal(message.portal));
       }
-      if (message == null || !play(message, scope)) {
+      if (!play(message, scope)) {
         return Script.Gap.UNKNOWN;
       }
     }
@@ -72,21 +76,18 @@ final class LookAhead implements Script.Cursor {
       case Message.Parse parse -> {
         return namespace().parse(parse, scope);
       }
-      case Message.Describe describe -> {
-        if (describe.ofPortal) {
-          namespace().portal(describe.name);
-        } else {
-          namespace().statement(describe.name).foreseeDescribe();
-        }
-      }
-      case Message.Close close -> namespace().close(close);
       case Message.SimpleQuery next -> {
         namespace().closeUnnamed();
         query = next;
         nextStatement = 0;
       }
+      case Message _ when message.type == 'D' && message.isOfPortal ->
+          namespace().portal(message.portal);
+      case Message _ when message.type == 'D' ->
+          namespace().statement(message.statement).foreseeDescribe();
+      case Message _ when message.type == 'C' -> namespace().close(message);
       default -> {
-        return message == Message.FLUSH;
+        return message.type == 'H';
       }
     }
     return true;

@@ -1,12 +1,13 @@
 package tidemark.frontend.postgres;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Groundwork;
@@ -17,31 +18,38 @@ import tidemark.frontend.session.Values;
 import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Request;
+import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * A message from a client that has logged in. One that creates something remembers it, so that what
  * a look ahead made of the message is what its turn finds.
  */
-abstract sealed class Message {
-  /** Roughly what the objects around a queued message take. */
-  private static final int OVERHEAD_BYTES = 96;
+sealed class Message extends Request {
+  /** Stands in for one that is malformed. */
+  private static final FramedMessage NONSENSE = FramedMessage.of('?', _ -> {});
 
-  static final Sync SYNC = new Sync();
-  static final Flush FLUSH = new Flush();
+  long arrivalNanos;
 
-  private final int bytes;
-
-  Message(int bodyBytes) {
-    bytes = OVERHEAD_BYTES + bodyBytes;
+  private Message(FramedMessage framed) {
+    super(framed, StandardCharsets.UTF_8);
   }
 
-  final int heldBytes() {
-    return bytes;
-  }
-
-  /** Whether a client may be waiting for answers after it has sent this. */
-  final boolean endsGroup() {
-    return this == SYNC || this == FLUSH || this instanceof SimpleQuery || this instanceof Last;
+  static Message of(FramedMessage framed) {
+    if (framed.type() == 'F') {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "the FunctionCall message is not supported");
+    }
+    try {
+      return switch (framed.type()) {
+        case 'Q' -> new SimpleQuery(framed);
+        case 'P' -> new Parse(framed);
+        case 'B' -> new Bind(framed);
+        default -> new Message(framed);
+      };
+    } catch (SqlException malformed) {
+      return new Invalid(malformed);
+    }
   }
 
   /** Throws if the transaction has failed, or else what a look ahead kept for the command. */
@@ -53,25 +61,20 @@ abstract sealed class Message {
     }
   }
 
-  static final class Sync extends Message {
-    private Sync() {
-      super(0);
-    }
-  }
-
-  static final class Flush extends Message {
-    private Flush() {
-      super(0);
-    }
-  }
-
   /** A message with SQL in it. */
   abstract static sealed class Text extends Message {
     private @Nullable Groundwork groundwork;
     private @Nullable SqlException refusal;
 
-    Text(int bodyBytes) {
-      super(bodyBytes);
+    Runnable onTurn = () -> {};
+
+    Text(FramedMessage framed) {
+      super(framed);
+    }
+
+    @Override
+    protected void onRemoved() {
+      onTurn.run();
     }
 
     abstract String sql();
@@ -105,7 +108,6 @@ abstract sealed class Message {
   }
 
   static final class SimpleQuery extends Text {
-    private final byte[] body;
     private @Nullable List<SentCommand> commands;
     private @Nullable Portal[] portals = {};
     private @Nullable SqlException failure;
@@ -114,14 +116,13 @@ abstract sealed class Message {
     /** The statement whose turn it is. */
     int position;
 
-    SimpleQuery(byte[] body) {
-      super(body.length);
-      this.body = body;
+    SimpleQuery(FramedMessage framed) {
+      super(framed);
     }
 
     @Override
     String sql() {
-      Fields fields = new Fields(body);
+      Fields fields = rest();
       String sql = fields.string();
       fields.end();
       return sql;
@@ -169,19 +170,18 @@ abstract sealed class Message {
   }
 
   static final class Parse extends Text {
-    final String name;
     final String sql;
-    private final int[] typeOids;
+    private final List<Integer> typeOids;
     private @Nullable SentCommand command;
-    private @Nullable ClientStatement statement;
+    private @Nullable ClientStatement made;
     @Nullable SqlException failure;
 
-    Parse(Fields fields) {
-      super(fields.remaining());
-      name = fields.name();
+    Parse(FramedMessage framed) {
+      super(framed);
+      Fields fields = rest();
       sql = fields.string();
-      typeOids = new int[fields.count()];
-      Arrays.setAll(typeOids, i -> fields.int32());
+      typeOids = fields.oids();
+      fields.end();
     }
 
     @Override
@@ -191,7 +191,7 @@ abstract sealed class Message {
 
     @Override
     List<SentCommand> parse(String text) {
-      command = SentCommand.of(text, parameterTypes());
+      command = SentCommand.of(text, typeOids.stream().map(Formats::parameterType).toList());
       return List.of(command);
     }
 
@@ -199,55 +199,42 @@ abstract sealed class Message {
       requireParsed(command != null);
       SentCommand parsed = Objects.requireNonNull(command);
       rethrow(failure, scope, parsed);
-      if (statement == null) {
+      if (made == null) {
         Prepared prepared = scope.prepare(parsed);
-        statement = prepared == null ? null : new ClientStatement(prepared, !name.isEmpty());
+        made = prepared == null ? null : new ClientStatement(prepared, !statement.isEmpty());
       }
-      return statement;
-    }
-
-    private List<SqlType> parameterTypes() {
-      SqlType[] types = new SqlType[typeOids.length];
-      Arrays.setAll(types, i -> Formats.parameterType(typeOids[i]));
-      return List.of(types);
+      return made;
     }
   }
 
   static final class Bind extends Message {
-    final String portalName;
-    final String statementName;
     private final Formats parameterFormats;
     final Formats resultFormats;
     private final int valueCount;
-    private byte[] body;
-    private int valuesStart;
-    private int valuesEnd;
-    private @Nullable Portal portal;
+    private @Nullable Portal made;
     @Nullable SqlException failure;
 
-    Bind(Fields fields) {
-      super(fields.remaining());
-      portalName = fields.name();
-      statementName = fields.name();
+    Bind(FramedMessage framed) {
+      super(framed);
+      Fields fields = rest();
       parameterFormats = Formats.read(fields);
       valueCount = fields.count();
-      body = fields.array();
       valuesStart = fields.position();
       for (int i = 0; i < valueCount; i++) {
         int length = fields.int32();
         fields.skip(length == -1 ? 0 : length);
       }
-      valuesEnd = fields.position();
       resultFormats = Formats.read(fields);
+      fields.end();
     }
 
     @Nullable Portal portal(ClientStatement statement, StatementContext scope) {
       rethrow(failure, scope, statement.prepared().command());
-      if (portal == null || !statement.equals(portal.statement) || !portal.suits(scope)) {
+      if (made == null || !statement.equals(made.statement) || !made.suits(scope)) {
         Execution execution = scope.bind(statement.prepared(), valuesFor(statement));
-        portal = execution == null ? null : portalOf(execution, statement);
+        made = execution == null ? null : portalOf(execution, statement);
       }
-      return portal;
+      return made;
     }
 
     /** It holds the values twice: as they were sent, and encoded. */
@@ -278,13 +265,6 @@ abstract sealed class Message {
       }
     }
 
-    /** Copies the values out of a buffer that is about to be reused. */
-    void keepValues() {
-      body = Arrays.copyOfRange(body, valuesStart, valuesEnd);
-      valuesStart = 0;
-      valuesEnd = body.length;
-    }
-
     /** The values as one row. Throws if the message does not fit the statement. */
     byte[] arguments(ClientStatement statement, Prepared prepared, ZoneId zone) {
       return ArgumentBounds.read(
@@ -298,77 +278,12 @@ abstract sealed class Message {
       if (valueCount != types.size()) {
         throw Fields.violation(
             "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
-                .formatted(valueCount, statementName, types.size()));
+                .formatted(valueCount, this.statement, types.size()));
       }
       parameterFormats.require(valueCount, "parameters");
 
-      statement.requireBinaryTypes(new Fields(body, valuesStart, valuesEnd), parameterFormats);
-      return new Fields(body, valuesStart, valuesEnd);
-    }
-  }
-
-  /** A Describe or a Close, of a portal or of a prepared statement. */
-  abstract static sealed class Named extends Message {
-    final boolean ofPortal;
-    final String name;
-
-    Named(Fields fields) {
-      super(fields.remaining());
-      int kind = fields.int8();
-      if (kind != 'P' && kind != 'S') {
-        throw Fields.violation("invalid subtype " + kind + " in a Describe or Close message");
-      }
-      ofPortal = kind == 'P';
-      name = fields.name();
-    }
-  }
-
-  static final class Describe extends Named {
-    /** Nearly every Describe is this one, so it is decoded once. */
-    static final Describe UNNAMED = new Describe(new Fields(new byte[] {'P', 0}));
-
-    Describe(Fields fields) {
-      super(fields);
-    }
-  }
-
-  static final class Close extends Named {
-    Close(Fields fields) {
-      super(fields);
-    }
-  }
-
-  static final class Execute extends Message {
-    /** Nearly every Execute is this one, so it is decoded once. */
-    static final Execute UNNAMED = new Execute(new Fields(new byte[5]));
-
-    final String portalName;
-    final long maxRows;
-
-    Execute(Fields fields) {
-      super(fields.remaining());
-      portalName = fields.name();
-      int limit = fields.int32();
-      maxRows = limit > 0 ? limit : Long.MAX_VALUE;
-    }
-  }
-
-  static final class CopyData extends Message {
-    final byte[] bytes;
-
-    CopyData(byte[] bytes) {
-      super(bytes.length);
-      this.bytes = bytes;
-    }
-  }
-
-  /** A CopyDone, or with a failure a CopyFail. */
-  static final class CopyEnd extends Message {
-    final @Nullable String failure;
-
-    CopyEnd(@Nullable String failure) {
-      super(failure == null ? 0 : failure.length());
-      this.failure = failure;
+      statement.requireBinaryTypes(rest(), parameterFormats);
+      return rest();
     }
   }
 
@@ -377,17 +292,7 @@ abstract sealed class Message {
     final SqlException error;
 
     Invalid(SqlException error) {
-      super(error.getMessage().length());
-      this.error = error;
-    }
-  }
-
-  /** A Terminate, or with an error the point at which the framing was lost. */
-  static final class Last extends Message {
-    final @Nullable SqlException error;
-
-    Last(@Nullable SqlException error) {
-      super(0);
+      super(NONSENSE);
       this.error = error;
     }
   }

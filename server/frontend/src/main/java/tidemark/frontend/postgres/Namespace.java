@@ -44,7 +44,7 @@ final class Namespace {
 
   /** Gives false while it waits for a catalog. */
   boolean parse(Message.Parse message, StatementContext scope) {
-    String name = message.name;
+    String name = message.statement;
     if (name.isEmpty()) {
       unnamedStatement = null;
     } else if (statements.containsKey(name)) {
@@ -74,14 +74,14 @@ final class Namespace {
 
   /** Gives false while it waits for a catalog. */
   boolean bind(Message.Bind message, StatementContext scope) {
-    String name = message.portalName;
+    String name = message.portal;
     if (!name.isEmpty() && portals.containsKey(name)) {
       throw new SqlException("42P03", "portal \"" + name + "\" already exists");
     }
     if (!name.isEmpty() && portals.size() >= MAX_PORTALS) {
       throw tooMany(MAX_PORTALS, "open portals");
     }
-    Portal portal = message.portal(statement(message.statementName), scope);
+    Portal portal = message.portal(statement(message.statement), scope);
     if (portal == null) {
       return false;
     }
@@ -123,13 +123,13 @@ final class Namespace {
     }
   }
 
-  void close(Message.Close message) {
-    if (!message.ofPortal) {
-      closeStatement(message.name);
-    } else if (message.name.isEmpty()) {
+  void close(Message message) {
+    if (!message.isOfPortal) {
+      closeStatement(message.statement);
+    } else if (message.portal.isEmpty()) {
       unnamedPortal = null;
     } else {
-      ownPortals().remove(message.name);
+      ownPortals().remove(message.portal);
     }
   }
 

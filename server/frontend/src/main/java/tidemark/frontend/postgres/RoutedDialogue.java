@@ -1,10 +1,9 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.Router;
+import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 
@@ -31,9 +30,8 @@ final class RoutedDialogue implements Dialogue {
   }
 
   @Override
-  public void take(ByteBuf in) {
-    router.offer(ByteBufUtil.getBytes(in));
-    in.skipBytes(in.readableBytes());
+  public void take(byte[] bytes) {
+    router.offer(bytes);
   }
 
   @Override
@@ -47,7 +45,7 @@ final class RoutedDialogue implements Dialogue {
   }
 
   @Override
-  public boolean step() {
+  public boolean step(Turn turn) {
     return router.step(out);
   }
 

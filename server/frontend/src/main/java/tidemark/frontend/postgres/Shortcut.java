@@ -1,60 +1,51 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
 import tidemark.frontend.session.StatementContext;
 import tidemark.frontend.session.Turn;
-import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
-import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 
 /**
- * Takes the commonest conversation straight from the received bytes: groups of Bind, [Describe,]
- * Execute of prepared queries, each ending in Sync. Seeing a whole group proves that it does not
- * write, so its messages are neither queued nor looked ahead in.
+ * Runs the commonest conversation: groups of {@linkplain Inbox#lengthOfCall calls} of prepared
+ * queries, each ending in Sync. Seeing a whole group proves that it does not write, so nothing is
+ * looked ahead in, and the reads of a pipeline can be announced together.
  *
  * <p>It only leaves out work. The statements run in the {@link Conversation} as any others do, and
- * at the first that waits or fails, the remaining bytes go the usual way. A node's connections
- * share one.
+ * at the first that waits or fails, the remaining messages go the usual way.
  */
 final class Shortcut {
-  private static final int MAX_BYTES = 16 << 10;
   private static final int MAX_STEPS = 256;
-  private static final int HEADER_BYTES = 5;
+  private static final int MAX_BIND_BYTES = 4 << 10;
 
-  private static final byte[] DESCRIBE = FramedMessage.DESCRIBE.bytes();
-  private static final byte[] EXECUTE = FramedMessage.EXECUTE.bytes();
-  private static final byte[] SYNC = FramedMessage.SYNC.bytes();
-
-  /** One statement, whose messages end at {@code end}. A Sync follows the last of a group. */
+  /** One statement, of so many messages. A Sync follows the last of a group. */
   private record Step(
       Message.Bind bind,
       ClientStatement statement,
       Prepared prepared,
       byte[] arguments,
-      boolean describes,
-      int end,
+      int length,
       boolean endsGroup) {}
 
-  private final byte[] received = new byte[MAX_BYTES];
+  private Shortcut() {}
 
-  /** Answers what it can from the front of the bytes, and skips that. */
-  void take(ByteBuf in, Conversation conversation, StatementContext scope, Output out, Turn turn) {
-    if (in.getByte(in.readerIndex()) != 'B') {
-      return;
-    }
-    int length = Math.min(in.readableBytes(), MAX_BYTES);
-    int start = in.readerIndex();
-    in.getBytes(start, received, 0, length);
+  /** Answers what it can from the front of the inbox, and gives whether that may be anything. */
+  static boolean take(
+      Inbox<Message> inbox,
+      Conversation conversation,
+      StatementContext scope,
+      Output out,
+      Turn turn) {
     ZoneId zone = scope.zone();
-    List<Step> steps = wholeGroups(new Fields(received, 0, length), conversation, zone);
+    List<Step> steps = wholeGroups(inbox, conversation, zone);
     announce(steps, scope);
     for (Step step : steps) {
       Execution execution =
@@ -62,59 +53,58 @@ final class Shortcut {
               ? bind(step, scope)
               : null;
       if (execution == null) {
-        return;
+        break;
       }
-      in.readerIndex(start + step.end);
-      if (!conversation.runBound(step.bind.portalOf(execution, step.statement), step.describes)) {
-        step.bind.keepValues();
-        return;
+      Message execute = Objects.requireNonNull(inbox.peek(step.length - 1));
+      inbox.remove(step.length);
+      Portal portal = step.bind.portalOf(execution, step.statement);
+      if (!conversation.runBound(portal, step.length == 3, execute)) {
+        break;
       }
       if (step.endsGroup) {
-        in.skipBytes(SYNC.length);
+        inbox.remove(1);
         conversation.endGroup();
       }
     }
+    return !steps.isEmpty();
   }
 
-  private static List<Step> wholeGroups(Fields messages, Conversation conversation, ZoneId zone) {
-    List<Step> steps = new ArrayList<>(messages.remaining() / 32);
+  private static List<Step> wholeGroups(
+      Inbox<Message> inbox, Conversation conversation, ZoneId zone) {
+    List<Step> steps = new ArrayList<>();
     int whole = 0;
-    while (steps.size() < MAX_STEPS) {
-      Step step = nextStep(messages, conversation, zone);
+    for (int index = 0; steps.size() < MAX_STEPS; ) {
+      Step step = stepAt(index, inbox, conversation, zone);
       if (step == null) {
         break;
       }
       steps.add(step);
+      index += step.endsGroup ? step.length + 1 : step.length;
       whole = step.endsGroup ? steps.size() : whole;
     }
-    while (steps.size() > whole) {
-      steps.removeLast();
-    }
-    return steps;
+    return steps.subList(0, whole);
   }
 
-  private static @Nullable Step nextStep(Fields messages, Conversation conversation, ZoneId zone) {
-    if (messages.remaining() < HEADER_BYTES || messages.int8() != 'B') {
+  private static @Nullable Step stepAt(
+      int index, Inbox<Message> inbox, Conversation conversation, ZoneId zone) {
+    int length = inbox.lengthOfCall(index);
+    if (length == 0
+        || !(inbox.peek(index) instanceof Message.Bind bind)
+        || bind.heldBytes() > MAX_BIND_BYTES) {
       return null;
     }
     try {
-      Fields body = messages.part(messages.int32() - Integer.BYTES);
-      Message.Bind bind = new Message.Bind(body);
-      body.end();
-      boolean describes = messages.skipIf(DESCRIBE);
-      ClientStatement statement = conversation.statement(bind.statementName);
+      ClientStatement statement = conversation.statement(bind.statement);
       Prepared prepared = statement.prepared();
-      if (!bind.portalName.isEmpty() || !prepared.isQuery() || !messages.skipIf(EXECUTE)) {
-        return null;
-      }
-      return new Step(
-          bind,
-          statement,
-          prepared,
-          bind.arguments(statement, prepared, zone),
-          describes,
-          messages.position(),
-          messages.skipIf(SYNC));
+      return prepared.isQuery()
+          ? new Step(
+              bind,
+              statement,
+              prepared,
+              bind.arguments(statement, prepared, zone),
+              length,
+              inbox.has(index + length, 'S'))
+          : null;
     } catch (SqlException reportedInItsTurn) {
       return null;
     }

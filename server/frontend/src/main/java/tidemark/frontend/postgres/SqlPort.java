@@ -19,7 +19,6 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final @Nullable Security security;
   final Output output = new Output();
   final DirectSender sender = new DirectSender();
-  final Shortcut shortcut = new Shortcut();
   final RowFormat.Recent rowFormats = new RowFormat.Recent();
 
   final CancelKeys cancelKeys;

@@ -1,7 +1,5 @@
 package tidemark.frontend.postgres;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.nio.charset.StandardCharsets;
@@ -137,17 +135,13 @@ public final class Understudy implements Dialogue.Waker {
   }
 
   private byte[] exchange() {
-    ByteBuf in = requests.drain(ByteBufAllocator.DEFAULT);
-    if (session.isAtRest()) {
-      session.takeShortcut(in, turn);
-    }
-    session.take(in);
-    in.release();
+    session.take(requests.since(0));
+    requests.clear();
     // A turn that was put off, after a long one, is taken all the same.
     var _ = session.beginTurn();
     boolean goesOn = true;
     while (goesOn) {
-      goesOn = session.step();
+      goesOn = session.step(turn);
     }
     session.endTurn();
     turn.end();

@@ -9,6 +9,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
+import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
@@ -37,6 +38,9 @@ public final class Router {
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
   private static final int MAX_GROUPS_AHEAD = 64;
 
+  /** A longer group is passed through as it comes. */
+  private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
+
   final Routing routing;
   final LoginShare admission;
   final State initial;
@@ -50,7 +54,7 @@ public final class Router {
   /** When the turn came of the group that is being tried in the site. */
   long triedNanos;
 
-  private final RoutedInbox inbox;
+  private final Inbox<WaitingMessage> inbox;
   private Profile followedProfile;
   private List<Step> steps = List.of();
   private int nextStep;
@@ -79,7 +83,7 @@ public final class Router {
     this.wake = wake;
     state = initial.copy();
     followedProfile = initial.settings.profile;
-    inbox = new RoutedInbox(routing);
+    inbox = new Inbox<>(LIMITS, message -> new WaitingMessage(message, routing));
     passage = new Passage(this);
   }
 
@@ -199,6 +203,7 @@ public final class Router {
   }
 
   private boolean route() {
+    inbox.fill();
     List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
     if ((!passage.isBusy() || (passage.isInGroup() && requests.isEmpty()))
@@ -414,6 +419,7 @@ public final class Router {
 
   /** A pipeline shares one allowance of time. */
   void onGivingUp() {
+    inbox.fill();
     overdue = inbox.requests().size();
   }
 

@@ -5,6 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
 import tidemark.core.SqlException;
@@ -36,26 +38,6 @@ public final class Fields {
     this.limit = limit;
   }
 
-  /** The next bytes, as fields of their own. */
-  public Fields part(int length) {
-    int start = skip(length);
-    return new Fields(body, start, position);
-  }
-
-  /** Passes over these bytes, if they come next. */
-  public boolean skipIf(byte[] expected) {
-    if (remaining() < expected.length) {
-      return false;
-    }
-    for (int i = 0; i < expected.length; i++) {
-      if (body[position + i] != expected[i]) {
-        return false;
-      }
-    }
-    position += expected.length;
-    return true;
-  }
-
   public int int8() {
     return body[skip(1)] & 0xFF;
   }
@@ -75,11 +57,20 @@ public final class Fields {
     return TextFormat.utf8(body, start, skipString());
   }
 
-  /** The name of a statement or a portal, which is mostly empty. */
-  public String name() {
-    return name(StandardCharsets.UTF_8);
+  /** A byte to a character. */
+  public String rawString() {
+    int start = position;
+    return new String(body, start, skipString(), StandardCharsets.ISO_8859_1);
   }
 
+  /** The types of parameters, with which a Parse ends. */
+  public List<Integer> oids() {
+    Integer[] oids = new Integer[count()];
+    Arrays.setAll(oids, _ -> int32());
+    return List.of(oids);
+  }
+
+  /** The name of a statement or a portal, which is mostly empty. */
   public String name(Charset charset) {
     int start = position;
     int length = Math.min(skipString(), MAX_NAME_BYTES);
