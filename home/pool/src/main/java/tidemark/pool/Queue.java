@@ -10,9 +10,10 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.net.FairRate;
+import tidemark.net.Wishes;
 import tidemark.passthrough.tunnel.Rationer;
 import tidemark.passthrough.wire.Note.Need;
 import tidemark.passthrough.wire.Rations;
@@ -28,7 +29,7 @@ import tidemark.passthrough.wire.Rations;
  *   <li>Reads that a site would answer if all were well. They always keep to it.
  * </ol>
  *
- * <p>Within each, the sites take turns. Once reads are shed, {@link ReadRate} has the sites refuse
+ * <p>Within each, the sites take turns. Once reads are shed, {@link FairRate} has the sites refuse
  * the excess themselves.
  */
 final class Queue<T extends Queue.Waiter> implements Rationer {
@@ -66,9 +67,9 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   }
 
   private static final class Kind {
-    final ReadRate rate = new ReadRate();
+    final FairRate rate = new FairRate();
+    final Wishes wishes = new Wishes();
     int running;
-    long shortNanos;
   }
 
   private final Scheduler scheduler;
@@ -209,14 +210,11 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
             .sorted(Map.Entry.comparingByValue())
             .toList();
     long longestNanos = oldestFirst.isEmpty() ? 0 : nowNanos - oldestFirst.getFirst().getValue();
-    boolean hasQueue = longestNanos > SHORT_WAIT_NANOS / 2;
-    if (!hasQueue) {
-      kind.shortNanos = nowNanos;
-    }
+    kind.rate.step(longestNanos, kind.wishes.perSecond(nowNanos), nowNanos);
     boolean isFlood =
         need != Need.WRITE
             && (kind.rate.isRationed(nowNanos)
-                || (nowNanos - kind.shortNanos > STANDING_NANOS && isLimited(need)));
+                || (kind.rate.standingNanos() > STANDING_NANOS && isLimited(need)));
     int left = oldestFirst.size();
     for (Map.Entry<T, Long> waiter : oldestFirst) {
       long allowedNanos = isFlood && left-- > FEW ? SHORT_WAIT_NANOS : MAX_WAIT_NANOS;
@@ -224,17 +222,19 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
         break;
       }
       shed.add(waiter.getKey());
-      kind.rate.onShed(nowNanos);
+      kind.rate.ration(nowNanos);
     }
-    kind.rate.step(hasQueue, nowNanos);
   }
 
   @Override
   public List<Long> grant(String node, List<Long> wishes) {
-    return IntStream.range(0, Math.min(wishes.size(), Rations.NEEDS.size()))
-        .mapToObj(
-            i -> kind(Rations.NEEDS.get(i)).rate.grant(node, wishes.get(i), scheduler.nowNanos()))
-        .toList();
+    List<Long> grants = new ArrayList<>();
+    for (int i = 0; i < Math.min(wishes.size(), Rations.NEEDS.size()); i++) {
+      Kind kind = kind(Rations.NEEDS.get(i));
+      kind.wishes.note(node, wishes.get(i), scheduler.nowNanos());
+      grants.add(kind.rate.level());
+    }
+    return grants;
   }
 
   private Kind kind(Need need) {

@@ -21,6 +21,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.net.FairRate;
 import tidemark.net.LoopbackNetwork;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
@@ -55,6 +56,12 @@ public final class HomeServer {
 
   /** A request whose node has ignored this many reassurances in a row, 5 s of them, is given up. */
   private static final int MAX_UNANSWERED = 34;
+
+  /** A queue for this thread that goes sooner may be a burst or a pause. */
+  private static final long STANDING_NANOS = 200 * Scheduler.MILLIS;
+
+  /** So few are not the cause of any such queue. */
+  private static final int FEW_READS_A_SECOND = 500;
 
   private record RequestId(String peer, long id) {}
 
@@ -97,8 +104,9 @@ public final class HomeServer {
   private final SharedLayouts layouts;
   private final BusyIndexes busyIndexes = new BusyIndexes();
   private final Cursors cursors;
-  private final SiteRate siteRate;
+  private final FairRate siteRate = new FairRate();
   private final Map<String, SiteBudget> budgets = new HashMap<>();
+  private final ThreadDelay threadDelay;
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
   private final LeavingReplies leaving;
   private long reassuredAtTs;
@@ -117,15 +125,15 @@ public final class HomeServer {
     this.database = database;
     this.metrics = metrics;
     this.limits = limits;
+    this.threadDelay = new ThreadDelay(scheduler);
     this.fills = new SharedFills(scheduler, database, limits.cacheBytes());
     this.slices = new SharedSlices(scheduler, database, 2 * limits.cacheBytes(), metrics);
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
     this.leaving = new LeavingReplies(scheduler, network);
-    this.siteRate = new SiteRate(scheduler, limits.readsPerSitePerSecond(), this::wishes);
     metrics.gauge(
         "tidemark_home_site_read_limit",
         "Reads a second that each site may now forward",
-        siteRate::perSecond);
+        this::readsPerSite);
     this.cursors = new Cursors(scheduler, this.network, leaving, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
@@ -341,7 +349,7 @@ public final class HomeServer {
   }
 
   private boolean admit(Exchange exchange, SiteBudget budget, long wantedPerSecond) {
-    siteRate.onRead();
+    countAgainstThread(scheduler.nowNanos());
     if (!budget.reads.admit(exchange.peer.name(), wantedPerSecond, scheduler.nowNanos())) {
       budget.shed.increment();
       exchange.send(exchange.header(HomeProtocol.SHED).varLong(budget.reads.grant()));
@@ -356,14 +364,31 @@ public final class HomeServer {
     return true;
   }
 
-  private long[] wishes() {
-    long nowNanos = scheduler.nowNanos();
-    return budgets.values().stream().mapToLong(site -> site.reads.wishes(nowNanos).sum()).toArray();
+  /** This thread spends about as much on a refusal as on a cheap read, so the sites must refuse. */
+  private void countAgainstThread(long nowNanos) {
+    siteRate.onServed();
+    long waitNanos = threadDelay.nanos();
+    if (siteRate.isDue(nowNanos)) {
+      if (siteRate.standingNanos() >= STANDING_NANOS) {
+        siteRate.ration(nowNanos);
+      }
+      siteRate.step(
+          waitNanos,
+          budgets.values().stream().mapToLong(site -> site.reads.wishes.perSecond(nowNanos).sum()),
+          nowNanos);
+    }
+  }
+
+  private int readsPerSite() {
+    int ceiling = limits.readsPerSitePerSecond();
+    return siteRate.level() == Ration.UNLIMITED
+        ? ceiling
+        : (int) Math.min(ceiling, Math.max(FEW_READS_A_SECOND, siteRate.level()));
   }
 
   private SiteBudget budget(Peer peer) {
     return budgets.computeIfAbsent(
-        peer.site(), site -> new SiteBudget(metrics, site, siteRate::perSecond));
+        peer.site(), site -> new SiteBudget(metrics, site, this::readsPerSite));
   }
 
   /**

@@ -1,12 +1,10 @@
 package tidemark.home;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntSupplier;
-import java.util.stream.LongStream;
 import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
 import tidemark.net.Ration;
+import tidemark.net.Wishes;
 
 /** The reads that one site may forward, and their division among its nodes once they want more. */
 final class ReadBudget {
@@ -17,13 +15,11 @@ final class ReadBudget {
   private static final double UNTROUBLED_PART = 0.75;
 
   private static final long DIVISION_PERIOD_NANOS = 50 * Scheduler.MILLIS;
-  private static final long WISH_NANOS = 500 * Scheduler.MILLIS;
 
-  private record Wish(long perSecond, long heardNanos) {}
+  final Wishes wishes = new Wishes();
 
   private final IntSupplier rate;
   private final Allowance allowance = new Allowance();
-  private final Map<String, Wish> wishes = new HashMap<>();
   private long grant = Ration.UNLIMITED;
   private long dividedNanos;
   private int dividedPerSecond;
@@ -36,14 +32,15 @@ final class ReadBudget {
   /** Whether the site may have one more read, which this node has sent. */
   boolean admit(String node, long wantedPerSecond, long nowNanos) {
     int perSecond = rate.getAsInt();
-    wishes.put(node, new Wish(wantedPerSecond, nowNanos));
+    wishes.note(node, wantedPerSecond, nowNanos);
     boolean admitted = allowance.tryTake(perSecond, nowNanos);
     boolean rationed = grant != Ration.UNLIMITED || perSecond != dividedPerSecond;
     boolean due = nowNanos - dividedNanos >= DIVISION_PERIOD_NANOS;
     if (rationed ? due : allowance.left() < UNTROUBLED_PART * perSecond && (due || !admitted)) {
       dividedNanos = nowNanos;
       dividedPerSecond = perSecond;
-      grant = Ration.fairLevel(wishes(nowNanos).toArray(), (long) (GRANTED_PART * perSecond));
+      grant =
+          Ration.fairLevel(wishes.perSecond(nowNanos).toArray(), (long) (GRANTED_PART * perSecond));
     }
     return admitted;
   }
@@ -51,11 +48,5 @@ final class ReadBudget {
   /** The reads a second that any one node may send, or {@link Ration#UNLIMITED}. */
   long grant() {
     return grant;
-  }
-
-  /** The reads a second that each of the site's nodes would like to send. */
-  LongStream wishes(long nowNanos) {
-    wishes.values().removeIf(wish -> nowNanos - wish.heardNanos > WISH_NANOS);
-    return wishes.values().stream().mapToLong(Wish::perSecond);
   }
 }
