@@ -21,13 +21,13 @@ final class CatalogWatch {
   /** After this a transaction does without, which costs its session a closer inspection. */
   private static final long PATIENCE_NANOS = Scheduler.SECONDS;
 
-  private static final long IDLE_NANOS = 60 * Scheduler.SECONDS;
-
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
   private final Scheduler scheduler;
   private final Executor thread;
   private final Lookout lookout;
+  private final long idleNanos;
+  private final long restNanos;
   private final Consumer<String> complain;
   private List<Waiter> next = new ArrayList<>();
 
@@ -42,16 +42,27 @@ final class CatalogWatch {
   private long beganNanos;
   private long seenNanos;
   private long nextRedialNanos;
+  private long restsUntilNanos = Long.MIN_VALUE;
 
   /**
    * @param thread runs one task at a time, and may block
+   * @param idleNanos for how long it keeps its connection between looks
+   * @param restNanos for how long it tries no look after one has failed
    */
-  CatalogWatch(Scheduler scheduler, Executor thread, Lookout lookout, Consumer<String> complain) {
+  CatalogWatch(
+      Scheduler scheduler,
+      Executor thread,
+      Lookout lookout,
+      long idleNanos,
+      long restNanos,
+      Consumer<String> complain) {
     this.scheduler = scheduler;
     this.thread = thread;
     this.lookout = lookout;
     this.complain = complain;
-    scheduler.repeat(PATIENCE_NANOS / 4, this::tick);
+    this.idleNanos = idleNanos;
+    this.restNanos = restNanos;
+    changes = scheduler.nowNanos();
   }
 
   /** As of the last look. */
@@ -63,12 +74,17 @@ final class CatalogWatch {
     return seenNanos != 0 && seenNanos - nanos > 0;
   }
 
+  /** Another number for each graph, whatever its database. */
   long changes() {
     return changes;
   }
 
   /** Gives null if no look could be had in time. */
   void look(Consumer<@Nullable Look> then) {
+    if (scheduler.nowNanos() < restsUntilNanos) {
+      scheduler.execute(() -> then.accept(null));
+      return;
+    }
     next.add(new Waiter(scheduler.nowNanos(), then));
     if (served == null && next.size() == 1) {
       // Others that have ended in this turn of the loop come along.
@@ -112,17 +128,33 @@ final class CatalogWatch {
     seenNanos = look == null ? seenNanos : beganNanos;
     if (look != null && !look.graph().equals(graph)) {
       graph = look.graph();
-      changes++;
+      changes = lookedNanos;
+    }
+    if (look == null) {
+      rest(lookedNanos + restNanos);
     }
     maybeStart();
     waiters.forEach(waiter -> waiter.then.accept(look));
   }
 
-  private void tick() {
+  void rest(long untilNanos) {
+    restsUntilNanos = untilNanos;
+  }
+
+  /** Whether it has no connection, and nobody waits for it. */
+  boolean isAsleep() {
+    return lookedNanos == 0 && served == null && next.isEmpty();
+  }
+
+  void close() {
+    lookout.close();
+  }
+
+  void tick() {
     long nowNanos = scheduler.nowNanos();
-    if (served == null && lookedNanos != 0 && nowNanos - lookedNanos > IDLE_NANOS) {
+    if (served == null && lookedNanos != 0 && nowNanos - lookedNanos > idleNanos) {
       lookedNanos = 0;
-      redial();
+      thread.execute(lookout::close);
     }
     for (List<Waiter> waiters : served == null ? List.of(next) : List.of(served, next)) {
       while (!waiters.isEmpty() && nowNanos - waiters.getFirst().sinceNanos > PATIENCE_NANOS) {

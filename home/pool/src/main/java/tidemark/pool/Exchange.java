@@ -284,19 +284,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void weigh(String sql) {
-    if (pool.watch.hasLookedSince(owner.arrivalNanos())) {
-      objectUnless(transcript().wouldOnlyRead(sql, pool.watch.graph()), sql);
+    if (pool.watchOf(connection).hasLookedSince(owner.arrivalNanos())) {
+      objectUnless(transcript().wouldOnlyRead(sql, pool.watchOf(connection).graph()), sql);
       return;
     }
     errands++;
-    pool.watch.look(
-        look -> {
-          if (connection.isOpen()) {
-            errands--;
-            objectUnless(look != null && transcript().wouldOnlyRead(sql, look.graph()), sql);
-            owner.proceed();
-          }
-        });
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (connection.isOpen()) {
+                errands--;
+                objectUnless(look != null && transcript().wouldOnlyRead(sql, look.graph()), sql);
+                owner.proceed();
+              }
+            });
   }
 
   private void objectUnless(boolean onlyReads, String sql) {

@@ -38,16 +38,17 @@ final class Interim {
       then.accept(null);
       return;
     }
-    pool.watch.look(
-        look -> {
-          if (look == null
-              || !look.server().equals(connection.residue().server)
-              || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
-            then.accept(null);
-          } else {
-            long token = pool.tokenOf(SessionSql.position(look.position()));
-            then.accept(new Note.SoFar(token, written, reach.has(Effect.RUNS_ROUTINES)));
-          }
-        });
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (look == null
+                  || !look.server().equals(connection.residue().server)
+                  || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
+                then.accept(null);
+              } else {
+                long token = pool.tokenOf(SessionSql.position(look.position()));
+                then.accept(new Note.SoFar(token, written, reach.has(Effect.RUNS_ROUTINES)));
+              }
+            });
   }
 }

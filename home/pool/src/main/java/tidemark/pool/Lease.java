@@ -230,8 +230,7 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   @Override
   public void onSettled(boolean usedSequences) {
     ServerConnection held = Objects.requireNonNull(connection);
-    boolean isPinned = state().isPinned() || !pool.isMirrored(held.login);
-    if (isPinned) {
+    if (state().isPinned()) {
       pool.keep(held, true);
     } else {
       // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.

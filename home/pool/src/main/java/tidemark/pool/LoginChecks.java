@@ -37,7 +37,7 @@ final class LoginChecks {
       long startedNanos,
       boolean neededPassword,
       long mark,
-      boolean isWatched,
+      Note.Watch watch,
       String verifier) {}
 
   private final Pool pool;
@@ -89,12 +89,7 @@ final class LoginChecks {
 
   private Note admitted(Passed check) {
     return new Note.Admitted(
-        check.profile,
-        ageOf(check),
-        check.neededPassword,
-        check.mark,
-        check.isWatched,
-        check.verifier);
+        check.profile, ageOf(check), check.neededPassword, check.mark, check.watch, check.verifier);
   }
 
   private long ageOf(Passed check) {
@@ -112,7 +107,7 @@ final class LoginChecks {
     private final PostgresLogin login;
     private final long startedNanos = pool.scheduler.nowNanos();
     private final long mark = roles.mark();
-    private boolean isWatched;
+    private Note.Watch watch;
     private String verifier = "";
     private boolean isAuthenticated;
     private boolean neededPassword;
@@ -120,7 +115,7 @@ final class LoginChecks {
 
     Check(PostgresLogin login) {
       this.login = login;
-      isWatched = roles.watches(login.user());
+      watch = roles.watches(login.user()) ? Note.Watch.BY_NEWS : Note.Watch.BY_TRYING;
     }
 
     void start() {
@@ -131,7 +126,7 @@ final class LoginChecks {
       isAuthenticated = true;
       neededPassword = exchange.wasAskedForPassword();
       verifier = exchange.usedScram() ? roles.verifierOf(login.user()) : "";
-      isWatched &= !exchange.sentPasswordInClear();
+      watch = exchange.sentPasswordInClear() ? Note.Watch.ROLE_ONLY : watch;
     }
 
     @Override
@@ -153,7 +148,7 @@ final class LoginChecks {
                 connection.leave(() -> {});
                 admit(
                     new Passed(
-                        profile, server, startedNanos, neededPassword, mark, isWatched, verifier));
+                        profile, server, startedNanos, neededPassword, mark, watch, verifier));
               },
               error -> {
                 connection.leave(() -> {});
@@ -162,7 +157,11 @@ final class LoginChecks {
     }
 
     private void admit(Passed now) {
-      Passed before = passed.put(login, now);
+      // Each token is a login of its own, and only the newest is needed for long.
+      Passed before =
+          passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));
+      passed.put(login, now);
+      pool.external.onAccepted(login, now.watch == Note.Watch.ROLE_ONLY);
       if (before != null
           && !(before.profile.equals(now.profile) && before.server.equals(now.server))) {
         pool.retire(login);
@@ -186,7 +185,7 @@ final class LoginChecks {
                   startedNanos,
                   neededPassword,
                   mark,
-                  isWatched,
+                  watch,
                   verifier));
           return;
         }
@@ -196,7 +195,15 @@ final class LoginChecks {
       }
       if (Note.Refused.of(error).endsLogin()) {
         passed.remove(login);
-        pool.retire(login);
+        pool.external.onRefused(login);
+        // Connections that many tokens share outlast any one of those.
+        if (isAuthenticated || !pool.external.has(login)) {
+          pool.retire(login);
+        }
+        if (!isAuthenticated && error.state().equals("28000") && roles.mayLogIn(login.user())) {
+          finish(new Note.Expired(Note.Refused.of(error), mark));
+          return;
+        }
       }
       String wanted = Authentication.wantsScram(error) ? roles.verifierOf(login.user()) : "";
       finish(

@@ -3,15 +3,17 @@ package tidemark.pool;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +28,8 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
-import tidemark.pool.effects.Lookout;
 import tidemark.pool.effects.Statements;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** Lends a bounded number of connections, in the order that its {@link Queue} decides. */
@@ -43,6 +45,7 @@ final class Pool {
 
   private static final int MAX_WAITING = 50_000;
   private static final long MAX_WAITING_BYTES = 128 << 20;
+  private static final int MAX_ASIDE = 1_000;
   private static final int MAX_DIALLING = 8;
 
   /** Until PostgreSQL has said what {@code max_connections} is. */
@@ -70,7 +73,8 @@ final class Pool {
   final EventLoopScheduler scheduler;
   final Dialler dialler;
   final Timeline timeline;
-  final CatalogWatch watch;
+  final Watches watches;
+  final ExternalLogins external = new ExternalLogins();
   final Profiles profiles = new Profiles(this);
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
@@ -79,6 +83,9 @@ final class Pool {
   private final int fixedSize;
   private final Map<Borrower, Queue.Line> dialling = new HashMap<>();
   private final Map<ServerConnection, Queue.Line> lent = new HashMap<>();
+
+  /** Those who wait outside the queue so as not to hold it up, and since when. */
+  private final SequencedMap<Borrower, Long> aside = new LinkedHashMap<>();
 
   private final Set<ServerConnection> pinned = new HashSet<>();
 
@@ -111,17 +118,15 @@ final class Pool {
       Dialler dialler,
       Timeline timeline,
       ReadLimit readLimit,
-      Lookout lookout,
-      Executor lookoutThread,
-      String database,
+      PostgresUrl url,
       int fixedSize,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.dialler = dialler;
     this.timeline = timeline;
-    this.database = database;
+    database = url.database();
     this.fixedSize = fixedSize;
-    watch = new CatalogWatch(scheduler, lookoutThread, lookout, this::complain);
+    watches = new Watches(scheduler, url, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     queue = new Queue<>(scheduler, readLimit, () -> size);
     metrics.gauge(
@@ -140,7 +145,10 @@ final class Pool {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
-  /** A session of another database keeps its connection, which closes with it. */
+  CatalogWatch watchOf(ServerConnection connection) {
+    return watches.of(connection.login.database());
+  }
+
   boolean isMirrored(PostgresLogin login) {
     return login.database().equals(database);
   }
@@ -186,11 +194,8 @@ final class Pool {
   }
 
   void borrow(Borrower borrower) {
-    if (queue.size() >= MAX_WAITING) {
+    if (queue.size() >= MAX_WAITING || (aside.size() >= MAX_ASIDE && mustStandAside(borrower))) {
       shed(borrower);
-    } else if (!isMirrored(borrower.opening().login()) && !hasRoomForOtherDatabases()) {
-      shed.increment();
-      borrower.refuse(notSent("other databases have their whole share of the pool"));
     } else {
       queue.add(borrower, scheduler.nowNanos());
       scheduler.execute(this::serve);
@@ -199,6 +204,7 @@ final class Pool {
 
   void withdraw(Borrower borrower) {
     queue.remove(borrower);
+    aside.remove(borrower);
     end(dialling.remove(borrower));
   }
 
@@ -224,7 +230,7 @@ final class Pool {
         usedSequences && readersOfSequences.contains(connection.login.user())
             ? nowNanos + RETURN_NANOS
             : 0;
-    if (connection.isRetired || !isMirrored(connection.login)) {
+    if (connection.isRetired) {
       connection.leave(this::onGone);
       return;
     }
@@ -246,17 +252,51 @@ final class Pool {
     }
   }
 
-  /** Their sessions keep their connections, and must leave half of the pool to the mirrored one. */
-  private boolean hasRoomForOtherDatabases() {
-    long taken =
-        Stream.of(
-                lent.keySet().stream().map(each -> each.login),
-                Stream.concat(dialling.keySet().stream(), queue.all().stream())
-                    .map(each -> each.opening().login()))
-            .flatMap(logins -> logins)
-            .filter(login -> !isMirrored(login))
-            .count();
-    return taken < roomForPinned + Math.max(1, size / 2);
+  /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
+  private boolean mustStandAside(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    return (!isMirrored(login) && haveOthersTheirShare())
+        || (external.newestFor(login) == null && freeFor(borrower) == null);
+  }
+
+  /** Other databases leave half of the pool to the mirrored one. */
+  private boolean haveOthersTheirShare() {
+    long pins = pinned.stream().filter(each -> !isMirrored(each.login)).count();
+    return busyLogins().filter(login -> !isMirrored(login)).count()
+        >= Math.min(pins, roomForPinned) + Math.max(1, size / 2);
+  }
+
+  private Stream<PostgresLogin> busyLogins() {
+    return Stream.concat(
+        lent.keySet().stream().map(each -> each.login),
+        dialling.keySet().stream().map(each -> each.opening().login()));
+  }
+
+  private Stream<PostgresLogin> connectedLogins() {
+    return Stream.concat(busyLogins(), idle.stream().map(each -> each.login));
+  }
+
+  private long countAlike(PostgresLogin login) {
+    return connectedLogins().filter(each -> external.areAlike(each, login)).count();
+  }
+
+  private void standAside(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    if (external.newestFor(login) == null && countAlike(login) == 0) {
+      borrower.refuse(
+          new SqlException("28000", "the session's password has expired: connect again"));
+    } else {
+      queue.remove(borrower);
+      aside.putIfAbsent(borrower, scheduler.nowNanos());
+    }
+  }
+
+  /** Puts the first of those aside who can now be served back in the queue. */
+  private void recallOne() {
+    aside.keySet().stream()
+        .filter(each -> !mustStandAside(each))
+        .findFirst()
+        .ifPresent(each -> queue.add(each, Objects.requireNonNull(aside.remove(each))));
   }
 
   private boolean hasRoom() {
@@ -276,8 +316,9 @@ final class Pool {
 
   /** Has a login's connections closed as soon as they are free. */
   void retire(PostgresLogin login) {
-    lent.keySet().stream().filter(it -> it.login.equals(login)).forEach(it -> it.isRetired = true);
-    idle.stream().filter(it -> it.login.equals(login)).toList().forEach(this::closeIdle);
+    Predicate<ServerConnection> isAlike = it -> external.areAlike(it.login, login);
+    lent.keySet().stream().filter(isAlike).forEach(it -> it.isRetired = true);
+    idle.stream().filter(isAlike).toList().forEach(this::closeIdle);
   }
 
   /** Gives up an idle connection, for something that PostgreSQL had no room for. */
@@ -289,7 +330,7 @@ final class Pool {
 
   /** Whether anything would be lost if it stopped now, other than what pins idle sessions. */
   boolean isBusy() {
-    return lent.size() > pinned.size() || queue.size() > 0 || !dialling.isEmpty();
+    return lent.size() > pinned.size() || queue.size() + aside.size() > 0 || !dialling.isEmpty();
   }
 
   /** Ends every connection, which tells the sessions that have one. */
@@ -328,9 +369,12 @@ final class Pool {
     if (!timeline.canMakeTokens()) {
       return; // A commit would get a token that does not cover it.
     }
+    recallOne();
     for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
-      if (free != null) {
+      if (mustStandAside(next)) {
+        standAside(next);
+      } else if (free != null) {
         lendIdle(free, next);
       } else if (canDial()) {
         count++;
@@ -352,7 +396,11 @@ final class Pool {
     }
     Set<String> users = idle.stream().map(each -> each.login.user()).collect(Collectors.toSet());
     Borrower lucky =
-        queue.any(each -> users.contains(each.opening().login().user()) && freeFor(each) != null);
+        queue.any(
+            each ->
+                users.contains(each.opening().login().user())
+                    && freeFor(each) != null
+                    && !mustStandAside(each));
     if (lucky != null) {
       lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
     }
@@ -379,7 +427,7 @@ final class Pool {
     ServerConnection best = null;
     int bestFit = -1;
     for (ServerConnection each : idle) {
-      if (each.login.equals(opening.login())) {
+      if (external.areAlike(each.login, opening.login())) {
         if (each.isLastOf(opening.session())) {
           return each;
         }
@@ -403,7 +451,7 @@ final class Pool {
             ? null
             : idle.stream()
                 .filter(each -> each.reservedNanos <= scheduler.nowNanos())
-                .min(Comparator.comparing(ServerConnection::isPrivate))
+                .min(Comparator.comparing(each -> each.isPrivate() || external.has(each.login)))
                 .orElse(null);
     if (spare != null && mayDial()) {
       idle.remove(spare);
@@ -441,8 +489,10 @@ final class Pool {
   }
 
   private void connect(Borrower borrower) {
+    PostgresLogin own = borrower.opening().login();
+    PostgresLogin login = Objects.requireNonNullElse(external.newestFor(own), own);
     dialler.dial(
-        borrower.opening().login(),
+        login,
         Reply.of(
             connection -> {
               if (stopsDialling(borrower)) {
@@ -452,7 +502,7 @@ final class Pool {
                 giveBack(connection, false);
               }
             },
-            error -> onDialFailed(borrower, error)));
+            error -> onDialFailed(borrower, login, error)));
   }
 
   private boolean stopsDialling(Borrower borrower) {
@@ -461,11 +511,15 @@ final class Pool {
     return isWaiting;
   }
 
-  private void onDialFailed(Borrower borrower, SqlException error) {
+  private void onDialFailed(Borrower borrower, PostgresLogin login, SqlException error) {
+    boolean hasExpired = error.state().startsWith("28") && external.has(login);
+    if (hasExpired) {
+      external.onRefused(login);
+    }
     boolean isFull = error.state().equals(TOO_MANY_CONNECTIONS);
     if (stopsDialling(borrower)) {
-      if (isFull && !(lent.isEmpty() && idle.isEmpty())) {
-        // Others have taken PostgreSQL's connections, so the pool makes do with what it has.
+      if (hasExpired || (isFull && !(lent.isEmpty() && idle.isEmpty()))) {
+        // The pool makes do with the tokens and connections that it has.
         queue.add(borrower, scheduler.nowNanos() - Queue.MAX_WAIT_NANOS / 2);
       } else {
         borrower.refuse(error.state().startsWith("57") ? notSent(error.getMessage()) : error);
@@ -480,7 +534,11 @@ final class Pool {
 
   private void tick() {
     long nowNanos = scheduler.nowNanos();
+    watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
     queue.review().forEach(this::shed);
+    while (!aside.isEmpty() && nowNanos - aside.firstEntry().getValue() > Queue.MAX_WAIT_NANOS) {
+      shed(aside.pollFirstEntry().getKey());
+    }
     long bytes = 0;
     for (Borrower waiting : queue.all()) {
       bytes += waiting.waitingBytes();
@@ -489,17 +547,27 @@ final class Pool {
         shed(waiting);
       }
     }
-    // The sites move on to a new leader, whose pool then needs the room.
     for (ServerConnection each : List.copyOf(idle)) {
-      long maxIdleNanos =
-          !timeline.leads()
-              ? RETURN_NANOS
-              : each.isPrivate() ? MAX_PRIVATE_IDLE_NANOS : MAX_IDLE_NANOS;
-      if (nowNanos - each.releasedNanos > maxIdleNanos) {
+      if (nowNanos - each.releasedNanos > maxIdleNanos(each)) {
         closeIdle(each);
       }
     }
     serve();
+  }
+
+  private long maxIdleNanos(ServerConnection connection) {
+    if (!timeline.leads()) {
+      // The sites move on to a new leader, whose pool then needs the room.
+      return RETURN_NANOS;
+    }
+    if (!isMirrored(connection.login)) {
+      return Watches.OTHERS_IDLE_NANOS;
+    }
+    if (external.has(connection.login) && countAlike(connection.login) == 1) {
+      // Its sessions' tokens may have expired, and then no other can be made.
+      return Long.MAX_VALUE;
+    }
+    return connection.isPrivate() ? MAX_PRIVATE_IDLE_NANOS : MAX_IDLE_NANOS;
   }
 
   private void shed(Borrower borrower) {
@@ -512,6 +580,9 @@ final class Pool {
   private String whyNotServed(Borrower borrower) {
     if (!timeline.canMakeTokens()) {
       return "the home node is still starting";
+    }
+    if (mustStandAside(borrower)) {
+      return "all connections that its database or its password allows are in use";
     }
     return borrower.need() == Note.Need.WRITE
         ? "all connections to PostgreSQL are in use (the pool has " + size + ")"

@@ -1,7 +1,6 @@
 package tidemark.pool;
 
 import java.security.SecureRandom;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -11,7 +10,6 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
-import tidemark.pool.effects.Lookout;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -24,7 +22,6 @@ public final class PoolServer implements AutoCloseable {
   private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
 
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
-  private final Lookout lookout;
   private final DelayProbe probe;
   private final Pool pool;
   private final RoleWatch roles;
@@ -44,22 +41,8 @@ public final class PoolServer implements AutoCloseable {
       Metrics metrics) {
     probe = new DelayProbe(own, url);
     ReadLimit readLimit = own.call(() -> new ReadLimit(own, probe::measure, timeline::lagNanos));
-    lookout = new Lookout(url);
-    Executor lookoutThread = own.newWorkers("pool-lookout", 1);
     Dialler dialler = new Dialler(own, url, requiresPassword);
-    pool =
-        own.call(
-            () ->
-                new Pool(
-                    own,
-                    dialler,
-                    timeline,
-                    readLimit,
-                    lookout,
-                    lookoutThread,
-                    url.database(),
-                    size,
-                    metrics));
+    pool = own.call(() -> new Pool(own, dialler, timeline, readLimit, url, size, metrics));
     roles = own.call(() -> new RoleWatch(own, url));
     LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
     BiFunction<Peer, Stream, Stream.Listener> accept =
@@ -81,7 +64,7 @@ public final class PoolServer implements AutoCloseable {
     own.execute(pool::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
-    lookout.close();
+    pool.watches.close();
     roles.close();
     probe.close();
   }

@@ -101,7 +101,10 @@ final class Preparations {
   private void share(String name, ByteBuffer source, long resultType) {
     HeldStatements.Key key =
         new HeldStatements.Key(
-            source, resultType, connection.residue().parsingSettings(), pool.watch.changes());
+            source,
+            resultType,
+            connection.residue().parsingSettings(),
+            pool.watchOf(connection).changes());
     String alias = key.name();
     boolean isHere = held.useShared(alias, key);
     // Two keys can have one name, and the other may be in use in this group.

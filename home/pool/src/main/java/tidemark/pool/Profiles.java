@@ -96,27 +96,29 @@ final class Profiles {
   /** Also gives the connection its {@link Residue}. If that ends first, there is no reply. */
   void read(ServerConnection connection, Reply<Profile> reply) {
     Map<String, String> reported = Map.copyOf(connection.reported);
-    pool.watch.look(
-        look -> {
-          if (!connection.isOpen()) {
-            return;
-          }
-          CatalogGraph graph = pool.watch.graph();
-          String query = QUERY.formatted(SessionSql.array(customNames(connection.login, graph)));
-          Consumer<List<List<@Nullable String>>> conclude =
-              rows -> {
-                if (look != null && !graph.hasLoginTriggers()) {
-                  reply.succeed(profileOf(connection, reported, rows, rows));
-                  return;
-                }
-                // What a login trigger has set is the session's own, since a reset undoes it.
-                connection.ask(
-                    "BEGIN;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
-                    reply,
-                    reset -> reply.succeed(profileOf(connection, reported, rows, reset)));
-              };
-          connection.ask(query, reply, conclude);
-        });
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (!connection.isOpen()) {
+                return;
+              }
+              CatalogGraph graph = pool.watchOf(connection).graph();
+              String query =
+                  QUERY.formatted(SessionSql.array(customNames(connection.login, graph)));
+              Consumer<List<List<@Nullable String>>> conclude =
+                  rows -> {
+                    if (look != null && !graph.hasLoginTriggers()) {
+                      reply.succeed(profileOf(connection, reported, rows, rows));
+                      return;
+                    }
+                    // What a login trigger has set is the session's own, since a reset undoes it.
+                    connection.ask(
+                        "BEGIN;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
+                        reply,
+                        reset -> reply.succeed(profileOf(connection, reported, rows, reset)));
+                  };
+              connection.ask(query, reply, conclude);
+            });
   }
 
   private static Set<String> customNames(PostgresLogin login, CatalogGraph graph) {

@@ -119,7 +119,7 @@ final class Replies {
             }
           });
     }
-    pool.watch.look(
+    pool.watches.mirrored.look(
         look -> {
           if (look != null && look.server().equals(connection.residue().server)) {
             release(rows, Note.Seen::new, SessionSql.position(look.position()));

@@ -57,13 +57,7 @@ final class Review {
   }
 
   void start() {
-    if (pool.isMirrored(connection.login)) {
-      pool.watch.look(this::onLook);
-    } else {
-      // The session keeps its connection, and its site answers nothing for it.
-      reach.add(new CatalogGraph().reachOf(transcript.code));
-      askForPosition();
-    }
+    pool.watchOf(connection).look(this::onLook);
   }
 
   private void onLook(Lookout.@Nullable Look look) {
@@ -76,7 +70,7 @@ final class Review {
       return;
     }
     if (look != null) {
-      pool.watch.redial();
+      pool.watchOf(connection).redial();
     }
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
     judge(null);
@@ -88,7 +82,7 @@ final class Review {
     if (state.hasTemporaries || code.has(Effect.RUNS_PREPARED)) {
       code.add(state.retained);
     }
-    CatalogGraph graph = pool.watch.graph();
+    CatalogGraph graph = pool.watchOf(connection).graph();
     reach.add(graph.reachOf(code));
     boolean isAsBefore = graph.agreesOn(code, transcript.graphBefore);
     boolean isProved = isAsBefore && !reach.has(Effect.RUNS_UNREAD_CODE);
@@ -210,6 +204,10 @@ final class Review {
   }
 
   private void conclude(@Nullable Map<String, String> newSettings) {
+    // Another database's idle connections are soon closed, and nothing could replace this one.
+    state.hidesState |=
+        !pool.isMirrored(connection.login)
+            && (residue.isPrivate || pool.external.has(connection.login));
     Finding finding = new Finding(state.settled(token, doings, newSettings), reach);
     if (residue.hasOwnPlans()
         && reach.has(Effect.RUNS_ROUTINES)

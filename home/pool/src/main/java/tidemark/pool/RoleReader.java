@@ -48,7 +48,7 @@ final class RoleReader {
           pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)],
         rolname = current_user OR (current_setting('server_version_num')::int < 160000
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
-        r.oid, coalesce(m.groups, '{}')
+        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND rolconnlimit <> 0
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid
@@ -64,18 +64,26 @@ final class RoleReader {
    *
    * @param changed new and dropped roles too, and the members of those that changed
    * @param watched the roles of which no change can escape the next look
+   * @param mayLogIn the roles that have the right to
    * @param verifiers by role; none unless home's role may read them
    */
   record Look(
       boolean allChanged,
       Set<String> changed,
       Set<String> watched,
+      Set<String> mayLogIn,
       Map<String, String> verifiers) {}
 
   private record Server(String stamp, boolean showsEverything, boolean showsVerifiers) {}
 
   private record Role(
-      String name, String stamp, boolean wasScanned, boolean isOurs, long oid, List<Long> groups) {
+      String name,
+      String stamp,
+      boolean wasScanned,
+      boolean isOurs,
+      long oid,
+      List<Long> groups,
+      boolean mayLogIn) {
     static Role read(ResultSet row) throws SQLException {
       Long[] scans = (Long[]) row.getArray(3).getArray();
       boolean isOurs = row.getBoolean(4);
@@ -85,7 +93,8 @@ final class RoleReader {
           scans[2] > scans[0],
           isOurs,
           row.getLong(5),
-          List.of((Long[]) row.getArray(6).getArray()));
+          List.of((Long[]) row.getArray(6).getArray()),
+          row.getBoolean(7));
     }
   }
 
@@ -131,6 +140,7 @@ final class RoleReader {
         !server.equals(before),
         changed,
         server.showsEverything ? Set.copyOf(proved) : Set.of(),
+        roles.stream().filter(Role::mayLogIn).map(Role::name).collect(Collectors.toSet()),
         verifiers.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 

@@ -30,6 +30,7 @@ final class RoleWatch implements AutoCloseable {
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
+  private Set<String> mayLogIn = Set.of();
   private Map<String, String> verifiers = Map.of();
   private long mark = new SecureRandom().nextLong(1, 1L << 62);
   private long allChanged = mark + 1;
@@ -55,6 +56,10 @@ final class RoleWatch implements AutoCloseable {
 
   boolean watches(String role) {
     return watched.contains(role);
+  }
+
+  boolean mayLogIn(String role) {
+    return mayLogIn.contains(role);
   }
 
   /** Empty if it is not known. */
@@ -143,6 +148,7 @@ final class RoleWatch implements AutoCloseable {
       mark++;
       lookedNanos = startNanos;
       watched = look.watched();
+      mayLogIn = look.mayLogIn();
       verifiers = look.verifiers();
       look.changed().forEach(role -> changed.put(role, mark));
       if (look.allChanged() || changed.size() > MAX_CHANGED) {

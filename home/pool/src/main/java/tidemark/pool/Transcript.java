@@ -37,7 +37,7 @@ final class Transcript {
   Transcript(Pool pool, ServerConnection connection) {
     this.connection = connection;
     statements = pool.statements;
-    graphBefore = pool.watch.graph();
+    graphBefore = pool.watchOf(connection).graph();
   }
 
   /** Takes each piece of each message that the client sends. */

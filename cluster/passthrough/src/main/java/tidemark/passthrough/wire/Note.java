@@ -28,7 +28,6 @@ public sealed interface Note {
    * @param ageNanos how long ago it did
    * @param neededPassword false if it took the login on trust, whatever password that has
    * @param mark where {@link RoleNews} stood by then
-   * @param isWatched whether it goes on taking the login for as long as that news spares the role
    * @param verifier as in {@link PasswordWanted}
    */
   record Admitted(
@@ -36,9 +35,24 @@ public sealed interface Note {
       long ageNanos,
       boolean neededPassword,
       long mark,
-      boolean isWatched,
+      Watch watch,
       String verifier)
       implements Note {}
+
+  /** How a site can tell that a login is still good. */
+  enum Watch {
+    /** It is, for as long as {@link RoleNews} spares the role. */
+    BY_NEWS,
+    BY_TRYING,
+    /**
+     * Another service checks the password, which may expire. Open sessions go on, as they would in
+     * PostgreSQL, for as long as the role may log in.
+     */
+    ROLE_ONLY
+  }
+
+  /** It does not, but the role may log in, and it was not PostgreSQL's own password that failed. */
+  record Expired(Refused refusal, long mark) implements Note {}
 
   /** Asks, as a stream's only message, which roles have changed since a mark. */
   record AskRoles(long since) implements Note {}
@@ -210,8 +224,9 @@ public sealed interface Note {
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
-        out.int64(admitted.mark).bool(admitted.isWatched).string(admitted.verifier);
+        out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
       }
+      case Expired expired -> out.int8('X').bytes(expired.refusal.error).int64(expired.mark);
       case AskRoles ask -> out.int8('N').int64(ask.since);
       case Roles roles -> roles.news.writeTo(out.int8('R'));
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
@@ -263,7 +278,13 @@ public sealed interface Note {
       case 'c' -> new Check(PostgresLogin.readFrom(in));
       case 'a' ->
           new Admitted(
-              Profile.readFrom(in), in.varLong(), in.bool(), in.int64(), in.bool(), in.string());
+              Profile.readFrom(in),
+              in.varLong(),
+              in.bool(),
+              in.int64(),
+              in.oneOf(Watch.values()),
+              in.string());
+      case 'X' -> new Expired(new Refused(in.bytes()), in.int64());
       case 'N' -> new AskRoles(in.int64());
       case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted(in.string());

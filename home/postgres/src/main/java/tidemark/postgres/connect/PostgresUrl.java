@@ -100,6 +100,11 @@ public record PostgresUrl(
     return new PostgresUrl(hosts, database, user, password, Map.copyOf(given), new Succession());
   }
 
+  /** Another database on the same server. */
+  public PostgresUrl ofDatabase(String name) {
+    return new PostgresUrl(hosts, name, user, password, parameters, succession);
+  }
+
   public String sslMode() {
     return parameters.getOrDefault("sslmode", "prefer");
   }

@@ -26,7 +26,8 @@ import tidemark.passthrough.wire.Splitter;
 /**
  * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
  * first crosses to home. Home's news of roles keeps them good, and has one tried again when its
- * role changes. Those for which the news cannot vouch are tried again every few seconds.
+ * role changes. A password that another service checks admits for a few seconds only. Those for
+ * which the news cannot vouch are tried again every few seconds.
  */
 final class Admissions {
   private static final long GOOD_NANOS = 9 * Scheduler.SECONDS;
@@ -112,7 +113,9 @@ final class Admissions {
     for (Known known : List.copyOf(logins.reversed().values())) {
       if (!known.sessions.isEmpty() || !known.waiters.isEmpty()) {
         known.usedNanos = nowNanos;
-      } else if (++unused > MAX_UNUSED || nowNanos - known.usedNanos > UNUSED_NANOS) {
+      } else if (known.mayHaveExpired()
+          || ++unused > MAX_UNUSED
+          || nowNanos - known.usedNanos > UNUSED_NANOS) {
         logins.remove(known.login);
         continue;
       }
@@ -161,11 +164,14 @@ final class Admissions {
     private long acceptedNanos;
     private long usedNanos;
 
+    /** As of when the role is known to be unchanged. */
+    private long confirmedNanos;
+
     /** When home last answered a check. */
     private long triedNanos;
 
     private long mark;
-    private boolean isWatched;
+    private Note.Watch watch = Note.Watch.BY_TRYING;
     private boolean neededPassword;
     private String verifier = "";
     private boolean isInDoubt;
@@ -184,8 +190,17 @@ final class Admissions {
     }
 
     private boolean isDue() {
-      boolean isVouchedFor = isWatched && !isInDoubt && ageNanos() < LATE_NEWS_NANOS;
-      return scheduler.nowNanos() - triedNanos > (isVouchedFor ? VOUCH_NANOS : RECHECK_NANOS);
+      long nowNanos = scheduler.nowNanos();
+      if (watch == Note.Watch.BY_TRYING
+          || isInDoubt
+          || nowNanos - confirmedNanos > LATE_NEWS_NANOS) {
+        return nowNanos - triedNanos > RECHECK_NANOS;
+      }
+      return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
+    }
+
+    private boolean mayHaveExpired() {
+      return watch == Note.Watch.ROLE_ONLY && ageNanos() >= GOOD_NANOS;
     }
 
     private void hear(RoleNews news, long since, long askedNanos) {
@@ -194,7 +209,7 @@ final class Admissions {
       }
       if (news.spares(login.user(), since)) {
         mark = news.mark();
-        if (isWatched) {
+        if (watch != Note.Watch.BY_TRYING) {
           confirm(askedNanos - news.ageNanos());
         }
       } else if (news.mark() != since) {
@@ -207,9 +222,12 @@ final class Admissions {
     }
 
     private void confirm(long asOfNanos) {
-      acceptedNanos = Math.max(acceptedNanos, asOfNanos);
+      confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+      if (watch != Note.Watch.ROLE_ONLY) {
+        acceptedNanos = confirmedNanos;
+      }
       if (neededPassword) {
-        Asked asked = new Asked(acceptedNanos + GOOD_NANOS, triedNanos, verifier);
+        Asked asked = new Asked(confirmedNanos + GOOD_NANOS, triedNanos, verifier);
         passwordsSeen.merge(roleOf(login), asked, Asked::and);
       }
     }
@@ -231,6 +249,13 @@ final class Admissions {
           Asked asked = new Asked(triedNanos + Scheduler.SECONDS, triedNanos, wanted.verifier());
           passwordsSeen.merge(roleOf(login), asked, Asked::and);
           refuse(Note.PasswordWanted.error(), true);
+        }
+        case Note.Expired expired -> {
+          mark = expired.mark();
+          isInDoubt = false;
+          acceptedNanos = triedNanos - GOOD_NANOS;
+          confirmedNanos = askedNanos;
+          refuse(expired.refusal().reason(), watch != Note.Watch.ROLE_ONLY);
         }
         case Note.Refused refused -> {
           isInDoubt |= !refused.reason().state().startsWith("57");
@@ -255,7 +280,7 @@ final class Admissions {
 
     private void accept(Note.Admitted answer, long askedNanos) {
       mark = answer.mark();
-      isWatched = answer.isWatched();
+      watch = answer.watch();
       neededPassword = answer.neededPassword();
       verifier = answer.verifier();
       isInDoubt = false;
@@ -268,7 +293,8 @@ final class Admissions {
         logins.remove(login, this);
       } else {
         passwordsSeen.remove(roleOf(login));
-        confirm(askedNanos - answer.ageNanos());
+        acceptedNanos = askedNanos - answer.ageNanos();
+        confirm(acceptedNanos);
       }
     }
 

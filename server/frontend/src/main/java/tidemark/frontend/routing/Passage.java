@@ -430,6 +430,9 @@ final class Passage implements Pipe.Listener {
         awaited.forgetFirstSync();
         isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);
       }
+      case Note.Refused refused when refused.reason().state().startsWith("28") ->
+          // Only by logging in again can the client give home a password that works.
+          router.end(FramedMessage.error("FATAL", refused.reason()));
       case Note.Refused refused -> failUnanswered(refused.reason(), out);
       case Note.Lost _ -> onFailure(true, out);
       default -> throw ByteReader.malformed();
@@ -437,8 +440,7 @@ final class Passage implements Pipe.Listener {
   }
 
   private void settle(Note.Settled settled, Output out) {
-    boolean isPinned = settled.isPinned() || !router.state.settings.profile.isMirrored();
-    hold = hold.after(isPinned ? Hold.Event.PINNED : Hold.Event.UNPINNED);
+    hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     owesToken &= settled.token() == 0;
     recorder.onSettled(settled.token(), settled.doings().isRepeatable());

@@ -47,7 +47,8 @@ class GatewayTest {
     @Override
     public void onBytes(byte[] bytes) {
       Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
-      stream.write(new Note.Admitted(profile, 0, false, 0, false, "").message().bytes());
+      stream.write(
+          new Note.Admitted(profile, 0, false, 0, Note.Watch.BY_TRYING, "").message().bytes());
     }
 
     @Override

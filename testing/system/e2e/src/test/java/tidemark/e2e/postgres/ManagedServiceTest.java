@@ -1,11 +1,16 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +39,7 @@ class ManagedServiceTest {
 
   private static final String READ = "SELECT n FROM item WHERE id = 1";
   private static final String WRITE = "UPDATE item SET n = n + 1 RETURNING n";
+  private static final String BACKEND = "SELECT pg_backend_pid() FROM item FOR SHARE";
 
   @TempDir private static Path dir;
   private static Directory directory;
@@ -87,6 +93,54 @@ class ManagedServiceTest {
     Eventually.expect("the slot to go", () -> direct("shop", drop));
     direct("shop", WRITE);
     awaitMirrored();
+  }
+
+  @Test
+  void sessionsShareConnectionsAndOutliveTheirTokens() throws Exception {
+    try (Session early = logIn("web", "early");
+        Session late = logIn("web", "late")) {
+      assertEquals(early.read(BACKEND), late.read(BACKEND));
+      directory.validTokens.removeAll(List.of("early", "late"));
+      int refusals = directory.refusals.get();
+      direct("postgres", "SELECT pg_reload_conf()");
+      Eventually.expect("both to be tried again", () -> directory.refusals.get() >= refusals + 2);
+      Eventually.expect("a refusal", () -> !admits("web", "early"));
+
+      // One connection is all that they have, so the second has to wait for it.
+      early.jdbc().setAutoCommit(false);
+      int first = Integer.parseInt(early.read(WRITE));
+      FutureTask<String> second = new FutureTask<>(() -> late.read(WRITE));
+      Thread.ofPlatform().start(second);
+      Thread.sleep(200);
+      early.jdbc().commit();
+      assertEquals(first + 1, Integer.parseInt(second.get()));
+
+      direct("postgres", "ALTER ROLE web NOLOGIN");
+      Eventually.expect("the session to end", () -> !late.jdbc().isValid(10));
+    }
+  }
+
+  @Test
+  void aSessionThatCanGetNoConnectionEndsUnlessAnotherBringsAToken() throws Exception {
+    direct("postgres", "CREATE ROLE job LOGIN");
+    try (Session stranded = logIn("job", "old");
+        Session rescued = logIn("job", "old")) {
+      directory.validTokens.remove("old");
+      assertEquals(
+          "28000", assertThrows(SQLException.class, () -> stranded.read(WRITE)).getSQLState());
+      assertFalse(stranded.jdbc().isValid(10));
+      logIn("job", "new").close();
+      assertEquals("job", rescued.read("SELECT current_user FROM item FOR SHARE"));
+    }
+  }
+
+  private static boolean admits(String role, String token) {
+    try (Session _ = home.connect("shop", role, token, "")) {
+      return true;
+    } catch (SQLException refusal) {
+      assertEquals("28000", refusal.getSQLState());
+      return false;
+    }
   }
 
   private static void issueToHome(String token) throws IOException {

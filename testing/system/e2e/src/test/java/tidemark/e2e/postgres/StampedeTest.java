@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 
 class StampedeTest {
@@ -41,11 +42,13 @@ class StampedeTest {
   }
 
   @Test
-  void anotherDatabasesIdleSessionsLeaveRoomForWrites() throws Exception {
+  void anotherDatabasesPinnedSessionsLeaveRoomForWrites() throws Exception {
     try (Session first = logIn("postgres", "app");
         Session second = logIn("postgres", "app");
         Session writer = fronted.far()) {
       String sql = "SELECT count(*) FROM pg_database WHERE datname = 'shop'";
+      first.write("CREATE TEMPORARY TABLE mine ()");
+      second.write("CREATE TEMPORARY TABLE mine ()");
       assertEquals("1", first.read(sql));
       assertEquals("1", second.read(sql));
       assertEquals(
@@ -53,6 +56,32 @@ class StampedeTest {
           assertThrows(SQLException.class, () -> logIn("postgres", "app").read(sql)).getSQLState());
       assertTrue(writer.write("INSERT INTO item VALUES (0, 0)") > 0);
     }
+  }
+
+  @Test
+  void anotherDatabasesSessionsShareConnectionsButNoState() throws Exception {
+    fronted.direct("CREATE DATABASE second OWNER app");
+    try (Session owner = logIn("second", "app")) {
+      owner.write(
+          """
+          CREATE TABLE visit (tenant text);
+          CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM set_config('app.tenant', NEW.tenant, false); RETURN NEW; END $$;
+          CREATE TRIGGER note BEFORE INSERT ON visit FOR EACH ROW EXECUTE FUNCTION note()
+          """);
+    }
+    List<Session> sessions = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      sessions.add(logIn("second", "app"));
+      sessions.getLast().write("INSERT INTO visit VALUES ('%d')".formatted(i));
+    }
+    for (int i = 0; i < sessions.size(); i++) {
+      try (Session session = sessions.get(i)) {
+        assertEquals(
+            i + "|8", session.read("SELECT current_setting('app.tenant'), count(*) FROM visit"));
+      }
+    }
+    Eventually.expect("it to be dropped", () -> fronted.direct("DROP DATABASE second").isEmpty());
   }
 
   @Test

@@ -1,0 +1,82 @@
+package tidemark.pool;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tidemark.core.Scheduler;
+import tidemark.pool.effects.Lookout;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/** A {@link CatalogWatch} for each database that sessions use. */
+final class Watches implements AutoCloseable {
+  /** Less than the 5 s for which DROP DATABASE waits for a database's connections to end. */
+  static final long OTHERS_IDLE_NANOS = 2 * Scheduler.SECONDS;
+
+  private static final long IDLE_NANOS = 60 * Scheduler.SECONDS;
+
+  /** Home's role may have no right to connect to another database. */
+  private static final long OTHERS_REST_NANOS = 10 * Scheduler.SECONDS;
+
+  /** Each takes a connection while it is busy. */
+  private static final int MAX_OTHERS = 8;
+
+  final CatalogWatch mirrored;
+
+  private final Scheduler scheduler;
+  private final PostgresUrl url;
+  private final Executor othersThread;
+  private final Map<String, CatalogWatch> others = new HashMap<>();
+
+  /** For the databases beyond the limit. It never looks. */
+  private final CatalogWatch blind;
+
+  Watches(EventLoopScheduler scheduler, PostgresUrl url, Consumer<String> complain) {
+    this.scheduler = scheduler;
+    this.url = url;
+    othersThread = scheduler.newWorkers("pool-lookout-others", 1);
+    Executor thread = scheduler.newWorkers("pool-lookout", 1);
+    mirrored = new CatalogWatch(scheduler, thread, new Lookout(url), IDLE_NANOS, 0, complain);
+    blind = watch(url.database());
+    blind.rest(Long.MAX_VALUE);
+  }
+
+  CatalogWatch of(String database) {
+    if (database.equals(url.database())) {
+      return mirrored;
+    }
+    return others.size() < MAX_OTHERS
+        ? others.computeIfAbsent(database, this::watch)
+        : others.getOrDefault(database, blind);
+  }
+
+  private CatalogWatch watch(String database) {
+    Lookout lookout = new Lookout(url.ofDatabase(database));
+    return new CatalogWatch(
+        scheduler, othersThread, lookout, OTHERS_IDLE_NANOS, OTHERS_REST_NANOS, _ -> {});
+  }
+
+  /**
+   * @param inUse the databases to which the pool has connections
+   */
+  void tick(Supplier<Set<String>> inUse) {
+    mirrored.tick();
+    if (!others.isEmpty()) {
+      others.values().forEach(CatalogWatch::tick);
+      Set<String> used = inUse.get();
+      others
+          .entrySet()
+          .removeIf(each -> each.getValue().isAsleep() && !used.contains(each.getKey()));
+    }
+  }
+
+  /** Call it once the pool's thread has stopped. */
+  @Override
+  public void close() {
+    mirrored.close();
+    others.values().forEach(CatalogWatch::close);
+  }
+}
