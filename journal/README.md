@@ -34,6 +34,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
 - [Watching logins](watching-logins.md)
+- [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)
 - [Who waits for a write](imprints.md)
 - [What real applications showed](real-applications.md)
