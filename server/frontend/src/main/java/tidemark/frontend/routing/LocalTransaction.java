@@ -1,4 +1,5 @@
 package tidemark.frontend.routing;
+import org.jspecify.annotations.Nullable;
 
 import java.util.Locale;
 import java.util.Objects;
@@ -59,7 +60,7 @@ final class LocalTransaction {
    *
    * @param sql does the same in PostgreSQL
    */
-  void set(String name, String value, boolean isLocal, String sql) {
+  void set(String name, @Nullable String value, boolean isLocal, String sql) {
     requireOwn();
     if (state.pinnedTs != 0) {
       throw LocalRun.because("it changes a setting under which its snapshot has been read");
@@ -78,8 +79,8 @@ final class LocalTransaction {
     defer(sql);
   }
 
-  static PostgresSettings with(PostgresSettings settings, String name, String value) {
-    PostgresSettings changed = settings.with(name, value);
+  static PostgresSettings with(PostgresSettings settings, String name, @Nullable String value) {
+PostgresSettings changed = value == null ? settings.without(name) : settings.with(name, value);
     if (changed == null) {
       throw LocalRun.because("only PostgreSQL can check the setting");
     }

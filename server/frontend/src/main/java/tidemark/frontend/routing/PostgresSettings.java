@@ -161,6 +161,23 @@ final class PostgresSettings {
     return new PostgresSettings(profile, Map.copyOf(more));
   }
 
+  /** After a {@code RESET}. Null if only PostgreSQL knows whether that is allowed, and to what. */
+  @Nullable PostgresSettings without(String name) {
+    if (name.contains(".") && !profile.settings().containsKey(name)) {
+      return with(name, "");
+    }
+    boolean isKnown =
+        isPlaceholder(name)
+            || CHOICES.containsKey(name)
+            || TIMEOUTS.contains(name)
+            || name.matches("datestyle|search_path|timezone");
+    if (!isKnown || !profile.settings().containsKey(name) || !profile.preset().isEmpty()) {
+      return null;
+    }
+    Map<String, String> fewer = new HashMap<>(changed);
+    return fewer.remove(name) == null ? this : new PostgresSettings(profile, Map.copyOf(fewer));
+  }
+
   /** Whether the site knows all that a reset of everything would tell the client. */
   boolean isEasilyReset() {
     return !changed.containsKey("role")

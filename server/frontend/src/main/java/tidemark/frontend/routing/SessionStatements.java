@@ -132,8 +132,12 @@ final class SessionStatements implements SessionFunctions {
       }
       return;
     }
+    if (value == null) {
+      change(name, null, isLocal, setting(name, isLocal) + "DEFAULT");
+      return;
+    }
     // Those forms of these that the site takes come as phrases.
-    if (value == null || name.contains(".") || name.equals("search_path")) {
+    if (name.contains(".") || name.equals("search_path")) {
       throw LocalRun.because("only PostgreSQL can check the setting");
     }
     change(name, value, isLocal, setting(name, isLocal) + Sql.string(value));
@@ -165,15 +169,16 @@ final class SessionStatements implements SessionFunctions {
   }
 
   /**
+   * @param value null for the default
    * @param sql does the same in PostgreSQL
    */
-  private void change(String name, String value, boolean isLocal, String sql) {
+  private void change(String name, @Nullable String value, boolean isLocal, String sql) {
     requireNoTransactionAtHome();
     if (passage.isOpen()) {
       throw LocalRun.because(
           "its session is pinned to a connection, as by LISTEN or a temporary table");
     }
-    if (name.equals("role")) {
+    if (name.equals("role") && value != null) {
       RoleChanges.requireAllowed(value, isLocal, state, reads);
     }
     if (state.status != 'I') {
