@@ -69,6 +69,21 @@ public final class Json {
     return members;
   }
 
+  /** One member's value, or null. Of a repeated key, the last counts. */
+  public static @Nullable String member(String json, String key) {
+    String found = null;
+    Json in = new Json(json);
+    if (in.take('{') && !in.take('}')) {
+      do {
+        boolean isWanted = unquote(in.value()).equals(key);
+        in.take(':');
+        String value = in.value();
+        found = isWanted ? value : found;
+      } while (in.take(','));
+    }
+    return found;
+  }
+
   /** Those of an array. Anything else has none. */
   public static List<String> elements(String json) {
     List<String> elements = new ArrayList<>();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tidemark.cache.fetch.Holdings;
 import tidemark.cache.read.Patience;
 import tidemark.core.KeyRange;
@@ -61,8 +62,15 @@ final class Explanation {
     int indexId = ranges.getFirst().indexId();
     Table table = Objects.requireNonNull(catalog.tableOfIndex(indexId));
     Index index = Objects.requireNonNull(catalog.index(indexId));
+    List<Integer> columns = table.keyColumns(index);
     List<SqlType> types =
-        table.keyColumns(index).stream().map(column -> table.columns().get(column).type()).toList();
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                i ->
+                    index.form(i).isPlain()
+                        ? table.columns().get(columns.get(i)).type()
+                        : SqlType.TEXT)
+            .toList();
     lines.add("Scan of %s by %s".formatted(table.name(), index.name()));
     ranges.stream()
         .limit(MAX_RANGES_PER_SCAN)

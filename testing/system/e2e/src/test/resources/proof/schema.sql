@@ -114,7 +114,23 @@ CREATE MATERIALIZED VIEW frozen AS SELECT * FROM t;
 CREATE TABLE large (id int PRIMARY KEY, w text UNIQUE);
 INSERT INTO large SELECT n, 'W' || n FROM generate_series(60000, 1, -1) n;
 CREATE INDEX ON large (lower(w));
+CREATE INDEX ON large (length(w));
 ANALYZE large;
+
+CREATE TABLE accounts (id serial PRIMARY KEY, team int DEFAULT 1, email varchar(300), doc jsonb)
+  WITH (autovacuum_enabled = off);
+INSERT INTO accounts (email, doc) VALUES
+  ('Ann@X.org', '{"clé": 7}'), ('ann@x.org', '{"clé": "7", "other": 7}'), ('Straße', '{"clé": null}'),
+  ('STRASSE', '{"clé": "a\"b"}'), ('İz', '{"clé": {"a": 1}}'), ('Иван', '[7]'), (U&'\212A', '7'),
+  ('a%b', '{"nick": "Bo"}'), (NULL, NULL), (repeat('L', 200) || 'a', '{}'), (repeat('L', 200) || 'B', '{}');
+CREATE INDEX ON accounts (lower(email));
+CREATE INDEX ON accounts (team, upper(email));
+CREATE INDEX ON accounts ((doc ->> 'clé'));
+CREATE INDEX ON accounts (lower(doc ->> 'nick'));
+
+CREATE TABLE codes (code text PRIMARY KEY, n int);
+INSERT INTO codes VALUES ('a', 1), ('A', 2), ('b', 3);
+CREATE INDEX ON codes (lower(code));
 
 CREATE TABLE twins (a int, b text);
 ALTER TABLE twins REPLICA IDENTITY FULL;

@@ -19,11 +19,15 @@ public final class CaseMap {
   public static final int LAST_CHARACTER = 0x1FFFF;
 
   private final Map<Integer, String> changes;
+  private final boolean staysWithinFold;
   private final @Nullable String[] ascii = new String[0x80];
 
   public CaseMap(Map<Integer, String> changes) {
     this.changes = Map.copyOf(changes);
     Arrays.setAll(ascii, changes::get);
+    staysWithinFold =
+        changes.entrySet().stream()
+            .allMatch(each -> staysWithinFold(each.getKey(), each.getValue()));
   }
 
   /** Throws 0A000 for text with a character that is mapped {@link #BY_CONTEXT}. */
@@ -44,6 +48,18 @@ public final class CaseMap {
       }
     }
     return mapped.toString();
+  }
+
+  /** Whether text always has the same {@link CaseFold} after it as before. */
+  public boolean staysWithinFold() {
+    return staysWithinFold;
+  }
+
+  private static boolean staysWithinFold(int character, String change) {
+    return change.equals(BY_CONTEXT)
+        ? character == 'Σ'
+        : CaseFold.of(change, Integer.MAX_VALUE)
+            .equals(CaseFold.of(Character.toString(character), Integer.MAX_VALUE));
   }
 
   void writeTo(ByteWriter out) {

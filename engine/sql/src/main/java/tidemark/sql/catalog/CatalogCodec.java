@@ -11,6 +11,10 @@ import tidemark.core.TypeModifier;
 
 /** The bytes of a catalog, on disk and in the log. Enums go by name, so they may be reordered. */
 final class CatalogCodec {
+  // Bits above an indexed column's position, so that an index without them is stored as ever.
+  private static final int CASELESS = 1 << 20;
+  private static final int HAS_FIELD = 1 << 21;
+
   private CatalogCodec() {}
 
   static byte[] encode(Catalog catalog) {
@@ -115,11 +119,32 @@ final class CatalogCodec {
 
   private static void writeIndex(Index index, ByteWriter out) {
     out.varLong(index.id()).string(index.name());
-    out.list(index.columns(), (column, to) -> to.varLong(column));
+    out.varLong(index.columns().size());
+    for (int i = 0; i < index.columns().size(); i++) {
+      KeyForm form = index.form(i);
+      String field = form.field();
+      out.varLong(
+          index.columns().get(i)
+              | (form.isCaseless() ? CASELESS : 0)
+              | (field == null ? 0 : HAS_FIELD));
+      if (field != null) {
+        out.string(field);
+      }
+    }
     out.bool(index.unique()).bool(index.constraint());
   }
 
   private static Index readIndex(ByteReader in) {
-    return new Index(in.varInt(), in.string(), in.list(ByteReader::varInt), in.bool(), in.bool());
+    int id = in.varInt();
+    String name = in.string();
+    List<Integer> columns = new ArrayList<>();
+    List<KeyForm> forms = new ArrayList<>();
+    for (int count = in.varInt(); count > 0; count--) {
+      int column = in.varInt();
+      columns.add(column & ~(CASELESS | HAS_FIELD));
+      forms.add(
+          new KeyForm((column & HAS_FIELD) == 0 ? null : in.string(), (column & CASELESS) != 0));
+    }
+    return new Index(id, name, List.copyOf(columns), List.copyOf(forms), in.bool(), in.bool());
   }
 }

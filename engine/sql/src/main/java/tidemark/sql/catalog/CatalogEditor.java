@@ -72,7 +72,9 @@ public final class CatalogEditor {
   public void truncate(Table table, boolean restartIdentity) {
     List<Index> indexes = new ArrayList<>();
     for (Index old : table.indexes()) {
-      indexes.add(new Index(newId(), old.name(), old.columns(), old.unique(), old.constraint()));
+      indexes.add(
+          new Index(
+              newId(), old.name(), old.columns(), old.forms(), old.unique(), old.constraint()));
     }
     List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {

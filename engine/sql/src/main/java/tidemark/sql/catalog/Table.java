@@ -72,7 +72,7 @@ public record Table(
   public List<Integer> keyColumns(Index index) {
     List<Integer> all = new ArrayList<>(index.columns());
     for (Integer column : primaryKey().columns()) {
-      if (!all.contains(column)) {
+      if (index.positionOf(column) < 0) {
         all.add(column);
       }
     }
@@ -109,11 +109,11 @@ public record Table(
   /** The key of a decoded row. */
   public byte[] key(Index index, @Nullable Object[] values) {
     ByteWriter key = new ByteWriter(32);
-    for (int column : index.columns()) {
-      Keys.append(key, values[column]);
+    for (int i = 0; i < index.columns().size(); i++) {
+      Keys.append(key, index.form(i).ofColumn(values[index.columns().get(i)]));
     }
     for (Integer column : primaryKey().columns()) {
-      if (!index.columns().contains(column)) {
+      if (index.positionOf(column) < 0) {
         Keys.append(key, values[column]);
       }
     }

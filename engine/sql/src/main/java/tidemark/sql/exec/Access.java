@@ -56,8 +56,8 @@ public final class Access {
     this.index = index;
     keyColumns = table.keyColumns(index);
     List<Restriction> leading = new ArrayList<>();
-    for (int column : keyColumns) {
-      Restriction equal = find(restrictions, column, Kind.EQUAL, Kind.IS_NULL, Kind.IN);
+    for (int i = 0; i < keyColumns.size(); i++) {
+      Restriction equal = find(restrictions, i, Kind.EQUAL, Kind.IS_NULL, Kind.IN);
       if (equal == null) {
         break;
       }
@@ -69,7 +69,7 @@ public final class Access {
         IntStream.range(0, fixed.length).filter(i -> fixed[i].kind() == Kind.IN).toArray();
     hasLists = lists.length > 0;
     secondList = lists.length > 1 ? lists[1] : Integer.MAX_VALUE;
-    int next = fixed.length < keyColumns.size() ? keyColumns.get(fixed.length) : -1;
+    int next = fixed.length;
     lower = find(restrictions, next, Kind.ABOVE, Kind.AT_LEAST);
     Restriction below = find(restrictions, next, Kind.BELOW, Kind.AT_MOST);
     prefix = lower == null && below == null ? find(restrictions, next, Kind.PREFIX) : null;
@@ -138,7 +138,7 @@ public final class Access {
       while (next < fixed.length && fixed[next].kind() != Kind.IN) {
         next++;
       }
-      int position = keyColumns.indexOf(term.column());
+      int position = positionOf(term.column());
       boolean isFixed = position >= 0 && position < fixed.length;
       boolean nullsAgree =
           term.nullsFirst() == descending
@@ -152,6 +152,12 @@ public final class Access {
       given++;
     }
     return given;
+  }
+
+  /** Where the key has a column's own value, or -1. */
+  private int positionOf(int column) {
+    int position = keyColumns.lastIndexOf(column);
+    return position >= index.columns().size() ? position : index.positionOf(column);
   }
 
   /** A term of {@code ORDER BY} that is a column of the table. */
@@ -282,11 +288,14 @@ public final class Access {
     return (after ? key.int8(PAST_ALL) : key).toBytes();
   }
 
-  private static @Nullable Restriction find(
-      List<Restriction> restrictions, int column, Kind... preferred) {
+  private @Nullable Restriction find(
+      List<Restriction> restrictions, int position, Kind... preferred) {
+    int column = position < keyColumns.size() ? keyColumns.get(position) : -1;
     for (Kind kind : preferred) {
       for (Restriction restriction : restrictions) {
-        if (restriction.column() == column && restriction.kind() == kind) {
+        if (restriction.column() == column
+            && restriction.kind() == kind
+            && restriction.form().equals(index.form(position))) {
           return restriction;
         }
       }

@@ -10,15 +10,22 @@ import tidemark.core.DateTimes;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.Comparison;
+import tidemark.sql.catalog.KeyForm;
 
 /**
  * What a condition says about one column of a table, in a form that can bound an index range.
  *
- * @param value in the column's own representation; it does not use the table's row
+ * @param form of the keys that it can bound
+ * @param value as those keys have it; it does not use the table's row
  * @param exact whether every row within the bound meets the condition, which then need not be
  *     tested
  */
-public record Restriction(Expr condition, int column, Kind kind, Expr value, boolean exact) {
+public record Restriction(
+    Expr condition, int column, KeyForm form, Kind kind, Expr value, boolean exact) {
+  private Restriction(Expr condition, int column, Kind kind, Expr value, boolean exact) {
+    this(condition, column, KeyForm.PLAIN, kind, value, exact);
+  }
+
   enum Kind {
     EQUAL,
     IS_NULL,
@@ -38,7 +45,7 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
   }
 
   public boolean isOneValue() {
-    return kind == Kind.EQUAL || kind == Kind.IS_NULL;
+    return form.isPlain() && (kind == Kind.EQUAL || kind == Kind.IS_NULL);
   }
 
   /** The restrictions that a condition puts on a relation, whatever else their values use. */
@@ -101,6 +108,11 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
     }
 
     void add(Expr side, Kind kind, Expr value) {
+      if (value.depends(Expr.ON_CHANCE)
+          || Expr.slotsOf(List.of(value)).intersects(relation.slots())) {
+        return;
+      }
+      found.addAll(ComputedKeys.of(condition, relation, side, kind, value));
       Expr inner =
           switch (side) {
             case Scalar.Cast cast
@@ -112,9 +124,7 @@ public record Restriction(Expr condition, int column, Kind kind, Expr value, boo
           };
       if (!(inner instanceof Expr.Slot(int slot, SqlType type))
           || !relation.hasSlot(slot)
-          || !type.isIndexable()
-          || value.depends(Expr.ON_CHANCE)
-          || Expr.slotsOf(List.of(value)).intersects(relation.slots())) {
+          || !type.isIndexable()) {
         return;
       }
       int column = slot - relation.firstSlot();

@@ -3,6 +3,7 @@ package tidemark.sql.exec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.sql.Comparison;
@@ -24,6 +25,10 @@ final class ValueSet {
     }
     sorted = distinct.toArray();
     hasNull = sawNull;
+  }
+
+  ValueSet map(UnaryOperator<Object> function) {
+    return new ValueSet(Arrays.stream(sorted).map(function).toList());
   }
 
   /** How many values it has besides null. */

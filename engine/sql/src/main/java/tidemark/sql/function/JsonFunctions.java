@@ -85,7 +85,7 @@ final class JsonFunctions {
           "->" + more,
           result,
           List.of(type, TEXT),
-          a -> part(result, member(readable(a), a.text(1))));
+          a -> part(result, Json.member(readable(a), a.text(1))));
       library.strict(
           "->" + more,
           result,
@@ -179,15 +179,6 @@ final class JsonFunctions {
         : type == TEXT ? Json.asText(json) : type == JSONB ? new Jsonb(json) : json;
   }
 
-  /** Of a repeated key, the last counts. */
-  private static @Nullable String member(String json, String key) {
-    return Json.members(json).reversed().stream()
-        .filter(member -> member.key().equals(key))
-        .map(Json.Member::value)
-        .findFirst()
-        .orElse(null);
-  }
-
   /** To a subscript, a scalar of jsonb is an array of itself. */
   private static @Nullable String subscripted(SqlType type, String json, long index) {
     return element(
@@ -212,7 +203,7 @@ final class JsonFunctions {
       found =
           isIndex
               ? element(Json.elements(found), Long.parseLong(name.strip()))
-              : member(found, name);
+              : Json.member(found, name);
     }
     return found;
   }

@@ -8,6 +8,8 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.KeyForm;
 
 /** What is known of one column of some rows, as key bytes. */
 sealed interface Bounds {
@@ -35,11 +37,24 @@ sealed interface Bounds {
     return this instanceof Among || other instanceof Any ? this : other;
   }
 
+  private Bounds in(KeyForm form) {
+    if (form.isPlain()) {
+      return this;
+    }
+    return this instanceof Among(var values) && form.field() == null
+        ? new Among(
+            values.stream()
+                .map(each -> Keys.of(form.ofColumn(Keys.decode(each).getFirst())))
+                .toList())
+        : Any.VALUE;
+  }
+
   /** Ranges of an index that hold the key of every row within these bounds, one for a column. */
-  static List<KeyRange> ranges(List<Bounds> row, int indexId, List<Integer> keyColumns) {
+  static List<KeyRange> ranges(List<Bounds> row, Index index, List<Integer> keyColumns) {
+    int indexId = index.id();
     List<byte[]> prefixes = List.of(new byte[0]);
-    for (int column : keyColumns) {
-      Bounds bounds = row.get(column);
+    for (int i = 0; i < keyColumns.size(); i++) {
+      Bounds bounds = row.get(keyColumns.get(i)).in(index.form(i));
       if (bounds instanceof Between between) {
         return prefixes.stream().map(prefix -> range(indexId, prefix, between)).toList();
       }

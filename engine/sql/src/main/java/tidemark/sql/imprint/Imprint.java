@@ -41,12 +41,12 @@ public final class Imprint {
     for (Index index : table.indexes()) {
       List<Integer> columns = table.keyColumns(index);
       if (!before.isEmpty()) {
-        all.addAll(Bounds.ranges(before, index.id(), columns));
+        all.addAll(Bounds.ranges(before, index, columns));
       }
       if ((changedColumns & bitsOf(columns)) != 0) {
         reordered.add(index.id());
         if (!after.isEmpty()) {
-          all.addAll(Bounds.ranges(after, index.id(), columns));
+          all.addAll(Bounds.ranges(after, index, columns));
         }
       }
     }

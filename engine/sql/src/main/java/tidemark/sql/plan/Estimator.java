@@ -17,6 +17,7 @@ import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.Scalar;
+import tidemark.sql.exec.ServerText;
 
 /**
  * Guesses what share of rows a condition keeps. One plan serves all values of a statement's
@@ -176,7 +177,9 @@ final class Estimator {
   }
 
   private @Nullable Spread spread(Expr value) {
-    if (value instanceof Scalar.Cast || value instanceof Scalar.ComparedTime) {
+    if (value instanceof Scalar.Cast
+        || value instanceof Scalar.ComparedTime
+        || value instanceof ServerText.CaseMapped) {
       return spread(value.operands().getFirst());
     }
     if (!(value instanceof Expr.Slot(int slot, _))) {

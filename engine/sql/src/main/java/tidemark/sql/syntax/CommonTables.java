@@ -81,12 +81,16 @@ final class CommonTables {
         && select.from().size() == 1
         && select.from().getFirst().origin() instanceof Command.Combination union
         && union.operator() == Command.SetOperator.UNION
-        && union.branches().size() == 2
         && select.equals(SelectBuilder.allFrom(union))
         && joinsInner(union.branches().getLast(), name)) {
+      List<Command.Select> seeds = union.branches().subList(0, union.branches().size() - 1);
+      Command.Select seed =
+          seeds.size() == 1
+              ? seeds.getFirst()
+              : SelectBuilder.allFrom(
+                  new Command.Combination(union.operator(), union.all(), seeds));
       return SelectBuilder.allFrom(
-          new Command.Recursion(
-              columns, union.all(), union.branches().getFirst(), union.branches().getLast()));
+          new Command.Recursion(columns, union.all(), seed, union.branches().getLast()));
     }
     throw Errors.unsupported("this form of recursive query");
   }

@@ -17,8 +17,8 @@ import tidemark.sql.Shape;
  *
  * <p>A literal stays in the text wherever a parameter would mean something else: in {@code ORDER
  * BY} and {@code GROUP BY}, where a number is a position; in an expression that may have to match
- * one in those clauses; in a type modifier or an interval; and where a minus sign would change its
- * type.
+ * one in those clauses; in a type modifier or an interval; as the key of {@code ->>}, which may
+ * have to match an index; and where a minus sign would change its type.
  */
 public final class StatementScanner {
   private enum Clause {
@@ -45,7 +45,7 @@ public final class StatementScanner {
   private final BitSet inQuery = new BitSet();
 
   private Clause nextParenthesis = Clause.OTHER;
-  private boolean afterInterval;
+  private boolean keepsNextLiteral;
   private boolean afterDistinct;
   private boolean afterString;
   private boolean beforeLabel;
@@ -200,7 +200,9 @@ public final class StatementScanner {
     }
     afterString =
         kind == Lexer.Kind.STRING || (afterString && (lexer.isSymbol(')') || lexer.isWord("not")));
-    afterInterval = lexer.isWord("interval");
+    keepsNextLiteral =
+        lexer.isWord("interval")
+            || (kind == Lexer.Kind.SYMBOL && text.startsWith("->>", lexer.end() - 3));
     afterDistinct = lexer.isWord("distinct");
     beforeLabel = lexer.isWord("as") || lexer.isSymbol('.');
     nextParenthesis = takesModifiers() ? Clause.TYPE_MODIFIER : clause;
@@ -245,7 +247,7 @@ public final class StatementScanner {
   }
 
   private void addLiteral(Object value) {
-    Clause place = afterInterval ? Clause.TYPE_MODIFIER : clause;
+    Clause place = keepsNextLiteral ? Clause.TYPE_MODIFIER : clause;
     literals.add(new Literal(lexer.start(), lexer.end(), place, value));
   }
 }

@@ -315,18 +315,22 @@ public final class CatalogReader {
     return grouped(
         """
         SELECT indrelid, relname, (indkey::int2[])[0:indnkeyatts - 1]::int8[],
-          indisunique AND indimmediate AND indpred IS NULL, indisprimary, indisreplident, indexrelid
+          indisunique AND indimmediate AND indpred IS NULL, indisprimary, indisreplident, indexrelid,
+          indexprs::text
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
         WHERE indrelid = ANY (?::text::oid[]) AND indisvalid AND amname = 'btree' ORDER BY 1, 2
         """,
-        row ->
-            new Btree(
-                row.getLong(7),
-                row.getString(2),
-                ids(row, 3).stream().map(Long::intValue).toList(),
-                row.getBoolean(4),
-                row.getBoolean(5),
-                row.getBoolean(6)),
+        row -> {
+          List<Integer> columns = ids(row, 3).stream().map(Long::intValue).toList();
+          return new Btree(
+              row.getLong(7),
+              row.getString(2),
+              columns,
+              IndexExpressions.parts(columns, row.getString(8)),
+              row.getBoolean(4),
+              row.getBoolean(5),
+              row.getBoolean(6));
+        },
         tableIds);
   }
 

@@ -1,10 +1,13 @@
 package tidemark.postgres.catalog;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.KeyForm;
 
 /**
  * A table that can be mirrored.
@@ -25,7 +28,20 @@ public record Followable(
     @Nullable UUID shape)
     implements TableVerdict {
   /** Columns, by their positions. */
-  public record IndexKey(String name, List<Integer> columns) {}
+  public record IndexKey(String name, List<Integer> columns, List<KeyForm> forms) {
+    IndexKey(String name, List<Integer> columns) {
+      this(name, columns, Collections.nCopies(columns.size(), KeyForm.PLAIN));
+    }
+
+    public boolean isThatOf(Index index) {
+      return columns.equals(index.columns()) && forms.equals(index.forms());
+    }
+
+    boolean startsWith(IndexKey other) {
+      return Collections.indexOfSubList(columns, other.columns) == 0
+          && Collections.indexOfSubList(forms, other.forms) == 0;
+    }
+  }
 
   /** In the place of an index's name: the whole row. */
   public static final String NO_INDEX = "";

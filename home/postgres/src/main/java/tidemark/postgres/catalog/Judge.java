@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.Followable.IndexKey;
 import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.IndexExpressions.Part;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.Partition;
@@ -126,23 +127,33 @@ final class Judge {
                     .allMatch(number -> number > 0 && table.column(number).notNull()));
   }
 
-  /** Of each index, the leading columns that sites can order. A partial index is made whole. */
+  /** The leading parts of an index that sites can order. */
+  private static IndexKey orderedStart(Relation table, Btree index, List<Carried> columns) {
+    List<Part> parts =
+        index.parts().stream()
+            .distinct()
+            .takeWhile(
+                part ->
+                    part.column() > 0
+                        && (!part.form().isPlain()
+                            || columns.get(Slots.of(table, part.column())).isOrdered()))
+            .toList();
+    return new IndexKey(
+        index.name(),
+        parts.stream().map(part -> Slots.of(table, part.column())).toList(),
+        parts.stream().map(Part::form).toList());
+  }
+
+  /** A partial index is made whole. */
   private static List<IndexKey> keys(Relation table, IndexKey primary, List<Carried> columns) {
     List<IndexKey> keys = new ArrayList<>(List.of(primary));
     List<IndexKey> longestFirst =
         table.indexes().stream()
-            .map(
-                index ->
-                    new IndexKey(
-                        index.name(),
-                        slotsOf(table, index).stream()
-                            .takeWhile(at -> at >= 0 && columns.get(at).isOrdered())
-                            .toList()))
+            .map(index -> orderedStart(table, index, columns))
             .sorted(Comparator.comparingInt(key -> -key.columns().size()))
             .toList();
     for (IndexKey key : longestFirst) {
-      if (keys.stream()
-          .noneMatch(kept -> Collections.indexOfSubList(kept.columns(), key.columns()) == 0)) {
+      if (keys.stream().noneMatch(kept -> kept.startsWith(key))) {
         keys.add(key);
       }
     }

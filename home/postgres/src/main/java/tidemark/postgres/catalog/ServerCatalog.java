@@ -159,12 +159,14 @@ public record ServerCatalog(
    * A valid B-tree index.
    *
    * @param columns the numbers of its key columns, with 0 for an expression
+   * @param parts the same, with those expressions that the mirror can keep
    * @param isUnique over all rows, and not deferrably
    */
   public record Btree(
       long oid,
       String name,
       List<Integer> columns,
+      List<IndexExpressions.Part> parts,
       boolean isUnique,
       boolean isPrimary,
       boolean isIdentity) {}

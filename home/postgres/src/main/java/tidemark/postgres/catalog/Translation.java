@@ -64,7 +64,7 @@ public final class Translation {
 
   /** Only the first index is unique, so a constraint that is dropped cannot mislead a plan. */
   public static Index index(int id, Followable.IndexKey key, boolean isFirst) {
-    return new Index(id, key.name(), key.columns(), isFirst, isFirst);
+    return new Index(id, key.name(), key.columns(), key.forms(), isFirst, isFirst);
   }
 
   /** The function gives, for a slot, its value in the rows that were stored before it was added. */

@@ -174,13 +174,13 @@ final class TableForm {
 
   private List<IndexKey> lacking(List<Index> indexes) {
     return stored.source().keys().stream()
-        .filter(key -> indexes.stream().noneMatch(index -> index.columns().equals(key.columns())))
+        .filter(key -> indexes.stream().noneMatch(key::isThatOf))
         .toList();
   }
 
   private @Nullable IndexKey keyOf(Index index) {
     return stored.source().keys().stream()
-        .filter(key -> key.columns().equals(index.columns()))
+        .filter(key -> key.isThatOf(index))
         .findAny()
         .orElse(null);
   }

@@ -1,8 +1,8 @@
 package tidemark.frontend.routing;
-import org.jspecify.annotations.Nullable;
 
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -80,7 +80,7 @@ final class LocalTransaction {
   }
 
   static PostgresSettings with(PostgresSettings settings, String name, @Nullable String value) {
-PostgresSettings changed = value == null ? settings.without(name) : settings.with(name, value);
+    PostgresSettings changed = value == null ? settings.without(name) : settings.with(name, value);
     if (changed == null) {
       throw LocalRun.because("only PostgreSQL can check the setting");
     }
