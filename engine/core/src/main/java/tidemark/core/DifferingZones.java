@@ -148,7 +148,12 @@ public final class DifferingZones {
   }
 
   public boolean isAnyIn(CharSequence text) {
-    return !unknown.isEmpty()
+    // Nearly every value is a plain date, which has no word.
+    int start = unknown.isEmpty() ? text.length() : 0;
+    while (start < text.length() && text.charAt(start) < 'A') {
+      start++;
+    }
+    return start < text.length()
         && WORD.matcher(text)
             .results()
             .anyMatch(word -> unknown.contains(Comparisons.upper(word.group())));

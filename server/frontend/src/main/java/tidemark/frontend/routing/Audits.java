@@ -53,8 +53,12 @@ public final class Audits {
     }
   }
 
+  boolean isOn() {
+    return share > 0;
+  }
+
   boolean draws(RandomGenerator random) {
-    return share > 0 && random.nextDouble() < share;
+    return isOn() && random.nextDouble() < share;
   }
 
   /** False if enough are running. Otherwise {@link #end} must follow. */

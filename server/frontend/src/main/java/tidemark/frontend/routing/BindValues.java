@@ -10,6 +10,7 @@ import tidemark.core.SqlType;
 import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
+import tidemark.sql.ResultColumn;
 
 /**
  * Reads a Bind's values as one row. It throws {@link LocalRun#because} if that takes PostgreSQL.
@@ -37,6 +38,14 @@ final class BindValues {
           new WaitingMessage.Decoded(verdict, read(fields, verdict, zone), fields.position());
     }
     return bind.decoded.arguments();
+  }
+
+  /** Reads what follows the values. */
+  static Formats resultFormats(Fields fields, List<ResultColumn> columns) {
+    Formats formats = Formats.read(fields);
+    fields.end();
+    formats.require(columns.size(), "result columns");
+    return formats;
   }
 
   private static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {

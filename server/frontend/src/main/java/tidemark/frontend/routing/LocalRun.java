@@ -269,12 +269,9 @@ final class LocalRun {
     RoutedStatement statement = requireStatement(request.statement);
     Planned planned = planner.plan(statement);
     admitPortal(request.portal);
-    byte[] message = request.message.bytes();
-    Fields fields = new Fields(message, request.valuesStart, message.length);
+    Fields fields = request.rest();
     byte[] arguments = BindValues.read(request, fields, planned.verdict(), zone());
-    Formats formats = Formats.read(fields);
-    fields.end();
-    formats.require(planned.columns().size(), "result columns");
+    Formats formats = BindValues.resultFormats(fields, planned.columns());
     unexecuted.add(new Portal(statement, planned, arguments, formats, request));
     steps.add(SIGNALS.get(1));
   }

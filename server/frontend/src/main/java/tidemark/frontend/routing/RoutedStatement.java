@@ -29,6 +29,8 @@ final class RoutedStatement {
   /** The last that it had, to spare a look-up. */
   @Nullable Verdict verdict;
 
+  Repeats.@Nullable Precedent precedent;
+
   /** What any connection that has it has parsed it under; null if that is not known. */
   Recorder.@Nullable Basis basis;
 

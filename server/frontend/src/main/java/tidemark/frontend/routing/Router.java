@@ -181,7 +181,7 @@ public final class Router {
     if (isOver) {
       return false;
     }
-    if (steps.isEmpty() && !passage.receive(out) && !route()) {
+    if (steps.isEmpty() && !passage.receive(out) && !route(out)) {
       return false;
     }
     write(out);
@@ -202,7 +202,7 @@ public final class Router {
     }
   }
 
-  private boolean route() {
+  private boolean route(Output out) {
     inbox.fill();
     List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
@@ -220,7 +220,7 @@ public final class Router {
     }
     List<WaitingMessage> group = requests.subList(0, length);
     if (!passage.isBusy()) {
-      return tryHere(requests, group);
+      return tryHere(requests, group, out);
     }
     // Reads that follow a write lose no time by waiting for it, unless another write follows them.
     boolean waits =
@@ -269,7 +269,7 @@ public final class Router {
     return true;
   }
 
-  private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group) {
+  private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group, Output out) {
     if (!group.getLast().endsGroup() && !state.skipsToSync) {
       passThrough(group, LocalRun.because("its pipeline is too long"), null, false);
       return true;
@@ -279,6 +279,12 @@ public final class Router {
     triedNanos = startNanos;
     if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
+    }
+    RoutedStatement plain = Repeats.candidate(this, inbox);
+    if (plain != null && waitingSinceNanos == 0 && Repeats.answer(plain, this, inbox, out)) {
+      admission.onAnswered(startNanos);
+      finish(group);
+      return true;
     }
     LocalRun run = new LocalRun(this, state, impatience());
     try {
@@ -299,6 +305,7 @@ public final class Router {
         return true;
       }
       run = recalled;
+      plain = null;
     }
     if (run.reads.waits()) {
       awaitSite(run, requests, group.size());
@@ -310,6 +317,9 @@ public final class Router {
     run.commit(startNanos);
     admission.onAnswered(startNanos);
     state = run.state;
+    if (plain != null && run.reads.bytes() > 0) {
+      Repeats.learn(plain, state.settings);
+    }
     steps = run.steps;
     unsentBytes = run.reads.bytes();
     finish(group);

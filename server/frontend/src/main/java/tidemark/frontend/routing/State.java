@@ -128,6 +128,11 @@ final class State {
     return copy;
   }
 
+  /** Whether no transaction has begun, not even one that a Flush has left open. */
+  boolean isBetweenTransactions() {
+    return status == 'I' && statementsRun == 0 && !hasMetQuery && portals == null && !skipsToSync;
+  }
+
   /** How stale a read may be now. */
   long stalenessNanos() {
     return staleness.sinceNanos == 0

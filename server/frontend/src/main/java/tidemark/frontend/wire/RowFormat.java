@@ -86,6 +86,10 @@ public final class RowFormat {
     return false;
   }
 
+  public static boolean isSmall(ResultRows result) {
+    return result.bytes().length <= MAX_REMEMBERED_BYTES;
+  }
+
   /** Writes a whole result, unless it is large enough to need back-pressure. */
   public boolean writeIfSmall(ResultRows result, Output out) {
     byte[] rendered = result.renderedAs(this);
@@ -93,7 +97,7 @@ public final class RowFormat {
       out.raw(rendered);
       return true;
     }
-    if (result.bytes().length > MAX_REMEMBERED_BYTES) {
+    if (!isSmall(result)) {
       return false;
     }
     int start = out.size();
