@@ -108,19 +108,24 @@ public final class RowEdits {
     public int size() {
       return out.size() + block.size();
     }
+  }
 
-    /** They are compressed here, since a small frame is pushed and a large one must be fetched. */
-    public byte[] build() {
-      endBlock();
-      ByteArrayOutputStream packed = new ByteArrayOutputStream();
-      try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-          OutputStream to = new DeflaterOutputStream(packed, deflater, BUFFER_BYTES)) {
-        to.write(out.array(), 0, out.size());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+  /**
+   * Joins builders that come in the order of their keys. They are compressed here, since a small
+   * frame is pushed and a large one must be fetched.
+   */
+  public static byte[] pack(List<Builder> parts) {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream to = new DeflaterOutputStream(packed, deflater, BUFFER_BYTES)) {
+      for (Builder part : parts) {
+        part.endBlock();
+        to.write(part.out.array(), 0, part.out.size());
       }
-      return packed.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return packed.toByteArray();
   }
 
   private record Blocks(byte[] bytes, int[] starts) {
@@ -154,7 +159,7 @@ public final class RowEdits {
   private final long keyMask;
   private volatile @Nullable Blocks blocks;
 
-  /** The bytes are a {@link Builder}'s, and have at least one row. */
+  /** The bytes come from {@link #pack}, and have at least one row. */
   public RowEdits(Table table, byte[] packed) {
     byte[] bytes;
     try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {

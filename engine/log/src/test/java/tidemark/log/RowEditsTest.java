@@ -55,7 +55,7 @@ class RowEditsTest {
       if (seed % 2 == 0) {
         Collections.shuffle(all, random);
       }
-      RowRewrite rewrite = new RowEdits(table, builder.build()).newRewrite();
+      RowRewrite rewrite = new RowEdits(table, RowEdits.pack(List.of(builder))).newRewrite();
       for (Edit edit : all) {
         assertEquals(
             changed.contains(edit.key), rewrite.selects(edit.before, 0, edit.before.length));
@@ -108,7 +108,7 @@ class RowEditsTest {
     RowEdits.Builder builder = new RowEdits.Builder();
     assertFalse(builder.add(Keys.of(1L, 1L), row, Rows.encode(new Object[] {1L, 1L})));
     builder.add(Keys.of(1L, 1L), row, null);
-    RowEdits edits = new RowEdits(table, builder.build());
+    RowEdits edits = new RowEdits(table, RowEdits.pack(List.of(builder)));
     edits.forget();
     assertTrue(edits.newRewrite().maySelect(KeyRange.prefix(table.primaryKey().id(), Keys.of(2L))));
     assertThrows(SqlException.class, () -> edits.newRewrite().selects(row, 0, row.length));

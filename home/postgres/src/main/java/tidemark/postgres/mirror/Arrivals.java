@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,22 +65,74 @@ final class Arrivals {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final ArrayDeque<Decoded> decoded = new ArrayDeque<>();
   private final Map<Long, Known> known = new HashMap<>();
+
+  /** If there is a draft, the entries come before it, and these after. */
+  private final ArrayDeque<Entry> afterDraft = new ArrayDeque<>();
+
+  private Foreworks.@Nullable Drafted drafted;
+  private boolean isTooMuch;
   private Set<Long> truncated = new HashSet<>();
   private long bytes;
 
   /** Gives the memory that this adds. */
   long add(int xid, Change change, boolean isListed) {
+    long before = bytes;
     if (change.isTruncation()) {
       long heap = change.layout().table();
       truncated.add(heap);
+      forgoDraft();
       entries.removeIf(entry -> entry.change.layout().table() == heap);
-      long before = bytes;
       bytes = entries.stream().mapToLong(entry -> entry.change.bytes()).sum();
-      return bytes - before;
+    } else {
+      (drafted == null ? entries : afterDraft).add(new Entry(xid, change, isListed));
+      bytes += change.bytes();
     }
-    entries.add(new Entry(xid, change, isListed));
-    bytes += change.bytes();
-    return change.bytes();
+    return bytes - before;
+  }
+
+  /** Likewise. A seal takes one draft of a table at most. */
+  long add(Foreworks.Drafted later) {
+    long before = bytes;
+    forgoDraft();
+    drafted = later;
+    return bytes - before;
+  }
+
+  /** Null if there is none that is of use, and then the entries are all there is. */
+  Forework.@Nullable Done finishDraft(MirroredTable table) {
+    Forework.Done done = drafted == null ? null : drafted.work().finish(table);
+    if (done == null) {
+      forgoDraft();
+    }
+    return done;
+  }
+
+  private void forgoDraft() {
+    if (drafted != null) {
+      List<Change> changes = drafted.changes().get();
+      isTooMuch |= changes == null;
+      passDraft(changes == null ? List.of() : changes);
+    }
+  }
+
+  /** Goes on with these changes in its place. False if they have been cleared meanwhile. */
+  boolean passDraft(List<Change> changes) {
+    if (drafted == null) {
+      return false;
+    }
+    for (Change change : changes) {
+      entries.add(new Entry(drafted.xid(), change, /* isListed= */ false));
+      bytes += change.bytes();
+    }
+    entries.addAll(afterDraft);
+    afterDraft.clear();
+    drafted = null;
+    return true;
+  }
+
+  /** Whether changes are missing, whose draft was of no use. */
+  boolean isTooMuch() {
+    return isTooMuch;
   }
 
   long bytes() {
@@ -87,7 +140,7 @@ final class Arrivals {
   }
 
   int size() {
-    return entries.size();
+    return entries.size() + afterDraft.size();
   }
 
   boolean hasTruncation() {
@@ -103,8 +156,35 @@ final class Arrivals {
 
   void clear() {
     entries.clear();
+    afterDraft.clear();
+    drafted = null;
+    isTooMuch = false;
     decoded.clear();
     bytes = 0;
+  }
+
+  /** Decodes by a form that is not being altered. It gives null for a change in another layout. */
+  static Function<Change, Change.@Nullable Images> unalteredDecoder(TableForm form) {
+    Footing footing = form.kept().footing();
+    List<Decoder> decoders = form.decoders();
+    Parts parts = form.parts();
+    IdentityHashMap<ColumnLayout, @Nullable StreamedColumns> placed = new IdentityHashMap<>();
+    return change -> {
+      Heap heap =
+          placed.containsKey(change.layout()) ? null : footing.heap(change.layout().table());
+      if (heap != null) {
+        placed.put(change.layout(), StreamedColumns.of(change.layout(), heap, heap, footing.key()));
+      }
+      StreamedColumns columns = placed.get(change.layout());
+      if (columns == null || !columns.isExact()) {
+        return null;
+      }
+      Change.Images images = change.decode(columns.slots(), decoders);
+      if (images.after() != null) {
+        parts.mark(images.after(), change.layout().table());
+      }
+      return images;
+    };
   }
 
   /** Takes out the changes, in order. */

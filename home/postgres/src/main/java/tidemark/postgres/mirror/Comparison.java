@@ -14,6 +14,7 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.store.intake.Delta;
+import tidemark.store.intake.Draft;
 import tidemark.store.intake.RowKey;
 
 /**
@@ -39,6 +40,17 @@ final class Comparison extends Reading {
     /** For each key that the stream has touched, the columns that it has not written. */
     private final Map<RowKey, BitSet> unwritten = new HashMap<>(sinceSeal);
 
+    private final List<Draft> drafts = new ArrayList<>(draftsSinceSeal);
+
+    private @Nullable BitSet unwritten(RowKey key) {
+      for (Draft draft : drafts) {
+        if (draft.covers(key)) {
+          return NO_COLUMNS;
+        }
+      }
+      return unwritten.get(key);
+    }
+
     @Override
     public void close() {
       synchronized (Comparison.this) {
@@ -59,6 +71,7 @@ final class Comparison extends Reading {
   private final List<Findings> waiting = new ArrayList<>();
   private final Set<RowKey> suspects = new LinkedHashSet<>();
   private Map<RowKey, BitSet> sinceSeal = new HashMap<>();
+  private final List<Draft> draftsSinceSeal = new ArrayList<>();
   private long settlements;
   private long comparedRows;
   private long correctedRows;
@@ -76,6 +89,12 @@ final class Comparison extends Reading {
   synchronized void onWhole(RowKey key) {
     touch(key, NO_COLUMNS);
     suspects.remove(key);
+  }
+
+  /** The stream has given all of the draft's rows whole. */
+  synchronized void onDraft(Draft draft) {
+    draftsSinceSeal.add(draft);
+    windows.forEach(window -> window.drafts.add(draft));
   }
 
   /** An update has left out some columns, which were taken from the stored row if there was one. */
@@ -105,6 +124,7 @@ final class Comparison extends Reading {
   /** Follows each seal that has changed the table. */
   synchronized void onSealed() {
     sinceSeal = new HashMap<>();
+    draftsSinceSeal.clear();
   }
 
   synchronized Window open() {
@@ -132,7 +152,7 @@ final class Comparison extends Reading {
       boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
       rows.forEach(
           (key, read) -> {
-            if (correct(table, key, read, findings.window.unwritten.get(key))) {
+            if (correct(table, key, read, findings.window.unwritten(key))) {
               correctedRows++;
               if (!isListed) {
                 table.delta().countBulkRow();

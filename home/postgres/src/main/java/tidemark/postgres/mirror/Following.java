@@ -223,9 +223,12 @@ final class Following implements Upstream.Follower {
                 anchor == null ? 0 : anchor.position(),
                 settings.limits(),
                 keeper::rest);
-        Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows())) {
+        Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows());
+        Foreworks foreworks =
+            new Foreworks(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
       Tables current =
-          new Tables(intake, link, copier, server, settings.limits().heldBytes(), counters);
+          new Tables(
+              intake, link, copier, foreworks, server, settings.limits().heldBytes(), counters);
       tables = current;
       ServerSource source =
           new ServerSource(link, slot, stream, catalog, keeper, counters.fingerprints());

@@ -18,7 +18,8 @@ public final class Mirror implements Upstream {
       LongAdder restarts,
       LongAdder comparedRows,
       LongAdder repairedRows,
-      LongAdder wrongRows) {}
+      LongAdder wrongRows,
+      LongAdder drafts) {}
 
   private final MirrorSettings settings;
   private final Counters counters;
@@ -41,7 +42,10 @@ public final class Mirror implements Upstream {
                 "tidemark_postgres_repaired_rows_total", "Rows that a comparison put right."),
             metrics.counter(
                 "tidemark_postgres_wrong_rows_total",
-                "Rows that differed from PostgreSQL's in a table that was being served."));
+                "Rows that differed from PostgreSQL's in a table that was being served."),
+            metrics.counter(
+                "tidemark_postgres_drafts_total",
+                "Bulk changes whose rows were ready before their seal."));
     for (MirrorStatus.State state : MirrorStatus.State.values()) {
       metrics.gauge(
           "tidemark_postgres_tables",

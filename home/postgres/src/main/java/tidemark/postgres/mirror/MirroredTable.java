@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
@@ -26,6 +27,7 @@ import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
+import tidemark.store.intake.Draft;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
 import tidemark.store.rows.LeanRow;
@@ -174,14 +176,18 @@ final class MirroredTable {
   private void follow(
       Succession succession, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
     Set<RowKey> suspects = new HashSet<>();
+    Forework.Done drafted = arrivals.finishDraft(this);
+    if (arrivals.isTooMuch()) {
+      giveUp(Tables.TOO_MUCH, onDoubt);
+      return;
+    }
     delta.expect(arrivals.size());
     Arrivals.Decoding decoding = arrivals.new Decoding(succession, catalogSnapshot, form);
     try {
-      for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
-        apply(change, suspects);
-        if (delta.bytes() > roomBytes) {
-          giveUp(Tables.TOO_MUCH, onDoubt);
-        }
+      applyAll(decoding, suspects, roomBytes, onDoubt);
+      if (drafted != null && arrivals.passDraft(drafted.deferred())) {
+        lay(drafted.draft());
+        applyAll(decoding, suspects, roomBytes, onDoubt);
       }
     } catch (SqlException e) {
       if (!succession.isAlteration()) {
@@ -192,6 +198,36 @@ final class MirroredTable {
     if (!suspects.isEmpty()) {
       onDoubt.accept(Doubt.suspected(suspects, "rows were written while its columns changed"));
     }
+  }
+
+  private void applyAll(
+      Arrivals.Decoding decoding, Set<RowKey> suspects, long roomBytes, Consumer<Doubt> onDoubt) {
+    for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
+      apply(change, suspects);
+      if (delta.bytes() > roomBytes) {
+        giveUp(Tables.TOO_MUCH, onDoubt);
+      }
+    }
+  }
+
+  private void lay(Draft draft) {
+    delta.lay(draft);
+    if (comparison != null) {
+      comparison.onDraft(draft);
+    }
+  }
+
+  /** Only just after a seal. */
+  boolean canBeDrafted() {
+    return isCopied()
+        && isConfirmed
+        && !isKeyless()
+        && !hasUnpublishedHeap()
+        && kept().footing().equals(stored().source().footing());
+  }
+
+  Function<Change, Change.@Nullable Images> unalteredDecoder() {
+    return Arrivals.unalteredDecoder(form);
   }
 
   boolean hasUnpublishedHeap() {
@@ -304,9 +340,13 @@ final class MirroredTable {
     return upkeep.hasKeysToPurge();
   }
 
-  /** With the one that is being built. */
+  /** With the index that is being built. */
+  Table storedTable() {
+    return upkeep.storedTable();
+  }
+
   List<Index> storedIndexes() {
-    return upkeep.storedTable().indexes();
+    return storedTable().indexes();
   }
 
   void discardDelta() {

@@ -67,6 +67,7 @@ final class Tables {
   private final Intake intake;
   private final Link link;
   private final Copier copier;
+  private final Foreworks foreworks;
   private final Survey survey;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
@@ -94,6 +95,7 @@ final class Tables {
       Intake intake,
       Link link,
       Copier copier,
+      Foreworks foreworks,
       ServerCatalog server,
       long maxBytes,
       Mirror.Counters counters)
@@ -103,6 +105,7 @@ final class Tables {
     this.intake = intake;
     this.link = link;
     this.copier = copier;
+    this.foreworks = foreworks;
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
@@ -194,7 +197,15 @@ final class Tables {
       }
     }
     boolean isListed = bulkBudget.admits(commit, System.nanoTime());
-    for (Change change : commit.changes()) {
+    List<Change> undrafted =
+        foreworks.onCommit(
+            commit,
+            byLeaf::get,
+            (table, drafted) -> {
+              changed.add(table);
+              bytes += table.arrivals().add(drafted);
+            });
+    for (Change change : undrafted) {
       MirroredTable table = byLeaf.get(change.layout().table());
       if (table != null) {
         changed.add(table);
@@ -264,6 +275,7 @@ final class Tables {
     aheadOfStream.clear();
     all.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all);
+    foreworks.onSealed(byLeaf::get);
   }
 
   private void settleCopies() {

@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Snapshot;
@@ -19,8 +21,8 @@ import tidemark.postgres.catalog.Snapshot;
  * Turns the messages of {@code pgoutput}, protocol 2, into commits.
  *
  * <p>A large transaction arrives in blocks while it is still running, between the small ones. If it
- * changes too much of a table, those changes are shed: copying the table again is quicker than
- * following them, and holds up no other table.
+ * outruns the stream, or leaves too much to be done at its commit, its changes to that table are
+ * shed: comparing the table afterwards holds up no other.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
 final class Assembler {
@@ -28,6 +30,7 @@ final class Assembler {
   private final Consumer<Set<Long>> onShedding;
   private final Map<Long, ColumnLayout> layouts = new HashMap<>();
   private final Map<Integer, UnfinishedChanges> open = new HashMap<>();
+  private final Queue<Preview> previews = new ConcurrentLinkedQueue<>();
   private final Backlog backlog = new Backlog();
   private final Floods floods = new Floods();
   private @Nullable UnfinishedChanges current;
@@ -46,7 +49,10 @@ final class Assembler {
     switch (kind) {
       case 'B' -> enter(in.getInt(in.position() + 2 * Long.BYTES), false);
       case 'S' -> enter(in.getInt(), true);
-      case 'E' -> current = null;
+      case 'E' -> {
+        Objects.requireNonNull(current).endBlock(previews::add);
+        current = null;
+      }
       case 'C' -> {
         return commit(Objects.requireNonNull(current).xid, in);
       }
@@ -64,6 +70,11 @@ final class Assembler {
       }
     }
     return null;
+  }
+
+  /** Any thread may call it. */
+  @Nullable Preview pollPreview() {
+    return previews.poll();
   }
 
   /** Any thread may call it. */
@@ -146,7 +157,7 @@ final class Assembler {
   private void abort(int xid, int subxid) {
     UnfinishedChanges transaction = open.get(xid);
     if (transaction != null && xid == subxid) {
-      finish(xid);
+      finish(xid).voidPreview();
     } else if (transaction != null) {
       transaction.rollBack(subxid);
     }

@@ -32,7 +32,7 @@ public final class ChangeStream implements AutoCloseable {
 
   /** Small blocks, so that a large transaction is noticed early and holds up others briefly. */
   private static final List<String> SETTINGS =
-      List.of("logical_decoding_work_mem=4MB", "wal_sender_timeout=10000");
+      List.of("logical_decoding_work_mem=1MB", "wal_sender_timeout=10000");
 
   private final Link link;
   private final int serverProcess;
@@ -100,6 +100,11 @@ public final class ChangeStream implements AutoCloseable {
       throw failed;
     }
     return commit;
+  }
+
+  /** The next large transaction to have begun, or null. It comes before its commit does. */
+  public @Nullable Preview pollPreview() {
+    return assembler.pollPreview();
   }
 
   /** Lets the server forget every commit before this one. Any thread may call it. */

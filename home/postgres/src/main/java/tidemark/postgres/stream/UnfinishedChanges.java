@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of a transaction whose commit has not come yet. */
 final class UnfinishedChanges {
@@ -19,6 +21,9 @@ final class UnfinishedChanges {
     int rowsBeforeWindow;
     int busyWindows;
   }
+
+  /** A smaller commit is stored in a few milliseconds, and may be listed for the sites. */
+  private static final long PREVIEW_BYTES = 4 << 20;
 
   final int xid;
 
@@ -31,6 +36,8 @@ final class UnfinishedChanges {
   private final Map<Long, Share> shares = new HashMap<>();
   private final Map<Integer, Integer> firstChangeOfSubtransaction = new HashMap<>();
   private final Set<Long> shed = new HashSet<>();
+  private @Nullable Preview preview;
+  private int offered;
   private int nextNumber;
   private long bytes;
 
@@ -38,7 +45,7 @@ final class UnfinishedChanges {
     this.xid = xid;
   }
 
-  /** Gives how many rows of the table it now holds. */
+  /** Gives how many rows of the table its commit would now have to store. */
   int add(int subxid, ColumnLayout layout, byte[] message, int offset) {
     if (shed.contains(layout.table())) {
       return 0;
@@ -48,7 +55,7 @@ final class UnfinishedChanges {
     }
     Change change = new Change(layout, message, offset, nextNumber++, subxid);
     changes.add(change);
-    return count(change, 1);
+    return count(change, 1) - (preview == null ? 0 : preview.readyChanges());
   }
 
   private int count(Change change, int sign) {
@@ -65,11 +72,33 @@ final class UnfinishedChanges {
     while (first != null && !changes.isEmpty() && changes.getLast().number() >= first) {
       count(changes.removeLast(), -1);
     }
+    if (changes.size() < offered) {
+      voidPreview();
+    }
+  }
+
+  /** Ends a block that came ahead of the commit. The listener gets a preview once it is large. */
+  void endBlock(Consumer<Preview> onPreview) {
+    if (preview == null && bytes > PREVIEW_BYTES) {
+      preview = new Preview(xid);
+      onPreview.accept(preview);
+    }
+    if (preview != null && !preview.isVoid()) {
+      preview.offer(changes.subList(offered, changes.size()));
+      offered = changes.size();
+    }
+  }
+
+  void voidPreview() {
+    if (preview != null) {
+      preview.makeVoid();
+    }
   }
 
   /** Keeps none of the table's changes, earlier or later. */
   void shed(long table) {
     shed.add(table);
+    voidPreview();
     changes.removeIf(change -> change.layout().table() == table);
     changes.trimToSize();
     bytes -= Objects.requireNonNull(shares.remove(table)).bytes;

@@ -1,10 +1,14 @@
 package tidemark.store.intake;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Layer;
 
@@ -15,6 +19,7 @@ public final class Delta {
 
   private final Table table;
   private Map<RowKey, byte[]> rows = new LinkedHashMap<>();
+  private @Nullable Draft draft;
   private long bytes;
   private int bulkRows;
   private boolean startsEmpty;
@@ -36,6 +41,42 @@ public final class Delta {
     byte[] replaced = rows.put(key, stored);
     bytes += stored.length;
     bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
+  }
+
+  /** Whether it has no draft yet, and this one was made for the indexes that it maintains. */
+  public boolean accepts(Draft offered) {
+    return draft == null && idsOf(offered.table()).equals(idsOf(table));
+  }
+
+  private static List<Integer> idsOf(Table table) {
+    return table.indexes().stream().map(Index::id).toList();
+  }
+
+  /**
+   * Is as if the draft's rows were put now, but that most of them count for no {@link #keys},
+   * {@link #size} or {@link #bytes}. Only the thread that seals may call it, for the next seal.
+   */
+  public void lay(Draft accepted) {
+    Delta loose = accepted.lay();
+    for (RowKey key : List.copyOf(rows.keySet())) {
+      if (accepted.isDrafted(key)) {
+        put(key, accepted.row(key));
+      }
+    }
+    loose.forEach(this::put);
+    draft = accepted;
+  }
+
+  @Nullable Draft draft() {
+    return draft;
+  }
+
+  /** With the drafted ones. A key may come twice. */
+  void forEachKey(Consumer<RowKey> action) {
+    rows.keySet().forEach(action);
+    if (draft != null) {
+      draft.forEachDraftedKey(action);
+    }
   }
 
   /** The last row came from a commit that is too large to be sent to the sites row by row. */
@@ -64,13 +105,18 @@ public final class Delta {
   /** Takes from a later delta, if that is of the same table, the rows of the keys that it has. */
   void refreshFrom(Delta later) {
     if (later.primaryIndexId() == primaryIndexId()) {
-      rows.replaceAll(later.rows::getOrDefault);
+      rows.replaceAll(
+          (key, row) ->
+              later.covers(key) ? Objects.requireNonNullElse(later.row(key), Layer.DELETED) : row);
     }
   }
 
   /** Null if the row is deleted, or is not here. */
   public byte @Nullable [] row(RowKey key) {
     byte[] row = rows.get(key);
+    if (row == null && draft != null) {
+      return draft.row(key);
+    }
     return row == null || Layer.isDeleted(row) ? null : row;
   }
 
@@ -80,7 +126,7 @@ public final class Delta {
   }
 
   public boolean covers(RowKey key) {
-    return rows.containsKey(key);
+    return rows.containsKey(key) || (draft != null && draft.isDrafted(key));
   }
 
   public int size() {

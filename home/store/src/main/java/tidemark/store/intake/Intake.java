@@ -87,8 +87,13 @@ public final class Intake {
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
   private final Set<Integer> storedIndexes;
 
-  /** Each gets the deltas that are sent while some rows of an index are being read. */
+  /** Each gets the deltas that are sent while a draft is open, or rows are read for an index. */
   private final IdentityHashMap<List<Delta>, Boolean> watchers = new IdentityHashMap<>();
+
+  /** Those for the next seal, which takes them or else has the replicas forget them. */
+  private final List<Draft> laidDrafts = new ArrayList<>();
+
+  private final List<Long> abandonedRuns = new ArrayList<>();
 
   private View view;
   private Catalog catalog;
@@ -190,6 +195,34 @@ public final class Intake {
 
   public Head head() {
     return new Head();
+  }
+
+  /** The table must have the indexes that seals maintain. */
+  public synchronized Draft draft(Table table) {
+    Draft draft = new Draft(this, table, limits.chunkBytes());
+    watchers.put(draft.overtaking, true);
+    return draft;
+  }
+
+  synchronized List<Delta> takeOvertaking(Draft draft) {
+    List<Delta> taken = List.copyOf(draft.overtaking);
+    draft.overtaking.clear();
+    return taken;
+  }
+
+  long stageAhead(SortedChunks run) throws InterruptedException {
+    return stage(run, MAX_COPIES_IN_FLIGHT, 1);
+  }
+
+  synchronized void onLaid(Draft draft) {
+    watchers.remove(draft.overtaking);
+    laidDrafts.add(draft);
+  }
+
+  synchronized void abandon(Draft draft) {
+    watchers.remove(draft.overtaking);
+    abandonedRuns.addAll(draft.runIds());
+    draft.runIds().clear();
   }
 
   /** Blocks until copied rows would hold up neither the seals nor the replicas. */
@@ -294,9 +327,13 @@ public final class Intake {
         writes.add(delta, head, isLogged);
       }
     }
-    List<Long> runIds =
-        writes.needsStaging() ? List.of(stage(writes.freeze(limits.chunkBytes()))) : List.of();
-    byte[] inline = runIds.isEmpty() ? writes.inline() : NONE;
+    List<Long> runIds = new ArrayList<>();
+    writes.drafts().forEach(draft -> runIds.addAll(draft.runIds()));
+    SortedChunks rest = writes.needsStaging() ? writes.freeze(limits.chunkBytes()) : null;
+    if (rest != null && rest.rows() > 0) {
+      runIds.add(stage(rest, MAX_IN_FLIGHT, STAGED_CHUNKS_PER_BATCH));
+    }
+    byte[] inline = rest == null ? writes.inline() : NONE;
     byte[] encodedCatalog = schema == null ? NONE : after.encode();
     List<LogRecord> records = writes.records();
     seal.touched().forEach(id -> records.add(new Touch(commitTs, id)));
@@ -319,6 +356,9 @@ public final class Intake {
     awaitFewerThan(MAX_IN_FLIGHT);
     synchronized (this) {
       seal.deltas().forEach(this::noteStored);
+      laidDrafts.removeAll(writes.drafts());
+      laidDrafts.forEach(this::abandon);
+      laidDrafts.clear();
       Mirrored mirrored =
           new Mirrored(
               environment.wallMicros().getAsLong(),
@@ -336,13 +376,14 @@ public final class Intake {
               encodedCatalog,
               List.of(),
               runIds,
-              List.of(),
+              List.copyOf(abandonedRuns),
               inline,
               List.of(),
               NONE,
               mirrored),
           seal.deltas(),
           onApplied);
+      abandonedRuns.clear();
       closedTs = seal.closedTs();
       catalog = after;
       position = seal.position();
@@ -350,20 +391,23 @@ public final class Intake {
     }
   }
 
-  private long stage(SortedChunks run) throws InterruptedException {
-    long runId = ++lastRunId;
-
+  private long stage(SortedChunks run, int maxInFlight, int chunksPerBatch)
+      throws InterruptedException {
+    long runId;
+    synchronized (this) {
+      runId = ++lastRunId;
+    }
     List<Chunk> chunks = run.chunks();
     for (int next = 0; next < chunks.size(); ) {
       List<LogEntry.Staged> pieces = new ArrayList<>();
       for (int bytes = 0;
-          next < chunks.size() && bytes < STAGED_CHUNKS_PER_BATCH * limits.chunkBytes();
+          next < chunks.size() && bytes < chunksPerBatch * limits.chunkBytes();
           next++) {
         pieces.add(new LogEntry.Staged(runId, chunks.get(next).bytes()));
         bytes += chunks.get(next).bytes().length;
       }
       synchronized (this) {
-        awaitFewerThan(MAX_IN_FLIGHT);
+        awaitFewerThan(maxInFlight);
         send(unsealed(pieces, NONE), List.of(), _ -> {});
       }
     }

@@ -1,8 +1,6 @@
 package tidemark.store.intake;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +10,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.ByteWriter;
-import tidemark.core.Keys;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
@@ -20,10 +17,10 @@ import tidemark.log.RowPatch;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.RowWrites.Write;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LeanRow;
-import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 
@@ -34,8 +31,6 @@ final class IntakeWrites {
 
   private static final int MAX_INLINE_BYTES = 4 << 20;
   private static final int PARALLEL_ROWS = 2_000;
-
-  private record Write(byte[] key, byte[] row) {}
 
   /**
    * What happens to one row.
@@ -67,13 +62,13 @@ final class IntakeWrites {
   private final long commitTs;
   private final Allowance editBudget;
   private final long nowNanos;
-  private final List<Write> writes = new ArrayList<>();
+  private final RowWrites writes = new RowWrites();
+  private final List<Draft> drafts = new ArrayList<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
   private CompletableFuture<List<LogRecord>> outlined =
       CompletableFuture.completedFuture(List.of());
   private final IdentityHashMap<LogRecord, LogRecord> patches = new IdentityHashMap<>();
-  private long writtenBytes;
   private long listedBytes;
 
   IntakeWrites(long commitTs, Allowance editBudget, long nowNanos) {
@@ -89,7 +84,7 @@ final class IntakeWrites {
     ByteWriter out = new ByteWriter((int) delta.bytes());
     for (RowKey key : delta.keys()) {
       byte[] row = Objects.requireNonNull(delta.row(key));
-      List<byte[]> keys = keys(table, key, row);
+      List<byte[]> keys = RowWrites.keys(table, key, row);
       byte[] stored = stored(table, key, row, (at, value) -> Chunk.append(out, at, value));
       for (int i = 0; i < indexes.size(); i++) {
         Chunk.append(out, StorageKeys.of(indexes.get(i).id(), keys.get(i)), stored);
@@ -127,6 +122,8 @@ final class IntakeWrites {
   /** Any thread may use the head. */
   void add(Delta delta, Intake.Head head, boolean isLogged) {
     List<RowKey> keys = List.copyOf(delta.keys());
+    Draft draft = delta.draft();
+    List<RowKey> overruled = draft == null ? List.of() : overrule(draft, keys, head);
     List<Step> steps =
         (keys.size() < PARALLEL_ROWS ? keys.stream() : keys.parallelStream())
             .map(key -> step(delta.table(), key, head, delta.row(key)))
@@ -140,21 +137,48 @@ final class IntakeWrites {
       bytes += length(change.oldRow()) + length(change.newRow());
       for (IndexKeys moved : change.keys()) {
         bytes += 8 + length(moved.newKey());
-        write(moved, step.stored);
       }
-      step.longValues.forEach(write -> write(write.key, write.row));
+      writes.add(change, step.stored);
+      step.longValues.forEach(writes::add);
       if (step.kept != 0) {
         patches.put(change, step.asPatch());
       }
     }
-    if (isLogged && changes.isEmpty()) {
+    boolean isDrafted = draft != null && !draft.extent().isEmpty();
+    if (isLogged && changes.isEmpty() && !isDrafted) {
       records.add(new Touch(commitTs, delta.primaryIndexId()));
-    } else if (isLogged && !delta.isMostlyBulk() && listedBytes + bytes <= MAX_LISTED_BYTES) {
+    } else if (isLogged
+        && !isDrafted
+        && !delta.isMostlyBulk()
+        && listedBytes + bytes <= MAX_LISTED_BYTES) {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {
-      outlines.add(() -> new Outline(delta.table(), changes, editBudget, nowNanos));
+      outlines.add(
+          () -> new Outline(delta.table(), changes, draft, overruled, editBudget, nowNanos));
     }
+  }
+
+  /** Puts back the head's rows over what was drafted for these keys, and gives those that were. */
+  private List<RowKey> overrule(Draft draft, List<RowKey> keys, Intake.Head head) {
+    drafts.add(draft);
+    List<RowKey> overruled = new ArrayList<>();
+    for (RowKey key : keys) {
+      if (draft.takeBack(key, writes)) {
+        overruled.add(key);
+        byte[] row = head.row(draft.table(), key);
+        if (row != null) {
+          byte[] stored = Objects.requireNonNull(head.storedRow(draft.table(), key));
+          writes.addEverywhere(
+              draft.table(), key, row, stored(draft.table(), key, stored, (_, _) -> {}));
+        }
+      }
+    }
+    return overruled;
+  }
+
+  List<Draft> drafts() {
+    return drafts;
   }
 
   boolean isBulk() {
@@ -163,29 +187,24 @@ final class IntakeWrites {
 
   /** Whether the rows are too many to ride with their seal. */
   boolean needsStaging() {
-    return isBulk() || writtenBytes > MAX_INLINE_BYTES;
+    return isBulk() || !drafts.isEmpty() || writes.bytes() > MAX_INLINE_BYTES;
   }
 
   byte[] inline() {
-    ByteWriter out = new ByteWriter((int) writtenBytes + 4 * writes.size());
-    writes.forEach(write -> Chunk.append(out, write.key, write.row));
-    return out.toBytes();
+    return writes.inline();
   }
 
   /** Packs the rows for staging. The outlines are drawn up on another thread meanwhile. */
   SortedChunks freeze(int chunkBytes) {
-    CompletableFuture<List<Outline>> drafts =
+    CompletableFuture<List<Outline>> drawn =
         CompletableFuture.supplyAsync(() -> outlines.stream().map(Supplier::get).toList());
-    Write[] sorted = writes.toArray(Write[]::new);
-    Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
-    Packer packer = new Packer(chunkBytes);
-    for (Write write : sorted) {
-      packer.add(write.key, write.row);
-    }
-    SortedChunks run = packer.finish();
+    List<SortedChunks> runs = new ArrayList<>();
+    drafts.forEach(draft -> runs.addAll(draft.unstaged()));
+    runs.add(writes.pack(chunkBytes));
+    SortedChunks run = Runs.merge(runs, chunkBytes);
     outlined =
-        drafts.thenApplyAsync(
-            all -> all.stream().flatMap(each -> each.records(commitTs, run.asOf(0))).toList());
+        drawn.thenApplyAsync(
+            all -> all.stream().flatMap(each -> each.records(commitTs, run)).toList());
     return run;
   }
 
@@ -201,7 +220,7 @@ final class IntakeWrites {
   private @Nullable Step step(Table table, RowKey key, Intake.Head head, byte @Nullable [] newRow) {
     byte[] oldRow = head.storedRow(table, key);
     if (isShort(oldRow) && isShort(newRow)) {
-      RowChange change = change(table, key, oldRow, newRow);
+      RowChange change = RowWrites.change(commitTs, table, key, oldRow, newRow);
       return change == null ? null : new Step(change, 0, newRow, List.of());
     }
     LeanRow old = oldRow == null ? null : lean(table, key, oldRow);
@@ -213,7 +232,8 @@ final class IntakeWrites {
       byte[] whole = Objects.requireNonNull(head.row(table, key));
       oldImage = now == null ? whole : now.imageOf(whole);
     }
-    RowChange change = change(table, key, oldImage, now == null ? null : now.image());
+    RowChange change =
+        RowWrites.change(commitTs, table, key, oldImage, now == null ? null : now.image());
     if (change == null) {
       return null;
     }
@@ -236,43 +256,6 @@ final class IntakeWrites {
 
   private static boolean isShort(byte @Nullable [] row) {
     return row == null || (row.length < LeanRow.LONG_BYTES && !LeanRow.isLean(row));
-  }
-
-  private @Nullable RowChange change(
-      Table table, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
-    if (Arrays.equals(oldRow, newRow)) {
-      return null;
-    }
-    List<byte[]> oldKeys = oldRow == null ? null : keys(table, key, oldRow);
-    List<byte[]> newKeys = newRow == null ? null : keys(table, key, newRow);
-    List<IndexKeys> moves = new ArrayList<>(table.indexes().size());
-    for (int i = 0; i < table.indexes().size(); i++) {
-      moves.add(
-          new IndexKeys(
-              table.indexes().get(i).id(),
-              oldKeys == null ? null : oldKeys.get(i),
-              newKeys == null ? null : newKeys.get(i)));
-    }
-    long columns = table.changedColumns(oldRow, newRow);
-    return new RowChange(commitTs, Keys.partition(key.bytes()), columns, moves, oldRow, newRow);
-  }
-
-  private static List<byte[]> keys(Table table, RowKey key, byte[] row) {
-    return table.indexes().size() == 1 ? List.of(key.bytes()) : table.keys(row);
-  }
-
-  private void write(IndexKeys moved, byte @Nullable [] newRow) {
-    if (moved.oldKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
-      write(StorageKeys.of(moved.indexId(), moved.oldKey()), Layer.DELETED);
-    }
-    if (moved.newKey() != null) {
-      write(StorageKeys.of(moved.indexId(), moved.newKey()), Objects.requireNonNull(newRow));
-    }
-  }
-
-  private void write(byte[] key, byte[] row) {
-    writes.add(new Write(key, row));
-    writtenBytes += key.length + row.length;
   }
 
   private static int length(byte @Nullable [] bytes) {

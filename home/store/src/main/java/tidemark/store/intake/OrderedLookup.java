@@ -12,17 +12,22 @@ import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.StorageKeys;
 
 /**
- * Finds rising keys by walking a cursor, for as long as that is quicker than looking each one up. A
- * page of PostgreSQL's mostly holds neighbouring keys.
+ * Finds rising keys by walking a cursor, and seeking over the gaps. A page of PostgreSQL's mostly
+ * holds neighbouring keys. Where they turn out to be scattered, looking each one up is quicker.
  */
 final class OrderedLookup implements AutoCloseable {
-  private static final int STEPS_PER_KEY = 4;
+  /** So many steps cost about as much as a seek. */
+  private static final int STEPS_PER_SEEK = 8;
+
+  private static final int MAX_SEEKS_IN_A_ROW = 3;
+  private static final int KEYS_BEFORE_RETRY = 200;
 
   private final LayeredRows rows;
   private final int indexId;
   private @Nullable Cursor cursor;
   private boolean isAtEnd;
-  private int stepsLeft = 64;
+  private int seeksInARow;
+  private int keysToSkip;
 
   OrderedLookup(List<Layer> layers, int indexId) {
     rows = new LayeredRows(layers);
@@ -33,17 +38,28 @@ final class OrderedLookup implements AutoCloseable {
     return keys.stream().sorted(Comparator.comparing(RowKey::bytes, StorageKeys.ORDER)).toList();
   }
 
-  /** False once it has given up. */
+  /** False if the key is better looked up. */
   boolean reach(byte[] key) {
-    if (cursor == null) {
-      cursor = rows.entries(new KeyRange(indexId, key, KeyRange.all(indexId).high()), false);
+    if (keysToSkip > 0) {
+      keysToSkip--;
+      return false;
+    }
+    for (int steps = 0; cursor != null && steps < STEPS_PER_SEEK; steps++) {
+      if (isAtEnd || compareTo(cursor, key) >= 0) {
+        seeksInARow = 0;
+        return true;
+      }
       isAtEnd = !cursor.next();
     }
-    stepsLeft += stepsLeft > 0 ? STEPS_PER_KEY : 0;
-    for (; stepsLeft > 0 && !isAtEnd && compareTo(cursor, key) < 0; stepsLeft--) {
-      isAtEnd = !cursor.next();
+    if (cursor != null) {
+      cursor.close();
     }
-    return stepsLeft > 0;
+    cursor = rows.entries(new KeyRange(indexId, key, KeyRange.all(indexId).high()), false);
+    isAtEnd = !cursor.next();
+    if (++seeksInARow >= MAX_SEEKS_IN_A_ROW) {
+      keysToSkip = KEYS_BEFORE_RETRY;
+    }
+    return true;
   }
 
   /** That of the key that has just been reached, or null. */

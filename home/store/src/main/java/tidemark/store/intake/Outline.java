@@ -2,7 +2,6 @@ package tidemark.store.intake;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,11 +15,10 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
 import tidemark.log.RowEdits;
-import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.RowWrites.Write;
 import tidemark.store.rows.CoveringRanges;
-import tidemark.store.rows.Layer;
-import tidemark.store.rows.StorageKeys;
+import tidemark.store.rows.SortedChunks;
 
 /**
  * How the log tells of more changes to a table than it can list. If their {@link RowEdits} are
@@ -33,18 +31,51 @@ final class Outline {
   /** Every later commit waits behind them on the link. */
   private static final long EDIT_BYTES_PER_SECOND = 2 << 20;
 
-  /** Each cache keeps them unpacked for a while. */
-  private static final int MAX_PLAIN_EDIT_BYTES = 8 << 20;
-
   static final double EDIT_BURST_SECONDS = 2;
 
-  private final Table table;
+  /** Which columns and keys some changes touch. */
+  static final class Extent {
+    private final List<CoveringRanges> coverings;
+    private final Set<Integer> reordered = new TreeSet<>();
+    private long columns;
+    private boolean isEmpty = true;
+
+    Extent(Table table) {
+      coverings = table.indexes().stream().map(index -> new CoveringRanges(index.id())).toList();
+    }
+
+    void add(RowChange change) {
+      isEmpty = false;
+      columns |= change.changedColumns();
+      for (IndexKeys keys : change.keys()) {
+        if (arrives(keys)) {
+          reordered.add(keys.indexId());
+        }
+      }
+    }
+
+    void cover(SortedChunks written) {
+      coverings.forEach(covering -> covering.cover(written.asOf(0)));
+    }
+
+    boolean isEmpty() {
+      return isEmpty;
+    }
+  }
+
+  private final Extent extent;
   private final List<RowChange> listed = new ArrayList<>();
-  private final List<RowChange> outlined;
   private final byte @Nullable [] edits;
 
-  Outline(Table table, List<RowChange> changes, Allowance budget, long nowNanos) {
-    this.table = table;
+  /** The changes come on top of the draft, and what it has for the overruled keys is void. */
+  Outline(
+      Table table,
+      List<RowChange> changes,
+      @Nullable Draft draft,
+      List<RowKey> overruled,
+      Allowance budget,
+      long nowNanos) {
+    extent = draft == null ? new Extent(table) : draft.extent();
     List<RowChange> inPlace = new ArrayList<>();
     List<RowChange> moved = new ArrayList<>();
     for (RowChange change : changes) {
@@ -52,15 +83,17 @@ final class Outline {
       (change.oldRow() == null ? listed : hasMoved ? moved : inPlace).add(change);
     }
     (bytes(listed) + bytes(moved) <= MAX_LISTED_BYTES ? listed : inPlace).addAll(moved);
-    boolean mayEdit =
-        !inPlace.isEmpty()
-            && bytes(listed) <= MAX_LISTED_BYTES
-            && budget.isOpen(EDIT_BYTES_PER_SECOND, nowNanos);
-    edits = mayEdit ? edits(inPlace, budget) : null;
+    byte[] packed =
+        bytes(listed) <= MAX_LISTED_BYTES && budget.isOpen(EDIT_BYTES_PER_SECOND, nowNanos)
+            ? RowPairs.edits(pairs(draft, overruled, inPlace))
+            : null;
+    edits = packed == null || packed.length > budget.left() ? null : packed;
     if (edits == null) {
       listed.clear();
+    } else {
+      budget.take(edits.length);
     }
-    outlined = edits == null ? changes : inPlace;
+    (edits == null ? changes : inPlace).forEach(extent::add);
   }
 
   private static boolean arrives(IndexKeys keys) {
@@ -73,47 +106,30 @@ final class Outline {
         .sum();
   }
 
-  private static byte @Nullable [] edits(List<RowChange> changes, Allowance budget) {
-    changes.sort(Comparator.comparing(Outline::oldKey, StorageKeys.ORDER));
-    RowEdits.Builder builder = new RowEdits.Builder();
+  private static List<SortedChunks> pairs(
+      @Nullable Draft draft, List<RowKey> overruled, List<RowChange> changes) {
+    RowWrites latest = new RowWrites();
+    overruled.forEach(key -> latest.add(new Write(key.bytes(), RowPairs.pair(null, null))));
     for (RowChange change : changes) {
-      if (!builder.add(oldKey(change), Objects.requireNonNull(change.oldRow()), change.newRow())
-          || builder.size() > MAX_PLAIN_EDIT_BYTES) {
-        return null;
-      }
+      latest.add(new Write(oldKey(change), RowPairs.pair(change.oldRow(), change.newRow())));
     }
-    byte[] packed = builder.build();
-    if (packed.length > budget.left()) {
-      return null;
-    }
-    budget.take(packed.length);
-    return packed;
+    List<SortedChunks> runs = new ArrayList<>(draft == null ? List.of() : draft.pairs());
+    runs.add(latest.pack(RowPairs.CHUNK_BYTES));
+    return runs;
   }
 
   private static byte[] oldKey(RowChange change) {
     return Objects.requireNonNull(change.keys().getFirst().oldKey());
   }
 
-  /** The layer has every key that was written. */
-  Stream<LogRecord> records(long commitTs, Layer written) {
+  /** The run has every key that was written, but for those that a draft has staged. */
+  Stream<LogRecord> records(long commitTs, SortedChunks written) {
+    extent.cover(written);
     List<KeyRange> ranges = new ArrayList<>();
-    for (Index index : table.indexes()) {
-      CoveringRanges covering = new CoveringRanges(index.id());
-      covering.cover(written);
-      covering.addTo(ranges);
-    }
-    long columns = 0;
-    Set<Integer> reordered = new TreeSet<>();
-    for (RowChange change : outlined) {
-      columns |= change.changedColumns();
-      for (IndexKeys keys : change.keys()) {
-        if (arrives(keys)) {
-          reordered.add(keys.indexId());
-        }
-      }
-    }
-    return Stream.concat(
-        Stream.of(new BulkChange(commitTs, columns, ranges, List.copyOf(reordered), null, edits)),
-        listed.stream());
+    extent.coverings.forEach(covering -> covering.addTo(ranges));
+    BulkChange bulk =
+        new BulkChange(
+            commitTs, extent.columns, ranges, List.copyOf(extent.reordered), null, edits);
+    return Stream.concat(Stream.of(bulk), listed.stream());
   }
 }

@@ -1,0 +1,166 @@
+package tidemark.postgres.mirror;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
+import tidemark.postgres.stream.Change;
+import tidemark.postgres.stream.Preview;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.Delta;
+import tidemark.store.intake.Draft;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.RowKey;
+
+/**
+ * Drafts what one running transaction does to one table. The sealer's thread calls it, and the work
+ * is done on another. It only saves time: whenever it cannot be used, the seal takes the same
+ * changes one by one.
+ */
+final class Forework implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Forework.class);
+  private static final int ROWS_PER_PIECE = 50_000;
+
+  /** The draft, and the changes that are to be applied after it. */
+  record Done(Draft draft, List<Change> deferred) {}
+
+  private final Kept form;
+  private final Table table;
+  private final Function<Change, Change.@Nullable Images> decoder;
+  private final Executor executor;
+  private final long maxBytes;
+  private final Preview preview;
+  private final LongAdder usedDrafts;
+  private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
+  private volatile boolean isGivenUp;
+
+  // These belong to the work.
+  private final Draft draft;
+  private final List<Change> deferred = new ArrayList<>();
+  private final Set<RowKey> deferredKeys = new HashSet<>();
+  private int draftedChanges;
+  private int readyChanges;
+
+  /** Only just after a seal that has settled the table. */
+  Forework(
+      MirroredTable mirrored,
+      Intake intake,
+      Executor executor,
+      long maxBytes,
+      Preview preview,
+      LongAdder usedDrafts) {
+    form = mirrored.kept();
+    table = mirrored.storedTable();
+    decoder = mirrored.unalteredDecoder();
+    draft = intake.draft(table);
+    this.executor = executor;
+    this.maxBytes = maxBytes;
+    this.preview = preview;
+    this.usedDrafts = usedDrafts;
+  }
+
+  /** Follows each seal, so that the draft need not keep that seal's deltas. */
+  void add(List<Change> changes) {
+    work = work.thenRunAsync(() -> tryToDraft(changes), executor);
+  }
+
+  private void tryToDraft(List<Change> changes) {
+    try {
+      if (!isGivenUp) {
+        draft.catchUp();
+      }
+      for (int from = 0; from < changes.size() && !isGivenUp; from += ROWS_PER_PIECE) {
+        draft(changes.subList(from, Math.min(changes.size(), from + ROWS_PER_PIECE)));
+      }
+    } catch (SqlException | InterruptedException _) {
+      isGivenUp = true;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.error("Drafting failed unexpectedly", e);
+      isGivenUp = true;
+    }
+    if (isGivenUp) {
+      draft.close();
+    }
+    int ready = isGivenUp ? 0 : draftedChanges - draft.looseRows();
+    preview.addReadyChanges(ready - readyChanges);
+    readyChanges = ready;
+  }
+
+  private void draft(List<Change> changes) throws InterruptedException {
+    Delta rows = new Delta(table);
+    rows.expect(changes.size());
+    for (Change change : changes) {
+      Change.Images images = decoder.apply(change);
+      if (images == null) {
+        isGivenUp = true;
+        return;
+      }
+      if (put(images, rows)) {
+        draftedChanges++;
+      } else {
+        deferred.add(change);
+      }
+    }
+    draft.add(rows);
+    if (draft.bytes() > maxBytes) {
+      isGivenUp = true;
+    }
+  }
+
+  /** A row that lacks values needs the one before it, so it waits with all that follow it. */
+  private boolean put(Change.Images images, Delta rows) {
+    @Nullable Object[] before = images.before();
+    @Nullable Object[] after = images.after();
+    RowKey oldKey = key(Objects.requireNonNull(before == null ? after : before));
+    if (before != null && after != null) {
+      MirroredTable.fill(after, before, true);
+    }
+    RowKey newKey = before == null || after == null ? oldKey : key(after);
+    if ((after != null && !RowWriter.isComplete(after))
+        || (!deferredKeys.isEmpty()
+            && (deferredKeys.contains(oldKey) || deferredKeys.contains(newKey)))) {
+      deferredKeys.add(oldKey);
+      deferredKeys.add(newKey);
+      return false;
+    }
+    if (before != null) {
+      rows.put(oldKey, null);
+    }
+    if (after != null) {
+      rows.put(newKey, MirroredTable.encode(after));
+    }
+    return true;
+  }
+
+  private RowKey key(@Nullable Object[] values) {
+    return new RowKey(table.key(table.primaryKey(), values));
+  }
+
+  /** Waits for the work. Null if it is of no use to the table as that is now. */
+  @Nullable Done finish(MirroredTable mirrored) {
+    if (isGivenUp || !mirrored.kept().equals(form) || !mirrored.delta().accepts(draft)) {
+      return null;
+    }
+    work.join();
+    if (isGivenUp) {
+      return null;
+    }
+    usedDrafts.increment();
+    return new Done(draft, deferred);
+  }
+
+  @Override
+  public void close() {
+    isGivenUp = true;
+    add(List.of());
+  }
+}

@@ -1,0 +1,190 @@
+package tidemark.postgres.mirror;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.stream.Change;
+import tidemark.postgres.stream.Preview;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.postgres.stream.StreamedCommit;
+import tidemark.store.intake.Intake;
+
+/**
+ * Has the rows of large transactions made ready while those are still running, since no seal can
+ * close between a commit and the storing of its rows. It belongs to the sealer's thread.
+ */
+final class Foreworks implements AutoCloseable {
+  /** A table of which a transaction has changed fewer rows may yet be listed for the sites. */
+  private static final int MIN_ROWS = 10_000;
+
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("postgres-drafter-", 1).daemon().factory());
+
+  /**
+   * Changes of a commit to one table, for which a draft may stand.
+   *
+   * @param changes gives null if they are too many to be taken one by one
+   */
+  record Drafted(int xid, Forework work, Supplier<@Nullable List<Change>> changes) {}
+
+  /** One transaction's changes to one table. */
+  private static final class Share {
+    List<Change> waiting = new ArrayList<>();
+    @Nullable Forework work;
+    int rows;
+  }
+
+  private static final class Running {
+    final Preview preview;
+    final Map<MirroredTable, Share> shares = new HashMap<>();
+
+    /** The table that each leaf has belonged to, so that a share lacks none of its changes. */
+    final Map<Long, Optional<MirroredTable>> owners = new HashMap<>();
+
+    Running(Preview preview) {
+      this.preview = preview;
+    }
+
+    boolean hasOwners(LongFunction<@Nullable MirroredTable> tables) {
+      return owners.entrySet().stream()
+          .allMatch(
+              each -> each.getValue().equals(Optional.ofNullable(tables.apply(each.getKey()))));
+    }
+
+    List<Change> ownedBy(MirroredTable table, List<Change> changes) {
+      Optional<MirroredTable> wanted = Optional.of(table);
+      return changes.stream()
+          .filter(change -> wanted.equals(owners.get(change.layout().table())))
+          .toList();
+    }
+
+    void close() {
+      shares.values().stream()
+          .map(share -> share.work)
+          .filter(Objects::nonNull)
+          .forEach(Forework::close);
+    }
+  }
+
+  private final Supplier<@Nullable Preview> previews;
+  private final Intake intake;
+  private final StreamLimits limits;
+  private final LongAdder usedDrafts;
+  private final Map<Integer, Running> running = new HashMap<>();
+  private final List<Running> committed = new ArrayList<>();
+
+  Foreworks(
+      Supplier<@Nullable Preview> previews,
+      Intake intake,
+      StreamLimits limits,
+      LongAdder usedDrafts) {
+    this.previews = previews;
+    this.intake = intake;
+    this.limits = limits;
+    this.usedDrafts = usedDrafts;
+  }
+
+  /** Only just after a seal. The function gives the table that a leaf belongs to. */
+  void onSealed(LongFunction<@Nullable MirroredTable> tables) {
+    committed.forEach(Running::close);
+    committed.clear();
+    takePreviews();
+    for (Running each : List.copyOf(running.values())) {
+      if (each.preview.isVoid()) {
+        running.remove(each.preview.xid());
+        each.close();
+      } else {
+        advance(each, tables);
+      }
+    }
+  }
+
+  private void takePreviews() {
+    for (Preview preview; (preview = previews.get()) != null; ) {
+      running.put(preview.xid(), new Running(preview));
+    }
+  }
+
+  private void advance(Running transaction, LongFunction<@Nullable MirroredTable> tables) {
+    for (Change change : transaction.preview.take()) {
+      if (change.isTruncation()) {
+        transaction.preview.makeVoid();
+        return;
+      }
+      transaction
+          .owners
+          .computeIfAbsent(change.layout().table(), leaf -> Optional.ofNullable(tables.apply(leaf)))
+          .ifPresent(
+              table ->
+                  transaction.shares.computeIfAbsent(table, _ -> new Share()).waiting.add(change));
+    }
+    transaction.shares.forEach(
+        (table, share) -> {
+          if (share.work == null && share.waiting.size() >= MIN_ROWS && table.canBeDrafted()) {
+            share.work =
+                new Forework(
+                    table,
+                    intake,
+                    THREADS,
+                    limits.heldBytes() / 2,
+                    transaction.preview,
+                    usedDrafts);
+          }
+          if (share.work != null) {
+            share.rows += share.waiting.size();
+            share.work.add(share.waiting);
+            share.waiting = new ArrayList<>();
+          }
+        });
+  }
+
+  /** Hands over what has been drafted of a commit, and gives the changes that come after that. */
+  List<Change> onCommit(
+      StreamedCommit commit,
+      LongFunction<@Nullable MirroredTable> tables,
+      BiConsumer<MirroredTable, Drafted> onDrafted) {
+    takePreviews();
+    List<Change> all = commit.changes();
+    Running transaction = running.isEmpty() ? null : running.remove(commit.xid());
+    if (transaction == null) {
+      return all;
+    }
+    committed.add(transaction);
+    int taken = transaction.preview.takenOf(commit);
+    if (taken == 0 || !transaction.hasOwners(tables)) {
+      return all;
+    }
+    List<Change> rest = new ArrayList<>();
+    transaction.shares.forEach(
+        (table, share) -> {
+          rest.addAll(share.waiting);
+          if (share.work != null) {
+            Supplier<@Nullable List<Change>> changes =
+                () ->
+                    share.rows > limits.tableRows()
+                        ? null
+                        : transaction.ownedBy(table, all.subList(0, taken));
+            onDrafted.accept(table, new Drafted(commit.xid(), share.work, changes));
+          }
+        });
+    rest.addAll(all.subList(taken, all.size()));
+    return rest;
+  }
+
+  @Override
+  public void close() {
+    committed.forEach(Running::close);
+    running.values().forEach(Running::close);
+  }
+}

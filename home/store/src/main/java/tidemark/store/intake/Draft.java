@@ -1,0 +1,241 @@
+package tidemark.store.intake;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Keys;
+import tidemark.log.RowChange;
+import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.Packer;
+import tidemark.store.rows.SortedChunks;
+
+/**
+ * Many rows of one table, made ready for a seal while other seals go on. Their old rows are looked
+ * up, and their writes are sorted and sent to the replicas, so the seal has little more to do than
+ * name them. One thread at a time may use it, until it is laid in a {@link Delta}; then any may
+ * read it.
+ *
+ * <p>Nothing is locked. A row that another seal changes meanwhile becomes <i>loose</i>: the last
+ * seal takes it by the ordinary way, and takes back what was drafted for it. So do rows with long
+ * values, and the first few new rows, which edits could not bring to the sites.
+ */
+public final class Draft implements AutoCloseable {
+  private static final int FILTER_BITS = 1 << 26;
+  private static final int MIN_RUN_BYTES = 1 << 20;
+
+  /** Each run slows the store until it is folded in, and what is in none delays the seal. */
+  private static final int STAGED_PER_UNSTAGED = 5;
+
+  private static final int MAX_LOOSE_INSERT_BYTES = 256 << 10;
+
+  private final Intake intake;
+  private final Table table;
+  private final int chunkBytes;
+  private final Delta loose;
+  private final Outline.Extent extent;
+
+  /** The deltas that have been sent since it last looked. Guarded by the intake. */
+  final List<Delta> overtaking = new ArrayList<>();
+
+  /** As {@link RowPairs}, oldest first. Each staged run has one, and then each unstaged one. */
+  private final List<SortedChunks> pairs = new ArrayList<>();
+
+  private final List<SortedChunks> unstaged = new ArrayList<>();
+  private final List<Long> runIds = new ArrayList<>();
+
+  /** Spares most keys a search of every run. */
+  private final BitSet filter = new BitSet();
+
+  private long stagedBytes;
+  private long looseInsertBytes;
+  private boolean isLaid;
+
+  Draft(Intake intake, Table table, int chunkBytes) {
+    this.intake = intake;
+    this.table = table;
+    this.chunkBytes = chunkBytes;
+    loose = new Delta(table);
+    extent = new Outline.Extent(table);
+  }
+
+  /** Takes whole rows and deletions, which replace any that it has for their keys. */
+  public void add(Delta rows) throws InterruptedException {
+    catchUp();
+    RowWrites writes = new RowWrites();
+    Packer packer = new Packer(RowPairs.CHUNK_BYTES);
+    try (Intake.Head head = intake.head()) {
+      head.forEachRow(
+          table, rows.keys(), (key, oldRow) -> add(key, oldRow, rows.row(key), writes, packer));
+    }
+    pairs.add(packer.finish());
+    unstaged.add(writes.pack(chunkBytes));
+    if (bytes(unstaged) >= Math.max(MIN_RUN_BYTES, stagedBytes / STAGED_PER_UNSTAGED)) {
+      stage();
+    }
+  }
+
+  private void add(
+      RowKey key,
+      byte @Nullable [] oldRow,
+      byte @Nullable [] newRow,
+      RowWrites writes,
+      Packer packer) {
+    if (loose.covers(key) || isLong(oldRow) || isLong(newRow)) {
+      loose.put(key, newRow);
+      return;
+    }
+    if (oldRow == null && newRow != null && looseInsertBytes < MAX_LOOSE_INSERT_BYTES) {
+      looseInsertBytes += newRow.length + 16;
+      loose.put(key, newRow);
+      return;
+    }
+    boolean wasDrafted = takeBack(key, writes);
+    RowChange change = RowWrites.change(0, table, key, oldRow, newRow);
+    if (change != null) {
+      writes.add(change, newRow);
+      extent.add(change);
+    } else if (wasDrafted && newRow != null) {
+      writes.addEverywhere(table, key, newRow, newRow);
+    }
+    // A row that is no different is kept too, in case another seal changes it.
+    packer.add(key.bytes(), RowPairs.pair(oldRow, newRow));
+    long hash = hash(key);
+    filter.set((int) hash & (FILTER_BITS - 1));
+    filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BITS - 1));
+  }
+
+  private static boolean isLong(byte @Nullable [] row) {
+    return row != null && row.length >= LeanRow.LONG_BYTES;
+  }
+
+  /** Deletes what has been drafted for a key, and tells whether anything has. */
+  boolean takeBack(RowKey key, RowWrites writes) {
+    byte[] pair = pair(key);
+    byte[] drafted = pair == null ? null : RowPairs.newRow(pair);
+    if (drafted != null) {
+      writes.addEverywhere(table, key, drafted, Layer.DELETED);
+    }
+    return pair != null;
+  }
+
+  private void stage() throws InterruptedException {
+    List<SortedChunks> latest = pairs.subList(runIds.size(), pairs.size());
+    SortedChunks merged = Runs.merge(latest, RowPairs.CHUNK_BYTES);
+    latest.clear();
+    pairs.add(merged);
+    SortedChunks run = Runs.merge(unstaged, chunkBytes);
+    unstaged.clear();
+    extent.cover(run);
+    stagedBytes += run.bytes();
+    runIds.add(intake.stageAhead(run));
+  }
+
+  /** Loosens the rows that other seals have changed. It keeps their deltas until then. */
+  public void catchUp() {
+    for (Delta later : intake.takeOvertaking(this)) {
+      if (later.primaryIndexId() == table.primaryKey().id()) {
+        later.forEachKey(
+            key -> {
+              if (isDrafted(key) && !loose.covers(key)) {
+                loose.put(key, row(key));
+              }
+            });
+      }
+    }
+  }
+
+  public boolean covers(RowKey key) {
+    return loose.covers(key) || isDrafted(key);
+  }
+
+  boolean isDrafted(RowKey key) {
+    return pair(key) != null;
+  }
+
+  /** Null if the row is deleted, or is not here. */
+  byte @Nullable [] row(RowKey key) {
+    if (loose.covers(key)) {
+      return loose.row(key);
+    }
+    byte[] pair = pair(key);
+    return pair == null ? null : RowPairs.newRow(pair);
+  }
+
+  private byte @Nullable [] pair(RowKey key) {
+    long hash = hash(key);
+    return filter.get((int) hash & (FILTER_BITS - 1))
+            && filter.get((int) (hash >>> Integer.SIZE) & (FILTER_BITS - 1))
+        ? Runs.get(pairs, key.bytes())
+        : null;
+  }
+
+  private static long hash(RowKey key) {
+    return Keys.hash(key.bytes(), 0, key.bytes().length);
+  }
+
+  void forEachDraftedKey(Consumer<RowKey> action) {
+    for (SortedChunks run : pairs) {
+      run.chunks()
+          .forEach(
+              chunk -> {
+                for (int i = 0; i < chunk.size(); i++) {
+                  action.accept(new RowKey(chunk.key(i)));
+                }
+              });
+    }
+  }
+
+  /** Those that the seal will have to take one by one. */
+  public int looseRows() {
+    return loose.size();
+  }
+
+  /** About the memory that it takes, here and in each replica. */
+  public long bytes() {
+    return loose.bytes() + bytes(pairs) + stagedBytes + bytes(unstaged);
+  }
+
+  private static long bytes(List<SortedChunks> runs) {
+    return runs.stream().mapToLong(SortedChunks::bytes).sum();
+  }
+
+  /** Gives its loose rows. From now on the intake closes it, after the next seal. */
+  Delta lay() {
+    catchUp();
+    isLaid = true;
+    intake.onLaid(this);
+    return loose;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  Outline.Extent extent() {
+    return extent;
+  }
+
+  List<SortedChunks> pairs() {
+    return pairs;
+  }
+
+  List<SortedChunks> unstaged() {
+    return unstaged;
+  }
+
+  List<Long> runIds() {
+    return runIds;
+  }
+
+  /** Has the replicas forget it, unless it has been laid in a delta. */
+  @Override
+  public void close() {
+    if (!isLaid) {
+      intake.abandon(this);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package tidemark.store.intake;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.Keys;
+import tidemark.log.RowChange;
+import tidemark.log.RowChange.IndexKeys;
+import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Chunk;
+import tidemark.store.rows.Layer;
+import tidemark.store.rows.Packer;
+import tidemark.store.rows.SortedChunks;
+import tidemark.store.rows.StorageKeys;
+
+/** The writes to storage that changed rows call for. The last one to a key counts. */
+final class RowWrites {
+  record Write(byte[] key, byte[] row) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private long bytes;
+
+  /** Null if the rows are equal. */
+  static @Nullable RowChange change(
+      long commitTs, Table table, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+    if (Arrays.equals(oldRow, newRow)) {
+      return null;
+    }
+    List<byte[]> oldKeys = oldRow == null ? null : keys(table, key, oldRow);
+    List<byte[]> newKeys = newRow == null ? null : keys(table, key, newRow);
+    List<IndexKeys> moves = new ArrayList<>(table.indexes().size());
+    for (int i = 0; i < table.indexes().size(); i++) {
+      moves.add(
+          new IndexKeys(
+              table.indexes().get(i).id(),
+              oldKeys == null ? null : oldKeys.get(i),
+              newKeys == null ? null : newKeys.get(i)));
+    }
+    long columns = table.changedColumns(oldRow, newRow);
+    return new RowChange(commitTs, Keys.partition(key.bytes()), columns, moves, oldRow, newRow);
+  }
+
+  static List<byte[]> keys(Table table, RowKey key, byte[] row) {
+    return table.indexes().size() == 1 ? List.of(key.bytes()) : table.keys(row);
+  }
+
+  void add(RowChange change, byte @Nullable [] stored) {
+    for (IndexKeys moved : change.keys()) {
+      if (moved.oldKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
+        add(new Write(StorageKeys.of(moved.indexId(), moved.oldKey()), Layer.DELETED));
+      }
+      if (moved.newKey() != null) {
+        byte[] row = Objects.requireNonNull(stored);
+        add(new Write(StorageKeys.of(moved.indexId(), moved.newKey()), row));
+      }
+    }
+  }
+
+  /** Writes a value under a whole row's key in every index. */
+  void addEverywhere(Table table, RowKey key, byte[] row, byte[] value) {
+    List<byte[]> keys = keys(table, key, row);
+    for (int i = 0; i < keys.size(); i++) {
+      add(new Write(StorageKeys.of(table.indexes().get(i).id(), keys.get(i)), value));
+    }
+  }
+
+  void add(Write write) {
+    writes.add(write);
+    bytes += write.key.length + write.row.length;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** As a {@link Chunk} that is not sorted. */
+  byte[] inline() {
+    ByteWriter out = new ByteWriter((int) bytes + 4 * writes.size());
+    writes.forEach(write -> Chunk.append(out, write.key, write.row));
+    return out.toBytes();
+  }
+
+  SortedChunks pack(int chunkBytes) {
+    Write[] sorted = writes.toArray(Write[]::new);
+    Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
+    Packer packer = new Packer(chunkBytes);
+    for (int i = 0; i < sorted.length; i++) {
+      if (i + 1 == sorted.length || !Arrays.equals(sorted[i].key, sorted[i + 1].key)) {
+        packer.add(sorted[i].key, sorted[i].row);
+      }
+    }
+    return packer.finish();
+  }
+}
