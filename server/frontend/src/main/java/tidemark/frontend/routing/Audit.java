@@ -145,10 +145,10 @@ final class Audit implements Pipe.Listener {
         }
       }
       case Note.TYPE -> {
-        if (Note.read(reply) instanceof Note.Settled settled) {
-          token = Math.max(token, settled.token());
-        } else {
-          end(Outcome.UNDECIDED);
+        switch (Note.read(reply)) {
+          case Note.Seen seen -> token = Math.max(token, seen.token());
+          case Note.Settled settled -> token = Math.max(token, settled.token());
+          default -> end(Outcome.UNDECIDED);
         }
       }
       case 'Z' -> compare();
