@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.disk.Disk;
-import tidemark.disk.rocks.RocksDisk;
+import tidemark.disk.file.FileDisk;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 import tidemark.transport.loop.ThreadPlacement;
@@ -129,7 +129,7 @@ final class CacheCommand extends NodeCommand {
       }
       return null;
     }
-    long budgetBytes = Objects.requireNonNullElse(diskBytes, RocksDisk.HALF_OF_FREE);
-    return new RocksDisk(dataDir, budgetBytes, memoryBytes / 4);
+    long budgetBytes = Objects.requireNonNullElse(diskBytes, FileDisk.HALF_OF_FREE);
+    return new FileDisk(dataDir, budgetBytes);
   }
 }

@@ -275,7 +275,11 @@ class DiskTest {
   @Test
   void aDamagedDiskIsEmptiedAndFilledAgain() {
     warm(1, SCANT);
-    disk().damage(scene.world.newRandom());
+    scene.pass(20_000);
+    crash(0);
+    scene.start(0);
+    scene.pass(3_000);
+    disk().damage(scene.world.newRandom(), 1);
 
     assertEquals("[[6000]]", text(scene.read(0, "SELECT count(*) FROM nights", 0)));
     assertEquals(1, metric("tidemark_disk_failures_total"));
@@ -336,7 +340,7 @@ class DiskTest {
   }
 
   private boolean holdsSecret() {
-    return disk().values().stream()
+    return disk().slots().stream()
         .anyMatch(value -> new String(value, StandardCharsets.ISO_8859_1).contains("secret"));
   }
 }

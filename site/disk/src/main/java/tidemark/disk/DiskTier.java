@@ -21,6 +21,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.disk.DiskWriter.Report;
+import tidemark.disk.blocks.Tree.Reach;
 import tidemark.log.Frame;
 import tidemark.log.LogPoint;
 import tidemark.origin.Slice;
@@ -56,7 +57,7 @@ public final class DiskTier {
   private static final int MAX_READS_UNDER_WAY = 256;
   private static final long MIN_REST_NANOS = Scheduler.SECONDS;
   private static final long MAX_REST_NANOS = 600 * Scheduler.SECONDS;
-  private static final Report NOTHING = new Report(0, Spans.NONE, 0, 0);
+  private static final Report NOTHING = new Report(0, Spans.NONE, 0, 0, 0);
 
   private record Joined(UUID history, LogView log) {}
 
@@ -66,7 +67,6 @@ public final class DiskTier {
   private final DiskWriter writer;
   private final LongAdder failures;
   private final LongAdder reads;
-  private final ReadAhead.Pace pace;
   private final ArrayDeque<DiskJob> queue = new ArrayDeque<>();
   private @Nullable Joined joined;
   private @Nullable CatchUp catchUp;
@@ -106,9 +106,10 @@ public final class DiskTier {
     this.scheduler = scheduler;
     this.settings = settings;
     this.pastLog = pastLog;
-    this.writer = new DiskWriter(settings.disk(), excludedTables);
-    this.pace = new ReadAhead.Pace(scheduler::nowNanos);
-    this.reads = metrics.counter("tidemark_disk_reads_total", "Ranges read from the disk");
+    this.writer = new DiskWriter(settings.disk(), excludedTables, settings.readers());
+    this.reads =
+        metrics.counter(
+            "tidemark_disk_reads_total", "Ranges read by threads that wait for the disk");
     this.failures =
         metrics.counter(
             "tidemark_disk_failures_total", "Times that the disk failed and was emptied");
@@ -118,12 +119,25 @@ public final class DiskTier {
         "tidemark_disk_budget_bytes", "Space that they may take", () -> (double) roomBytes());
     metrics.gauge(
         "tidemark_disk_watermark", "The timestamp of the rows on the disk", this::watermark);
+    metrics.gauge(
+        "tidemark_disk_memory_bytes",
+        "Memory that the disk's hot blocks take",
+        () -> (double) memoryBytes());
     settings.writer().execute(writer::recover);
     scheduler.repeat(STEP_NANOS, this::step);
   }
 
   public long bytes() {
     return report.bytes();
+  }
+
+  /** What its blocks take in memory. */
+  public long memoryBytes() {
+    return report.memoryBytes();
+  }
+
+  public void setMemory(long budgetBytes) {
+    writer.setMemory(budgetBytes);
   }
 
   private double watermark() {
@@ -229,12 +243,11 @@ public final class DiskTier {
         .execute(
             () -> {
               List<Slice> slices = new ArrayList<>();
-              try (DiskReader reader = openReader(history)) {
-                for (KeyRange range : ranges) {
-                  Slice slice = reading.apply(reader, range);
-                  if (slice != null) {
-                    slices.add(slice);
-                  }
+              DiskReader reader = openReader(history);
+              for (KeyRange range : ranges) {
+                Slice slice = reading.apply(reader, range);
+                if (slice != null) {
+                  slices.add(slice);
                 }
               }
               scheduler.execute(
@@ -247,13 +260,19 @@ public final class DiskTier {
 
   /** Any thread that may block can ask. The rows are not ahead of any later frontier. */
   public ReadAhead openForQuery(UUID history) {
-    return new ReadAhead(openReader(history), readers(), pace);
+    return new ReadAhead(openReader(history), readers());
+  }
+
+  /** The newest rows of the blocks that are in memory. No thread waits to read them. */
+  public StoredRows inMemory(UUID history) {
+    return (range, descending, maxBytes) ->
+        DiskReader.read(writer.view(history), range, descending, maxBytes, Reach.MEMORY);
   }
 
   private DiskReader openReader(UUID history) {
     int openedIn = epoch.get();
     return new DiskReader(
-        writer.retainView(history),
+        writer.view(history),
         reads,
         error -> scheduler.execute(inEpoch(openedIn, () -> fail(error))));
   }

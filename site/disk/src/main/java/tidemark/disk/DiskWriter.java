@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
 import tidemark.disk.Format.Contents;
-import tidemark.disk.Store.Cursor;
-import tidemark.disk.Store.Snapshot;
+import tidemark.disk.blocks.DiskFile;
+import tidemark.disk.blocks.Store;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
@@ -20,43 +21,49 @@ final class DiskWriter {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWriter.class);
 
   /** How the disk stands after some work. */
-  record Report(long ts, Spans coverage, long bytes, long roomBytes) {}
+  record Report(long ts, Spans coverage, long bytes, long roomBytes, long memoryBytes) {}
 
   private final Disk disk;
   private final Set<String> excludedTables;
+  private final Executor saver;
+  private @Nullable DiskFile file;
   private @Nullable Store store;
   private @Nullable RowKeeper keeper;
   private volatile @Nullable DiskView view;
+  private volatile long memoryBytes;
+  private boolean wantsSave;
   private boolean closed;
 
-  DiskWriter(Disk disk, Set<String> excludedTables) {
+  /** The saver waits for the device, so that following the log need not. */
+  DiskWriter(Disk disk, Set<String> excludedTables, Executor saver) {
     this.disk = disk;
     this.excludedTables = excludedTables;
+    this.saver = saver;
   }
 
-  /**
-   * The newest view if it is of this history, which the caller must release. Any thread may ask.
-   */
-  @Nullable DiskView retainView(UUID history) {
-    for (DiskView newest = view;
-        newest != null && newest.contents.history().equals(history);
-        newest = view) {
-      if (newest.retain()) {
-        return newest;
-      }
-    }
-    return null;
+  /** The newest view if it is of this history. Any thread may ask. */
+  @Nullable DiskView view(UUID history) {
+    DiskView newest = view;
+    return newest != null && newest.contents().history().equals(history) ? newest : null;
+  }
+
+  /** Any thread may set the budget for blocks. */
+  void setMemory(long bytes) {
+    memoryBytes = bytes;
+  }
+
+  private Store open() {
+    file = disk.open();
+    store = new Store(file, Format.VERSION, () -> memoryBytes);
+    return store;
   }
 
   /** Reads what an earlier process left, or discards it if that cannot be done. */
   void recover() {
     try {
-      store = disk.open();
-      try (Snapshot snapshot = store.snapshot();
-          Cursor cursor = snapshot.cursor()) {
-        Contents found = Format.read(cursor);
-        keeper = found == null ? null : new RowKeeper(store, found);
-      }
+      Store found = open();
+      byte[] label = found.foundLabel();
+      keeper = label == null ? null : new RowKeeper(found.rows(), Format.decode(label));
     } catch (UncheckedIOException | UnusableException | SqlException e) {
       LOG.warn("Discarding what is on the disk: {}", e.getMessage());
       discard();
@@ -79,9 +86,7 @@ final class DiskWriter {
     }
     closeStore();
     disk.erase();
-    store = disk.open();
-    store.write(List.of(Format.head(history, ts), Format.catalog(catalog)));
-    keeper = new RowKeeper(store, new Contents(history, ts, catalog, Spans.NONE));
+    keeper = new RowKeeper(open().rows(), new Contents(history, ts, catalog, Spans.NONE));
     return publish();
   }
 
@@ -92,7 +97,7 @@ final class DiskWriter {
     return found.ts() > ts ? "they are ahead of the database" : exclusion(found);
   }
 
-  /** Removing keys would leave their bytes in the files for a while. */
+  /** Removing rows would leave their bytes in the file for a while. */
   private @Nullable String exclusion(Contents contents) {
     for (String name : excludedTables) {
       Table table = contents.catalog().table(name);
@@ -106,7 +111,7 @@ final class DiskWriter {
   }
 
   Report run(List<DiskJob> jobs, boolean flushes) {
-    if (keeper == null) {
+    if (keeper == null || store == null) {
       throw new UnusableException("the node is stopping");
     }
     long catalogVersion = keeper.contents().catalog().version();
@@ -116,8 +121,10 @@ final class DiskWriter {
     if (objection != null) {
       throw new UnusableException(objection);
     }
-    if (flushes) {
-      keeper.flush();
+    wantsSave |= flushes || store.isWasteful();
+    if (wantsSave && !store.isSaving()) {
+      wantsSave = false;
+      store.save(Format.encode(contents), saver);
     }
     return publish();
   }
@@ -125,17 +132,10 @@ final class DiskWriter {
   private Report publish() {
     Store open = Objects.requireNonNull(store);
     Contents contents = Objects.requireNonNull(keeper).contents();
-    show(new DiskView(contents, open.snapshot()));
+    view = new DiskView(contents, open.snapshot());
     long bytes = open.bytes();
-    return new Report(contents.ts(), contents.coverage(), bytes, disk.roomBytes(bytes));
-  }
-
-  private void show(@Nullable DiskView newer) {
-    DiskView older = view;
-    view = newer;
-    if (older != null) {
-      older.release();
-    }
+    return new Report(
+        contents.ts(), contents.coverage(), bytes, disk.roomBytes(bytes), open.memoryBytes());
   }
 
   /** Gives the space back if it can. The next {@link #attach} starts from nothing in any case. */
@@ -153,8 +153,8 @@ final class DiskWriter {
   void close() {
     closed = true;
     try {
-      if (keeper != null) {
-        keeper.flush();
+      if (keeper != null && store != null) {
+        store.save(Format.encode(keeper.contents()), Runnable::run);
       }
     } catch (UncheckedIOException e) {
       LOG.warn("Cannot save the newest rows on the disk: {}", e.getMessage());
@@ -163,11 +163,12 @@ final class DiskWriter {
   }
 
   private void closeStore() {
-    show(null);
+    view = null;
     keeper = null;
-    if (store != null) {
-      store.close();
-      store = null;
+    store = null;
+    if (file != null) {
+      file.close();
+      file = null;
     }
   }
 }

@@ -1,21 +1,16 @@
 package tidemark.disk;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.disk.Format.Contents;
-import tidemark.disk.Store.Cursor;
-import tidemark.disk.Store.Edit;
-import tidemark.disk.Store.Snapshot;
+import tidemark.disk.blocks.TreeWriter;
 import tidemark.log.BulkChange;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
@@ -34,35 +29,32 @@ import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
 
 /**
- * Keeps an open store's rows current from the log.
- *
- * <p>After every single write, the store holds exactly the rows of its saved coverage as at its
- * saved timestamp, so it does not matter which write a crash takes it back to. Row changes and
- * slices go in one write with the timestamp. A bulk change may be too large for that: its ranges
- * leave the saved coverage first, and return to it with the timestamp that includes the change.
- * Rows outside the coverage mean nothing, and are cleared before it takes their range in again.
+ * Keeps an open store's rows current from the log. Between two runs of jobs, which is when it may
+ * be saved, the store holds exactly the rows of its coverage as at its timestamp.
  */
 final class RowKeeper {
-  private static final int BYTES_PER_BULK_WRITE = 16 << 10;
+  private static final int BYTES_PER_BULK_WRITE = 256 << 10;
 
-  private final Store store;
+  /** A hole beyond these is not repaired, and is fetched if a read meets it. */
+  private static final int MAX_AWAITED_ROWS = 1 << 16;
+
+  private final TreeWriter rows;
   private final UUID history;
-  private final PendingEdits pending;
-  private final ChangeSampler sampler = new ChangeSampler();
+
+  /** For each hole that a repair may fill, the commit that left it. */
+  private final Map<KeyRange, Long> awaited = new HashMap<>();
+
   private long ts;
   private Plans plans;
   private Spans coverage;
-  private Spans savedCoverage;
 
-  /** The store must have these contents. */
-  RowKeeper(Store store, Contents contents) {
-    this.store = store;
-    this.pending = new PendingEdits(store);
+  /** The rows must have these contents. */
+  RowKeeper(TreeWriter rows, Contents contents) {
+    this.rows = rows;
     this.history = contents.history();
     this.ts = contents.ts();
     this.plans = new Plans(contents.catalog());
     this.coverage = contents.coverage();
-    this.savedCoverage = coverage;
   }
 
   Contents contents() {
@@ -83,14 +75,6 @@ final class RowKeeper {
         case DiskJob.Drop(KeyRange range) -> drop(range);
       }
     }
-    commit();
-    sampler.fold(store);
-  }
-
-  /** Saves the timestamp too, which an idle log moves on without a write. */
-  void flush() {
-    store.write(List.of(Format.head(history, ts)));
-    store.flush();
   }
 
   private void apply(Frame frame) {
@@ -99,17 +83,7 @@ final class RowKeeper {
     }
     List<LogRecord> records = frame.records();
     records.removeIf(record -> record.commitTs() <= ts);
-    Set<Long> bulkCommits = new HashSet<>();
     for (LogRecord record : records) {
-      if (record instanceof BulkChange) {
-        bulkCommits.add(record.commitTs());
-      }
-    }
-    for (LogRecord record : records) {
-      if (!bulkCommits.isEmpty() && bulkCommits.remove(record.commitTs())) {
-        ts = record.commitTs() - 1;
-        commit();
-      }
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
@@ -148,35 +122,32 @@ final class RowKeeper {
     if (coverage.holder(indexId, key) == null) {
       return KeyChange.UNKNOWN;
     }
-    byte[] change = pending.valueAt(Format.rowKey(indexId, key));
-    byte[] row =
-        change == null
-            ? storedRow(indexId, key)
-            : Arrays.copyOfRange(change, 1, 1 + Format.rowLength(change));
-    return row.length == 0 ? KeyChange.UNKNOWN : row;
-  }
-
-  private byte[] storedRow(int indexId, byte[] key) {
     ByteWriter found = new ByteWriter();
-    withCursor(cursor -> Runs.readUp(cursor, KeyRange.prefix(indexId, key), 1, found));
+    rows.read(KeyRange.prefix(indexId, key), 1, found);
     Entries entry = Entries.of(found.array(), 0, found.size());
-    return entry.next() && entry.compareKeyTo(key) == 0 ? entry.row() : KeyChange.UNKNOWN;
+    return entry.next() && entry.compareKeyTo(key) == 0 && !entry.isHole()
+        ? entry.row()
+        : KeyChange.UNKNOWN;
   }
 
   private void apply(KeyChange change, byte[] row) {
-    if (coverage.holder(change.indexId(), change.key()) != null) {
-      byte[] value =
-          KeyChange.isUnknown(row)
-              ? Format.hole(change.commitTs())
-              : KeyChange.isAbsent(row) ? Format.DELETION : Format.value(row);
-      pending.add(new Edit(Format.rowKey(change.indexId(), change.key()), value));
-      sampler.onChange(change, value.length);
+    if (!awaited.isEmpty()) {
+      awaited.remove(keyOf(change));
     }
+    if (coverage.holder(change.indexId(), change.key()) != null) {
+      rows.put(change.indexId(), change.key(), KeyChange.isAbsent(row) ? null : row);
+      if (KeyChange.isUnknown(row) && awaited.size() < MAX_AWAITED_ROWS) {
+        awaited.put(keyOf(change), change.commitTs());
+      }
+    }
+  }
+
+  private static KeyRange keyOf(KeyChange change) {
+    return KeyRange.prefix(change.indexId(), change.key());
   }
 
   private void adopt(Catalog catalog) {
     plans = new Plans(catalog);
-    pending.add(Format.catalog(catalog));
     for (int indexId : coverage.indexes()) {
       if (catalog.tableOfIndex(indexId) == null) {
         drop(KeyRange.all(indexId));
@@ -191,6 +162,8 @@ final class RowKeeper {
       changed = changed.with(range);
     }
     for (KeyRange range : changed.ranges()) {
+      // A repair would bring a row from before the statement.
+      awaited.keySet().removeIf(range::overlaps);
       if (rewrites == null || bulk.reorderedIndexes().contains(range.indexId())) {
         drop(range);
       } else {
@@ -203,7 +176,6 @@ final class RowKeeper {
     if (!statement.maySelect(range)) {
       return;
     }
-    withdraw(range);
     try {
       for (byte[] low = range.low(); Arrays.compareUnsigned(low, range.high()) < 0; ) {
         low = rewriteStart(new KeyRange(range.indexId(), low, range.high()), statement);
@@ -216,32 +188,17 @@ final class RowKeeper {
 
   /** Gives the key that it got to. */
   private byte[] rewriteStart(KeyRange range, RowRewrite statement) {
-    List<Edit> edits = new ArrayList<>();
-    KeyRange part;
-    try (Snapshot snapshot = store.snapshot();
-        Cursor cursor = snapshot.cursor()) {
-      ByteWriter before = new ByteWriter(2 * BYTES_PER_BULK_WRITE);
-      part = Runs.readUp(cursor, range, BYTES_PER_BULK_WRITE, before);
-      byte[] after = rewritten(before, statement);
-      if (after != null) {
-        Runs.replace(cursor, part, after, edits::add);
-      }
-    }
-    if (!edits.isEmpty()) {
-      store.write(edits);
-    }
-    return part.high();
-  }
-
-  /** Null if nothing needs to be written. */
-  private static byte @Nullable [] rewritten(ByteWriter before, RowRewrite statement) {
+    ByteWriter before = new ByteWriter();
+    KeyRange part = rows.read(range, BYTES_PER_BULK_WRITE, before);
     ByteWriter after = new ByteWriter(before.size());
     boolean differs = false;
     for (Entries entry = Entries.of(before.array(), 0, before.size()); entry.next(); ) {
-      // A hole must lose its timestamp, since a repair would bring a row from before the statement.
-      differs |= entry.rewriteTo(after, statement) || entry.isHole();
+      differs |= entry.rewriteTo(after, statement);
     }
-    return differs ? after.toBytes() : null;
+    if (differs) {
+      rows.replace(part, after.toBytes());
+    }
+    return part.high();
   }
 
   private void repair(Frame repair) {
@@ -253,62 +210,20 @@ final class RowKeeper {
   }
 
   private void fillHole(KeyChange change) {
-    if (change.after().length > 0
-        && Arrays.equals(
-            pending.valueAt(Format.rowKey(change.indexId(), change.key())),
-            Format.hole(change.commitTs()))) {
+    if (change.after().length > 0 && awaited.remove(keyOf(change), change.commitTs())) {
       apply(change, change.after());
     }
   }
 
   private void keep(Slice slice) {
-    commit();
-    withCursor(cursor -> Runs.replace(cursor, slice.range(), slice.entries(), pending::add));
+    rows.replace(slice.range(), slice.entries());
     coverage = coverage.with(slice.range());
-    commit();
   }
 
   private void drop(KeyRange range) {
     if (!coverage.within(range).isEmpty()) {
       coverage = coverage.without(range);
-      withdraw(range);
-      // The first run may begin with rows that stay.
-      List<Edit> split = new ArrayList<>();
-      KeyRange edge = new KeyRange(range.indexId(), range.low(), range.low());
-      withCursor(cursor -> Runs.replace(cursor, edge, new byte[0], split::add));
-      store.write(split);
-      byte[] from = Format.afterRun(range.indexId(), range.low());
-      store.remove(from, Spans.max(from, Format.rowKey(range.indexId(), range.high())));
-    }
-  }
-
-  /** Takes a range out of the saved coverage, so that its rows may be changed piecemeal. */
-  private void withdraw(KeyRange range) {
-    List<Edit> edits = new ArrayList<>();
-    saveCoverage(savedCoverage.without(range), edits::add);
-    store.write(edits);
-  }
-
-  private void commit() {
-    saveCoverage(coverage, pending::add);
-    if (!pending.isEmpty()) {
-      pending.add(Format.head(history, ts));
-      pending.write();
-    }
-  }
-
-  private void saveCoverage(Spans wanted, Consumer<Edit> edits) {
-    if (!wanted.equals(savedCoverage)) {
-      savedCoverage.notIn(wanted).forEach(span -> edits.accept(Format.span(span, false)));
-      wanted.notIn(savedCoverage).forEach(span -> edits.accept(Format.span(span, true)));
-      savedCoverage = wanted;
-    }
-  }
-
-  private void withCursor(Consumer<Cursor> reading) {
-    try (Snapshot snapshot = store.snapshot();
-        Cursor cursor = snapshot.cursor()) {
-      reading.accept(cursor);
+      rows.replace(range, new byte[0]);
     }
   }
 }

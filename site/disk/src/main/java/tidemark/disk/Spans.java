@@ -96,31 +96,6 @@ final class Spans {
     return gaps;
   }
 
-  /** Its spans that another set does not have with the very same bounds. */
-  @SuppressWarnings("ReferenceEquality")
-  List<KeyRange> notIn(Spans other) {
-    List<KeyRange> own = new ArrayList<>();
-    int at = 0;
-    for (KeyRange span : sorted) {
-      // A set shares nearly all its spans with the one that it was made from.
-      if (at < other.sorted.size() && other.sorted.get(at) == span) {
-        at++;
-        continue;
-      }
-      while (at < other.sorted.size()
-          && compare(other.sorted.get(at), other.sorted.get(at).low(), span.indexId(), span.low())
-              < 0) {
-        at++;
-      }
-      if (at == other.sorted.size() || !other.sorted.get(at).equals(span)) {
-        own.add(span);
-      } else {
-        at++;
-      }
-    }
-    return own;
-  }
-
   /** The position of the first span that ends at or after a key. */
   private int firstReaching(int indexId, byte[] key) {
     int low = 0;

@@ -7,10 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,14 +16,14 @@ import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
-import tidemark.disk.rocks.RocksDisk;
+import tidemark.disk.file.FileDisk;
 import tidemark.log.Frame;
 import tidemark.log.RowChange;
 import tidemark.origin.Slice;
 
 /**
  * Keeps a year of nights for 20,000 hotels, changes them as Fernway does in ten minutes, and reads
- * them back. Times are the process's processor time, compactions included. Needs Linux.
+ * them back. Times are the process's processor time. Needs Linux.
  */
 @EnabledIfSystemProperty(named = "measure", matches = "true")
 class DiskTimings {
@@ -44,8 +42,8 @@ class DiskTimings {
 
   @Test
   void measure(@TempDir Path dir) throws Exception {
-    writer = new DiskWriter(new RocksDisk(dir, 1L << 32, 12 << 20), Set.of());
-    writer.recover();
+    writer =
+        Sample.writer(new FileDisk(dir, 1L << 32), Runnable::run, Long.getLong("memory", 16 << 20));
     writer.attach(HISTORY, ts, sample.catalog);
     List<DiskJob> blocks = new ArrayList<>();
     for (long hotel = 0; hotel < HOTELS; hotel += HOTELS_PER_BLOCK) {
@@ -94,10 +92,6 @@ class DiskTimings {
       Frame frame = Frame.of(ts - 1, ts, changes);
       logged += frame.encoded().length;
       writer.run(List.of(new DiskJob.Apply(frame)), second % 15 == 0);
-      if (second % 15 == 0) {
-        // Compaction has time to keep up in real life.
-        Thread.sleep(300);
-      }
     }
     settle();
     System.out.printf(
@@ -116,32 +110,30 @@ class DiskTimings {
       long night = soon();
       var range = new KeyRange(sample.indexId, Keys.of(hotel, night), Keys.of(hotel, night + 4));
       long startNanos = System.nanoTime();
-      read(range);
+      read(range, 1536);
       nanos[i] = System.nanoTime() - startNanos;
     }
     double fileReads = (io("syscr") - calls) / (double) nanos.length;
     Arrays.sort(nanos);
     lap();
     for (long hotel = 0; hotel < HOTELS; hotel += HOTELS_PER_BLOCK) {
-      read(sample.range(hotel, hotel + HOTELS_PER_BLOCK));
+      read(sample.range(hotel, hotel + HOTELS_PER_BLOCK), 1 << 20);
     }
     System.out.printf(
-        "  four nights: p50 %d us, p99 %d us, %.1f file reads; all rows: %.1f s%n",
-        nanos[nanos.length / 2] / 1000,
-        nanos[nanos.length / 100 * 99] / 1000,
+        "  four nights: p50 %.1f us, p99 %.1f us, %.1f file reads, %d MB in memory; all rows: %.1f s%n",
+        nanos[nanos.length / 2] / 1e3,
+        nanos[nanos.length / 100 * 99] / 1e3,
         fileReads,
+        writer.run(List.of(), false).memoryBytes() >> 20,
         lap() / 1e9);
   }
 
-  private void read(KeyRange range) {
-    try (DiskReader reader = new DiskReader(writer.retainView(HISTORY), new LongAdder(), _ -> {})) {
-      reader.read(range, false, 1 << 20);
-    }
+  private void read(KeyRange range, int maxBytes) {
+    Sample.reader(writer.view(HISTORY)).read(range, false, maxBytes);
   }
 
-  private void settle() throws InterruptedException {
+  private void settle() {
     writer.run(List.of(), true);
-    Thread.sleep(3_000);
   }
 
   private long megabytes() {

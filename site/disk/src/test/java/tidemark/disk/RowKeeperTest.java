@@ -7,11 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ByteReader;
 import tidemark.core.KeyRange;
@@ -32,8 +30,7 @@ class RowKeeperTest {
   private final Sample sample = new Sample();
 
   private DiskWriter open(MemoryDisk disk, long ts) {
-    DiskWriter writer = new DiskWriter(disk, Set.of());
-    writer.recover();
+    DiskWriter writer = Sample.writer(disk, Runnable::run, 0);
     writer.attach(HISTORY, ts, sample.catalog);
     return writer;
   }
@@ -68,13 +65,12 @@ class RowKeeperTest {
 
   private static Map<Long, Long> read(DiskWriter writer, KeyRange range) {
     Map<Long, Long> rows = new TreeMap<>();
-    try (DiskReader reader = new DiskReader(writer.retainView(HISTORY), new LongAdder(), _ -> {})) {
-      ByteReader in = new ByteReader(reader.read(range, false, 1 << 20).entries());
-      while (in.remaining() > 0) {
-        long id = (Long) Keys.decode(in.bytes()).getFirst();
-        byte[] row = in.bytes();
-        rows.put(id, row.length == 0 ? HOLE : (Long) Rows.decode(row)[1]);
-      }
+    ByteReader in =
+        new ByteReader(Sample.reader(writer.view(HISTORY)).read(range, false, 1 << 20).entries());
+    while (in.remaining() > 0) {
+      long id = (Long) Keys.decode(in.bytes()).getFirst();
+      byte[] row = in.bytes();
+      rows.put(id, row.length == 0 ? HOLE : (Long) Rows.decode(row)[1]);
     }
     return rows;
   }
@@ -89,7 +85,7 @@ class RowKeeperTest {
   }
 
   @Test
-  void whicheverWriteACrashGoesBackToItHoldsTheRowsOfItsTimestampAndCatchesUp() {
+  void whicheverSaveACrashGoesBackToItHoldsTheRowsOfItsTimestampAndCatchesUp() {
     SplittableRandom random = new SplittableRandom(1);
     int covered = 0;
     for (int trial = 0; trial < 300; trial++) {
@@ -118,7 +114,7 @@ class RowKeeperTest {
       }
       List<DiskJob> log = List.of(new DiskJob.Apply(Frame.of(START_TS, endTs, records)));
       MemoryDisk disk = new MemoryDisk(1 << 20);
-      filled(disk).run(log, false);
+      filled(disk).run(log, random.nextBoolean());
 
       disk.crash(random);
       DiskWriter recovered = open(disk, endTs);

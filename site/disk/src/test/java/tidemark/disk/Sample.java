@@ -1,6 +1,10 @@
 package tidemark.disk;
 
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Assertions;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
@@ -35,6 +39,18 @@ final class Sample {
 
   static DiskJob keep(Slice slice) {
     return new DiskJob.Keep(slice, new RecentChanges(slice.snapshotTs(), 1 << 16).now());
+  }
+
+  static DiskWriter writer(Disk disk, Executor saver, long memoryBytes) {
+    DiskWriter writer = new DiskWriter(disk, Set.of(), saver);
+    writer.setMemory(memoryBytes);
+    writer.recover();
+    return writer;
+  }
+
+  /** A failure fails the test. */
+  static DiskReader reader(DiskView view) {
+    return new DiskReader(view, new LongAdder(), Assertions::fail);
   }
 
   KeyRange range(long from, long to) {

@@ -26,7 +26,7 @@ public final class Entries {
     return entries;
   }
 
-  void reset(byte[] newData, int from, int newEnd) {
+  public void reset(byte[] newData, int from, int newEnd) {
     data = newData;
     position = from;
     end = newEnd;
@@ -46,6 +46,23 @@ public final class Entries {
     return true;
   }
 
+  /** Where the current entry starts, or after the last one where they end. */
+  public int start() {
+    return start;
+  }
+
+  public int keyOffset() {
+    return keyOffset;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  public int rowOffset() {
+    return rowOffset;
+  }
+
   /** Where the current entry ends. */
   public int position() {
     return position;
@@ -57,6 +74,16 @@ public final class Entries {
 
   public int compareKeyTo(byte[] key) {
     return Arrays.compareUnsigned(data, keyOffset, keyOffset + keyLength, key, 0, key.length);
+  }
+
+  /** A number that is not lower for a higher key. Comparing these settles most comparisons. */
+  public static long prefixOf(byte[] key) {
+    return SortedRun.prefix(key, 0);
+  }
+
+  /** Whether the key is below another, given its {@link #prefixOf prefix}. */
+  public boolean isKeyBelow(byte[] key, long prefix) {
+    return isKeyBelow(key, prefix, 0);
   }
 
   /** Whether the key is below another, given that one's prefix after the bytes that they share. */

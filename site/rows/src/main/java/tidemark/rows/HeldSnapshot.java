@@ -84,7 +84,7 @@ public final class HeldSnapshot implements RowSource {
     this.mayGoOn = mayGoOn;
   }
 
-  /** Lets scans go on among these rows where memory has none. They may then block. */
+  /** Lets scans go on among these rows where memory has none. */
   public HeldSnapshot backedBy(StoredRows slower) {
     stored = slower;
     return this;
@@ -133,14 +133,14 @@ public final class HeldSnapshot implements RowSource {
 
   @Override
   public boolean prefetches(int indexId) {
-    return rows.isLarge(indexId) || stored.readsAhead();
+    return rows.isLarge(indexId) || stored.mayBlock();
   }
 
   @Override
   public void prefetch(List<KeyRange> ranges) {
     prefetched = rows.prefetch(ranges);
-    if (stored.readsAhead()) {
-      stored.expect(ranges.stream().filter(this::lacksStartOf).toList(), Page.TARGET_BYTES);
+    if (stored.mayBlock()) {
+      stored.expect(ranges.stream().filter(this::lacksStartOf).toList());
     }
   }
 

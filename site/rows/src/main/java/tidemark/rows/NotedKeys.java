@@ -9,26 +9,22 @@ import tidemark.core.KeyRange;
 /**
  * Keys that any thread has found in need of the writer's attention. Beyond a bound they go unnoted.
  */
-public final class NotedKeys {
+final class NotedKeys {
   private final int capacity;
   private final SequencedSet<KeyRange> keys = new LinkedHashSet<>();
 
-  public NotedKeys(int capacity) {
+  NotedKeys(int capacity) {
     this.capacity = capacity;
   }
 
-  void add(int indexId, byte[] key) {
-    add(KeyRange.prefix(indexId, key));
-  }
-
-  public synchronized void add(KeyRange range) {
+  synchronized void add(int indexId, byte[] key) {
     if (keys.size() < capacity) {
-      keys.add(range);
+      keys.add(KeyRange.prefix(indexId, key));
     }
   }
 
   /** Takes the oldest. */
-  public synchronized List<KeyRange> take(int most) {
+  synchronized List<KeyRange> take(int most) {
     List<KeyRange> taken = new ArrayList<>();
     while (taken.size() < most && !keys.isEmpty()) {
       taken.add(keys.removeFirst());

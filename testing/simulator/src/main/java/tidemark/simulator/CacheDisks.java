@@ -56,7 +56,7 @@ final class CacheDisks {
   }
 
   Runnable damage(Peer cache) {
-    of(cache).damage(random);
+    of(cache).damage(random, 4);
     return () -> {};
   }
 

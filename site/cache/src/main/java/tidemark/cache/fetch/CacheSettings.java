@@ -23,6 +23,21 @@ public record CacheSettings(
     return percent(72);
   }
 
+  /** What the disk may take just to follow the log. */
+  long leastBlockBytes() {
+    return memoryBytes / 16;
+  }
+
+  /** The disk's hot blocks have what held rows leave of their part. */
+  long blockBytes(long rowBytes) {
+    return Math.max(leastBlockBytes(), settledRowBytes() - rowBytes);
+  }
+
+  /** Blocks hold more for their memory, so rows that were not planned keep out of their way. */
+  long rowBytesBeside(long blockBytes) {
+    return Math.max(settledRowBytes() / 4, settledRowBytes() - blockBytes - leastBlockBytes());
+  }
+
   /** Above this nothing more is fetched ahead. */
   long crowdedRowBytes() {
     return percent(76);

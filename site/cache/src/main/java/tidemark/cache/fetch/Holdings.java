@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.disk.DiskTier;
@@ -57,7 +58,7 @@ public final class Holdings {
 
   private final CacheParts parts;
   private final FetchAhead fetchAhead;
-  private final HotRanges hotRanges;
+  private final StoredRows hotBlocks;
   private final HoleRefresh holeRefresh;
   private final PlanGossip gossip;
   private final Warmth warmth;
@@ -65,7 +66,7 @@ public final class Holdings {
   private long stepDueNanos;
   private long plannedNanos;
   private long holesRefreshedNanos;
-  private boolean needsDisk = true;
+  private volatile boolean needsDisk = true;
   private boolean hasSeenDisk;
   private boolean foundRowsOnDisk;
   private boolean retired;
@@ -86,7 +87,7 @@ public final class Holdings {
     RowFetcher fetcher = new RowFetcher(parts, history, log, stock, this::dropEverything);
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
     this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher);
-    this.hotRanges = new HotRanges(parts, history.id(), rows, stock);
+    this.hotBlocks = parts.disk() == null ? StoredRows.NONE : parts.disk().inMemory(history.id());
     this.holeRefresh = new HoleRefresh(parts, rows, stock, plan, fetcher);
     this.warmth = new Warmth(parts);
     this.gossip = new PlanGossip(parts, history, plan);
@@ -113,8 +114,13 @@ public final class Holdings {
    */
   public <T> T withDisk(Function<StoredRows, T> work) {
     try (ReadAhead reader = Objects.requireNonNull(parts.disk()).openForQuery(history.id())) {
-      return work.apply(hotRanges.watching(reader));
+      return work.apply(reader);
     }
+  }
+
+  /** Those of the disk's rows that can be read without waiting. Any thread may ask. */
+  public StoredRows hotBlocks() {
+    return needsDisk ? hotBlocks : StoredRows.NONE;
   }
 
   /** Whether it lacks its rows while a neighbour has them. Any thread may ask. */
@@ -220,6 +226,18 @@ public final class Holdings {
     }
   }
 
+  private void shareMemory(CacheSettings settings, @Nullable DiskTier disk) {
+    long blockBytes = disk == null ? 0 : disk.memoryBytes();
+    long pageBytes =
+        plan.fitsInMemory() ? settings.settledRowBytes() : settings.rowBytesBeside(blockBytes);
+    rows.evict(pageBytes, fetchAhead.keptRound(), EVICTION_PAGES);
+    rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
+    if (disk != null) {
+      disk.setMemory(needsDisk ? settings.blockBytes(rows.bytes()) : settings.leastBlockBytes());
+    }
+    results.setBudget(settings.resultBytes(rows.bytes() + blockBytes));
+  }
+
   private void upkeep() {
     if (retired) {
       return;
@@ -245,13 +263,10 @@ public final class Holdings {
       boolean trailsMemory =
           !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
       needsDisk = !trailsMemory && !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
-      hotRanges.step(disk);
     }
     boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
     fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
-    rows.evict(settings.settledRowBytes(), fetchAhead.keptRound(), EVICTION_PAGES);
-    rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
-    results.setBudget(settings.resultBytes(rows.bytes()));
+    shareMemory(settings, disk);
     boolean busy =
         pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();
     boolean atRest =

@@ -59,7 +59,7 @@ final class LocalRuns {
 
   /** Null if the read is no query under the frontier's catalog. */
   @Nullable Lookup lookUp(Holdings held, Frontier frontier, Demand demand) {
-    return lookUp(held, frontier, demand, StoredRows.NONE);
+    return lookUp(held, frontier, demand, held.hotBlocks());
   }
 
   /** Likewise for a thread that may wait for stored rows. */
@@ -84,7 +84,7 @@ final class LocalRuns {
 
   /** Runs the query for as long as an event loop can spare. */
   Attempt runBriefly(Lookup lookup, Demand demand, BooleanSupplier wantsGaps) {
-    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler), StoredRows.NONE);
+    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler), lookup.held().hotBlocks());
   }
 
   /** The frontier must have reached the read's floor. */
@@ -171,7 +171,7 @@ final class LocalRuns {
     }
     long ts = frontier.ts();
     Patience patience =
-        stored.equals(StoredRows.NONE) ? Patience.ofLoop(scheduler) : Patience.ofWorker(scheduler);
+        stored.mayBlock() ? Patience.ofWorker(scheduler) : Patience.ofLoop(scheduler);
     HeldSnapshot snapshot =
         held.rows.snapshot(frontier.point(), ts, () -> false, patience).backedBy(stored);
     ProvenResult patched;

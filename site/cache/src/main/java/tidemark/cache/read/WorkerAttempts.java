@@ -4,7 +4,6 @@ import java.util.function.LongPredicate;
 import tidemark.core.Interest;
 import tidemark.core.Scheduler;
 import tidemark.results.Frontier;
-import tidemark.rows.StoredRows;
 import tidemark.sql.Call;
 
 /** Runs one read on a worker's thread, at the newest frontier: its rows need the least undoing. */
@@ -39,7 +38,7 @@ final class WorkerAttempts {
           overran[0] |= !brief.test(work);
           return patient.test(work);
         };
-    Attempt attempt = runs.run(current, demand, () -> wantsGaps, noting, StoredRows.NONE);
+    Attempt attempt = runs.run(current, demand, () -> wantsGaps, noting, lookup.held().hotBlocks());
     shapes.record(demand.call, overran[0]);
     return orTooSlow(attempt, demand, interest);
   }

@@ -1,52 +1,69 @@
 package tidemark.disk.memory;
 
+import static tidemark.disk.blocks.DiskFile.SLOT_BYTES;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import tidemark.disk.Disk;
-import tidemark.disk.Store;
+import tidemark.disk.blocks.DiskFile;
 
-/** A disk that outlasts a simulated process, and does all that a {@link Store} is allowed to. */
+/** A disk that outlasts a simulated process, and does all that a {@link DiskFile} is allowed to. */
 public final class MemoryDisk implements Disk {
-  private static final int MAX_UNFLUSHED = 64;
+  private static final byte[] ZEROS = new byte[SLOT_BYTES];
+
+  private record Write(long slot, byte[] bytes) {}
 
   private final long budgetBytes;
+  private final List<Write> unsynced = new ArrayList<>();
 
-  /** What a crash may go back to, oldest first. The last is current. None of them ever changes. */
-  private final List<NavigableMap<byte[], byte[]>> states = new ArrayList<>(List.of(empty()));
+  /** By slot. No array in them ever changes. */
+  private NavigableMap<Long, byte[]> current = new TreeMap<>();
 
-  private byte @Nullable [] damagedKey;
+  private NavigableMap<Long, byte[]> synced = new TreeMap<>();
   private boolean full;
-  private long bytes;
 
   public MemoryDisk(long budgetBytes) {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Forgets some of the writes since the last flush. Its process must be dead. */
+  /** Loses or tears some of the writes since the last sync. Its process must be dead. */
   public void crash(RandomGenerator random) {
-    become(states.get(random.nextInt(states.size())));
+    for (Write write : unsynced) {
+      if (random.nextBoolean()) {
+        // A device writes its sectors whole.
+        int written = random.nextInt(4) == 0 ? 512 * random.nextInt(SLOT_BYTES / 512) : SLOT_BYTES;
+        byte[] bytes = synced.getOrDefault(write.slot, ZEROS).clone();
+        System.arraycopy(write.bytes, 0, bytes, 0, written);
+        synced.put(write.slot, bytes);
+      }
+    }
+    become(synced);
   }
 
   /** Another disk with what this one has now. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk(budgetBytes);
-    copy.become(states.getLast());
+    copy.become(current);
     return copy;
   }
 
-  /** Makes one key unreadable until the disk is erased. */
-  public void damage(RandomGenerator random) {
-    List<byte[]> keys = List.copyOf(states.getLast().keySet());
-    damagedKey = keys.isEmpty() ? null : keys.get(random.nextInt(keys.size()));
+  /** Changes an early byte, which is likely to be in use, in one slot of so many. */
+  public void damage(RandomGenerator random, int oneIn) {
+    current.replaceAll(
+        (_, bytes) -> {
+          byte[] damaged = bytes.clone();
+          if (random.nextInt(oneIn) == 0) {
+            damaged[random.nextInt(32)] ^= (byte) random.nextInt(1, 256);
+          }
+          return damaged;
+        });
+    become(current);
   }
 
   /** A full disk fails every write. */
@@ -54,19 +71,19 @@ public final class MemoryDisk implements Disk {
     full = isFull;
   }
 
-  public List<byte[]> values() {
-    return List.copyOf(states.getLast().values());
+  /** All that is in the file, whether in use or not. */
+  public List<byte[]> slots() {
+    return List.copyOf(current.values());
   }
 
   @Override
-  public Store open() {
-    return new MemoryStore();
+  public DiskFile open() {
+    return new MemoryFile();
   }
 
   @Override
   public void erase() {
-    become(empty());
-    damagedKey = null;
+    become(new TreeMap<>());
   }
 
   @Override
@@ -74,142 +91,70 @@ public final class MemoryDisk implements Disk {
     return budgetBytes;
   }
 
-  private void become(NavigableMap<byte[], byte[]> state) {
-    states.clear();
-    states.add(state);
-    bytes = sizeOf(state);
+  private void become(NavigableMap<Long, byte[]> slots) {
+    current = new TreeMap<>(slots);
+    synced = new TreeMap<>(slots);
+    unsynced.clear();
   }
 
-  private static long sizeOf(Map<byte[], byte[]> keys) {
-    return keys.entrySet().stream()
-        .mapToLong(one -> one.getKey().length + one.getValue().length)
-        .sum();
-  }
-
-  private static NavigableMap<byte[], byte[]> empty() {
-    return new TreeMap<>(Arrays::compareUnsigned);
-  }
-
-  private static UncheckedIOException failure(String what) {
-    return new UncheckedIOException(what, new IOException(what));
-  }
-
-  private final class MemoryStore implements Store {
-    private int openSnapshots;
+  private final class MemoryFile implements DiskFile {
+    private boolean closed;
 
     @Override
-    public void write(List<Edit> edits) {
-      NavigableMap<byte[], byte[]> state = nextState();
-      for (Edit edit : edits) {
-        byte[] key = edit.key();
-        byte[] value = edit.value();
-        byte[] old = value == null ? state.remove(key) : state.put(key, value);
-        bytes += value == null ? 0 : key.length + value.length;
-        bytes -= old == null ? 0 : key.length + old.length;
+    public byte[] read(long position, int length) {
+      require(position + length <= size(), "the file ends too soon");
+      byte[] bytes = new byte[length];
+      for (int at = 0; at < length; at += SLOT_BYTES) {
+        byte[] slot = current.getOrDefault((position + at) / SLOT_BYTES, ZEROS);
+        System.arraycopy(slot, 0, bytes, at, Math.min(SLOT_BYTES, length - at));
       }
-    }
-
-    @Override
-    public void remove(byte[] low, byte[] high) {
-      Map<byte[], byte[]> removed = nextState().subMap(low, high);
-      bytes -= sizeOf(removed);
-      removed.clear();
-    }
-
-    private NavigableMap<byte[], byte[]> nextState() {
-      if (full) {
-        throw failure("no space left on the disk");
-      }
-      if (states.size() == MAX_UNFLUSHED) {
-        states.remove(1);
-      }
-      states.add(new TreeMap<>(states.getLast()));
-      return states.getLast();
-    }
-
-    @Override
-    public Snapshot snapshot() {
-      NavigableMap<byte[], byte[]> state = states.getLast();
-      openSnapshots++;
-      return new Snapshot() {
-        @Override
-        public Cursor cursor() {
-          return new MemoryCursor(state);
-        }
-
-        @Override
-        public void close() {
-          openSnapshots--;
-        }
-      };
-    }
-
-    @Override
-    public void flush() {
-      states.subList(0, states.size() - 1).clear();
-    }
-
-    @Override
-    public long bytes() {
       return bytes;
     }
 
     @Override
+    public void write(long position, byte[] bytes) {
+      requireOpen();
+      require(!full, "no space left on the disk");
+      for (int at = 0; at < bytes.length; at += SLOT_BYTES) {
+        Write write =
+            new Write((position + at) / SLOT_BYTES, Arrays.copyOfRange(bytes, at, at + SLOT_BYTES));
+        current.put(write.slot, write.bytes);
+        unsynced.add(write);
+      }
+    }
+
+    @Override
+    public void sync() {
+      requireOpen();
+      become(current);
+    }
+
+    @Override
+    public long size() {
+      requireOpen();
+      return current.isEmpty() ? 0 : (current.lastKey() + 1) * SLOT_BYTES;
+    }
+
+    @Override
+    public void truncate(long size) {
+      requireOpen();
+      current.tailMap(size / SLOT_BYTES).clear();
+      synced.tailMap(size / SLOT_BYTES).clear();
+    }
+
+    @Override
     public void close() {
-      if (openSnapshots != 0) {
-        throw new AssertionError("a real store would wait for ever for its snapshots");
+      closed = true;
+    }
+
+    private void requireOpen() {
+      require(!closed, "the file is closed");
+    }
+
+    private static void require(boolean condition, String otherwise) {
+      if (!condition) {
+        throw new UncheckedIOException(otherwise, new IOException(otherwise));
       }
-      flush();
     }
-  }
-
-  private final class MemoryCursor implements Store.Cursor {
-    private final NavigableMap<byte[], byte[]> state;
-    private Map.@Nullable Entry<byte[], byte[]> at;
-
-    MemoryCursor(NavigableMap<byte[], byte[]> state) {
-      this.state = state;
-    }
-
-    @Override
-    public boolean seek(byte[] key) {
-      return moveTo(state.ceilingEntry(key));
-    }
-
-    @Override
-    public boolean next() {
-      return moveTo(state.higherEntry(key()));
-    }
-
-    @Override
-    public boolean seekBelow(byte[] key) {
-      return moveTo(state.lowerEntry(key));
-    }
-
-    @Override
-    public boolean previous() {
-      return seekBelow(key());
-    }
-
-    private boolean moveTo(Map.@Nullable Entry<byte[], byte[]> entry) {
-      if (entry != null && Arrays.equals(entry.getKey(), damagedKey)) {
-        throw failure("a checksum does not match");
-      }
-      at = entry;
-      return entry != null;
-    }
-
-    @Override
-    public byte[] key() {
-      return Objects.requireNonNull(at).getKey();
-    }
-
-    @Override
-    public byte[] value() {
-      return Objects.requireNonNull(at).getValue();
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -78,8 +78,8 @@ class StatusFaultsTest {
       cluster.fault("kill", "home-1");
       Path disk = Path.of(cluster.node("home-1").dataDir());
       Files.move(disk, dir.resolve("unplugged"));
-      // The store can neither read nor delete a folder in its first file's place.
-      Files.createDirectories(disk.resolve("cached-rows/store/CURRENT/in-the-way"));
+      // The cache can neither take nor delete a folder in its lock's place.
+      Files.createDirectories(disk.resolve("cached-rows/lock"));
       cluster.fault("start", "home-1");
       page.await("#problems", "^The disk of home-1 failed");
       page.await("#nodes tbody tr", "^home-1\t.*\tfailed .* ago\t");

@@ -1,4 +1,4 @@
-package tidemark.disk.rocks;
+package tidemark.disk.file;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,42 +7,40 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 import tidemark.disk.Disk;
-import tidemark.disk.Store;
+import tidemark.disk.blocks.DiskFile;
 
 /** A folder of its own inside a cache's data folder. It touches nothing else there. */
-public final class RocksDisk implements Disk {
+public final class FileDisk implements Disk {
   /** Stands for a budget of half the space that the rows could have. */
   public static final long HALF_OF_FREE = -1;
+
+  private static final String LOCK = "lock";
 
   private final Path folder;
   private final Path rows;
   private final long budgetBytes;
-  private final long memoryBytes;
   private @Nullable FileChannel lock;
 
-  /** The memory is for the store's buffers, outside the Java heap. */
-  public RocksDisk(Path dataDir, long budgetBytes, long memoryBytes) {
+  public FileDisk(Path dataDir, long budgetBytes) {
     this.folder = dataDir.resolve("cached-rows");
-    this.rows = folder.resolve("store");
+    this.rows = folder.resolve("rows");
     this.budgetBytes = budgetBytes;
-    this.memoryBytes = memoryBytes;
   }
 
   @Override
-  public Store open() {
+  public DiskFile open() {
     try {
       claim();
-      // Given no folder, it leaves a copy of the library among the temporary files at each kill.
-      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-      return new RocksStore(rows, memoryBytes);
+      if (!contents().stream().allMatch(rows::equals)) {
+        throw new IOException("it has files of another format");
+      }
+      return new ChannelFile(rows);
     } catch (IOException e) {
       throw failure(e);
-    } catch (UnsatisfiedLinkError e) {
-      throw failure(new IOException(e.getMessage(), e));
     }
   }
 
@@ -50,15 +48,23 @@ public final class RocksDisk implements Disk {
   public void erase() {
     try {
       claim();
-      // This names the rest, so without it whatever a crash leaves is not taken for a store.
-      Files.deleteIfExists(rows.resolve("CURRENT"));
-      try (Stream<Path> files = Files.list(rows)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
+      for (Path path : contents().reversed()) {
+        Files.delete(path);
       }
     } catch (IOException e) {
       throw failure(e);
+    }
+  }
+
+  /** All but the lock, each folder before what it holds. */
+  private List<Path> contents() throws IOException {
+    Path real = folder.toRealPath();
+    try (Stream<Path> paths = Files.walk(real)) {
+      return paths
+          .skip(1)
+          .map(path -> folder.resolve(real.relativize(path)))
+          .filter(path -> !path.equals(folder.resolve(LOCK)))
+          .toList();
     }
   }
 
@@ -72,12 +78,12 @@ public final class RocksDisk implements Disk {
 
   /** The lock is held until the process ends, so that no other can erase the files. */
   private void claim() throws IOException {
-    Files.createDirectories(rows);
+    Files.createDirectories(folder);
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     if (lock == null) {
       FileChannel file =
           FileChannel.open(
-              folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+              folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
       if (file.tryLock() == null) {
         file.close();
         throw new IOException("another cache is using it");

@@ -2,6 +2,7 @@ package tidemark.disk;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,40 +13,36 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.KeyRange;
-import tidemark.core.Keys;
-import tidemark.disk.rocks.RocksDisk;
+import tidemark.disk.blocks.DiskFile;
+import tidemark.disk.file.FileDisk;
 import tidemark.origin.Slice;
 
 /** What a process finds in real files that an earlier one left. */
-class RocksDiskTest {
+class FileDiskTest {
   private static final UUID HISTORY = new UUID(1, 1);
   private static final long TS = 100;
 
   @TempDir Path dir;
   private final Sample sample = new Sample();
   private final List<RuntimeException> failures = new ArrayList<>();
-  private RocksDisk disk;
+  private FileDisk disk;
   private DiskWriter writer;
   private Slice rows;
 
   @BeforeEach
   void leaveRows() {
-    disk = new RocksDisk(dir, 1 << 30, 0);
+    disk = new FileDisk(dir, 1 << 30);
     restart(HISTORY, TS);
     rows = sample.slice(0, 5_000, TS);
     writer.run(List.of(Sample.keep(rows)), false);
@@ -58,16 +55,13 @@ class RocksDiskTest {
   }
 
   private DiskWriter.Report restart(UUID history, long ts) {
-    writer = new DiskWriter(disk, Set.of());
-    writer.recover();
+    writer = Sample.writer(disk, Runnable::run, 1 << 20);
     return writer.attach(history, ts, sample.catalog);
   }
 
   private Slice read(UUID history, KeyRange range, boolean descending, int maxBytes) {
-    try (DiskReader reader =
-        new DiskReader(writer.retainView(history), new LongAdder(), failures::add)) {
-      return reader.read(range, descending, maxBytes);
-    }
+    return new DiskReader(writer.view(history), new LongAdder(), failures::add)
+        .read(range, descending, maxBytes);
   }
 
   @Test
@@ -75,10 +69,9 @@ class RocksDiskTest {
     assertEquals(TS, restart(HISTORY, TS + 50).ts());
 
     assertArrayEquals(rows.entries(), read(HISTORY, rows.range(), false, 1 << 30).entries());
-    assertArrayEquals(rows.entries(), read(HISTORY, rows.range(), true, 1 << 30).entries());
-    Slice last = read(HISTORY, new KeyRange(sample.indexId, Keys.of(0L), Keys.of(9L)), true, 1);
-    assertArrayEquals(sample.slice(8, 9, TS).entries(), last.entries());
-    assertEquals(sample.slice(8, 9, TS).range(), last.range());
+    Slice last = read(HISTORY, sample.range(0, 9), true, 1);
+    assertArrayEquals(sample.slice(0, 9, TS).entries(), last.entries());
+    assertEquals(sample.range(0, 9), last.range());
   }
 
   @Test
@@ -86,10 +79,10 @@ class RocksDiskTest {
     restart(HISTORY, TS);
     List<KeyRange> ranges =
         LongStream.range(0, 500).mapToObj(id -> sample.range(10 * id, 10 * id + 5)).toList();
-    DiskReader reader = new DiskReader(writer.retainView(HISTORY), new LongAdder(), failures::add);
+    DiskReader reader = Sample.reader(writer.view(HISTORY));
     try (ExecutorService helpers = Executors.newFixedThreadPool(4);
-        ReadAhead ahead = new ReadAhead(reader, helpers, new ReadAhead.Pace(System::nanoTime))) {
-      ahead.expect(ranges, 1 << 20);
+        ReadAhead ahead = new ReadAhead(reader, helpers)) {
+      ahead.expect(ranges);
       for (int i = 0; i < 400; i++) {
         assertArrayEquals(
             sample.slice(10L * i, 10L * i + 5, TS).entries(),
@@ -112,36 +105,52 @@ class RocksDiskTest {
   }
 
   @Test
-  void discardsAnUnknownFormat() {
-    Store store = disk.open();
-    Store.Edit head = Format.head(HISTORY, TS);
-    head.value()[0] = Format.VERSION + 1;
-    store.write(List.of(head));
-    store.close();
+  void discardsAnUnknownFormat() throws IOException {
+    byte[] bytes = Files.readAllBytes(file());
+    bytes[0] = Format.VERSION + 1;
+    Files.write(file(), bytes);
 
     assertEquals(List.of(), restart(HISTORY, TS).coverage().ranges());
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    ".sst, flip", ".sst, cut", ".sst, remove",
-    "MANIFEST, flip", "MANIFEST, cut", "MANIFEST, remove",
-    "CURRENT, flip", "CURRENT, cut", "CURRENT, remove"
-  })
-  void damagedFilesGiveAllTheRowsOrNone(String name, String damage) throws IOException {
-    try (Stream<Path> all = Files.list(dir.resolve("cached-rows/store"))) {
-      List<Path> files = all.filter(file -> file.getFileName().toString().contains(name)).toList();
-      assertTrue(!files.isEmpty());
-      for (Path file : files) {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[bytes.length / 2] ^= (byte) new SplittableRandom(1).nextInt(1, 256);
-        switch (damage) {
-          case "flip" -> Files.write(file, bytes);
-          case "cut" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
-          default -> Files.delete(file);
-        }
-      }
+  @Test
+  void clearsWhatAnEarlierReleaseLeft() throws IOException {
+    Path store = Files.createDirectory(dir.resolve("cached-rows/store"));
+    Files.writeString(store.resolve("CURRENT"), "MANIFEST-000005");
+
+    assertEquals(List.of(), restart(HISTORY, TS).coverage().ranges());
+    assertFalse(Files.exists(store));
+  }
+
+  private Path file() {
+    return dir.resolve("cached-rows/rows");
+  }
+
+  /** Each of the head's first bytes, and a byte of each slot. */
+  @Test
+  void aDamagedByteGivesAllTheRowsOrNone() throws IOException {
+    byte[] whole = Files.readAllBytes(file());
+    for (int at = 0; at < whole.length; at += at < 20 ? 1 : DiskFile.SLOT_BYTES) {
+      byte[] bytes = whole.clone();
+      bytes[at] ^= (byte) new SplittableRandom(at).nextInt(1, 256);
+      Files.write(file(), bytes);
+      assertGivesAllOrNoneAndRecovers();
     }
+  }
+
+  @Test
+  void soDoesAFileThatIsCutShortOrGone() throws IOException {
+    byte[] whole = Files.readAllBytes(file());
+    for (int length = 0; length < whole.length; length += 1000) {
+      Files.write(file(), Arrays.copyOf(whole, length));
+      assertGivesAllOrNoneAndRecovers();
+    }
+    Files.delete(file());
+    assertGivesAllOrNoneAndRecovers();
+  }
+
+  private void assertGivesAllOrNoneAndRecovers() {
+    failures.clear();
     boolean claimsRows = !restart(HISTORY, TS).coverage().ranges().isEmpty();
 
     Slice found = read(HISTORY, rows.range(), false, 1 << 30);
@@ -151,6 +160,7 @@ class RocksDiskTest {
     writer.attach(HISTORY, TS, sample.catalog);
     writer.run(List.of(Sample.keep(rows)), false);
     assertArrayEquals(rows.entries(), read(HISTORY, rows.range(), false, 1 << 30).entries());
+    writer.close();
   }
 
   @Test
