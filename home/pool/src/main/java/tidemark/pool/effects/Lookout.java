@@ -29,7 +29,8 @@ public final class Lookout implements AutoCloseable {
         SELECT xmin FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
-        UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s
+        UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
+        pg_snapshot_xmin(pg_current_snapshot())::text::int8
       """
           .formatted(Tripwires.RELATION_WIRE, Tripwires.ROUTINE_WIRE);
 
@@ -39,10 +40,13 @@ public final class Lookout implements AutoCloseable {
    * @param position the end of the WAL, as PostgreSQL prints it
    * @param graph the same object for as long as the catalog's code is the same
    * @param settled the graph of a few seconds ago, whose catalog the sites should have by now
+   * @param blindSpots counts the times that code may have come and gone between two looks
    */
-  public record Look(String server, String position, CatalogGraph graph, CatalogGraph settled) {}
+  public record Look(
+      String server, String position, CatalogGraph graph, CatalogGraph settled, long blindSpots) {}
 
-  private record Seen(boolean hasTripped, String position, String sign, boolean routinesStirred) {}
+  private record Seen(
+      boolean hasTripped, String position, String sign, boolean routinesStirred, long xmin) {}
 
   private record Hashes(String ofRelations, String ofGround, long position) {}
 
@@ -53,6 +57,9 @@ public final class Lookout implements AutoCloseable {
   private String server = "";
   private String sign = "";
   private String hash = "";
+  private final Traces traces = new Traces();
+  private long blindSpots;
+  private long xmin;
   private long routineStirs;
   private CatalogGraph graph = new CatalogGraph();
   private CatalogGraph settled = graph;
@@ -97,15 +104,18 @@ public final class Lookout implements AutoCloseable {
                     row.getLong(1) != row.getLong(2) || !row.getBoolean(3),
                     row.getString(4),
                     row.getString(5),
-                    row.getLong(6) != row.getLong(8)));
+                    row.getLong(6) != row.getLong(8),
+                    row.getLong(9)));
     // One may have been made, run and dropped. A new graph says so, though it is like the last.
     routineStirs += seen.routinesStirred ? 1 : 0;
+    blindSpots += seen.routinesStirred ? 1 : 0;
     if (seen.hasTripped || seen.routinesStirred || !seen.sign.equals(sign)) {
       catchUp(open);
       sign = seen.sign;
     }
+    xmin = seen.xmin;
     maybeSettle(System.nanoTime());
-    return new Look(server, seen.position, graph, settled);
+    return new Look(server, seen.position, graph, settled, blindSpots);
   }
 
   private void maybeSettle(long nowNanos) {
@@ -129,7 +139,9 @@ public final class Lookout implements AutoCloseable {
                     row.getString(1),
                     row.getString(2),
                     LogSequenceNumber.valueOf(row.getString(3)).asLong()));
+    Supplier<Boolean> hasTraces = traces.ask(batch, xmin);
     batch.run(open);
+    blindSpots += hasTraces.get() ? 1 : 0;
     Hashes hashes = found.get();
     String ground = String.join(" ", server, hashes.ofGround, Long.toString(routineStirs));
     String newHash = ground + " " + hashes.ofRelations;

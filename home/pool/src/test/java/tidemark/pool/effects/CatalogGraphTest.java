@@ -78,7 +78,7 @@ record CatalogGraphTest(Path programs) {
 
   @BeforeParameterizedClassInvocation
   static void start(Path programs) throws IOException, SQLException {
-    server = Postgres.start(programs);
+    server = Postgres.startLogical(programs);
     PostgresUrl url =
         PostgresUrl.parse(
             "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres", _ -> null);
@@ -86,6 +86,7 @@ record CatalogGraphTest(Path programs) {
     for (String sql : SCHEMA.split("(?<=;)\n(?=CREATE)", -1)) {
       admin.execute(sql);
     }
+    admin.execute("SELECT pg_create_logical_replication_slot('held', 'pgoutput')");
     lookout = new Lookout(url);
   }
 
@@ -172,6 +173,45 @@ record CatalogGraphTest(Path programs) {
     admin.execute(change);
     assertTrue(reachOf(sql).contains("app.région"));
     admin.execute(undo);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CREATE TRIGGER brief AFTER DELETE ON stamped EXECUTE FUNCTION enter() | DROP TRIGGER brief ON stamped
+          CREATE VIEW brief AS SELECT set_config('app.brief', '', false) | DROP VIEW brief
+          CREATE POLICY brief ON guarded USING (true) | DROP POLICY brief ON guarded
+          CREATE RULE brief AS ON DELETE TO ruled DO ALSO NOTIFY brief | DROP RULE brief ON ruled
+          ALTER TABLE log ALTER what SET DEFAULT '' | ALTER TABLE log ALTER what DROP DEFAULT
+          ALTER TABLE log ADD CONSTRAINT brief CHECK (true) | ALTER TABLE log DROP CONSTRAINT brief
+          CREATE FUNCTION brief() RETURNS int RETURN 1 | DROP FUNCTION brief
+          ALTER POLICY guard ON guarded TO tidemark | ALTER POLICY guard ON guarded TO public
+          """)
+  void codeThatCameAndWentLeavesABlindSpot(String make, String undo) throws SQLException {
+    long before = settledBlindSpots();
+    admin.execute(make);
+    admin.execute(undo);
+    assertTrue(lookout.look().blindSpots() > before);
+  }
+
+  @Test
+  void otherChangesLeaveNoBlindSpot() throws SQLException {
+    long before = settledBlindSpots();
+    admin.execute("CREATE TEMP TABLE passing (id serial PRIMARY KEY); DROP TABLE passing");
+    admin.execute("TRUNCATE log; ANALYZE log; ALTER TABLE parent ADD note int DEFAULT 0");
+    assertEquals(before, lookout.look().blindSpots());
+  }
+
+  /** Once the traces of earlier tests no longer count. */
+  private static long settledBlindSpots() throws SQLException {
+    for (int i = 0; i < 4; i++) {
+      admin.execute("ANALYZE stamped; TRUNCATE stamped");
+      lookout.look();
+    }
+    return lookout.look().blindSpots();
   }
 
   @Test
