@@ -2,12 +2,14 @@ package tidemark.pool;
 
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
@@ -16,10 +18,11 @@ import tidemark.passthrough.wire.Splitter;
  * Home's end of a session's stream. It borrows a connection whenever there is something to run, and
  * gives it back as soon as the session has neither a transaction nor anything else that pins it.
  */
-final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
+final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private static final int MAX_WHOLE_BYTES = 80 << 20;
 
   private final Pool pool;
+  private final Convoys convoys;
   private final LoginChecks checks;
   private final String site;
   private final Stream stream;
@@ -36,14 +39,19 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   /** Null while the connection is being made ready. */
   private @Nullable Exchange exchange;
 
+  /** What it waits with, for as long as that may go in a {@link Convoy}. */
+  private @Nullable LoneRead loneRead;
+
+  private long waitingSinceNanos;
   private long arrivalNanos;
   private long consumedBytes;
   private boolean isWaiting;
   private boolean hasRun;
   private boolean isOver;
 
-  Lease(Pool pool, LoginChecks checks, String site, Stream stream) {
+  Lease(Pool pool, Convoys convoys, LoginChecks checks, String site, Stream stream) {
     this.pool = pool;
+    this.convoys = convoys;
     this.checks = checks;
     this.site = site;
     this.stream = stream;
@@ -97,6 +105,9 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
       taken.remove();
     } else {
       isWaiting = true;
+      waitingSinceNanos = pool.scheduler.nowNanos();
+      boolean isShortRead = need() != Note.Need.WRITE && input.queuedBytes() < LoneRead.MAX_BYTES;
+      loneRead = isShortRead ? LoneRead.of(message, input.queued()) : null;
       pool.borrow(this);
       return false;
     }
@@ -175,7 +186,6 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
     isWaiting = false;
     connection = lent;
     lent.handOver(new Preparing());
-    replies.comeFrom(lent);
     if (lent.residue == null) {
       pool.profiles.read(lent, Reply.of(_ -> restore(lent), this::refuseToRestore));
     } else {
@@ -222,9 +232,49 @@ final class Lease implements Stream.Listener, Pool.Borrower, Exchange.Owner {
   }
 
   private void start(ServerConnection lent) {
-    exchange = new Exchange(pool, lent, state(), site, this);
+    if (convoys.tryToStart(this, lent)) {
+      connection = null;
+      isWaiting = true;
+    } else {
+      replies.comeFrom(lent);
+      exchange = new Exchange(pool, lent, state(), site, this);
+      hasRun = true;
+      proceed();
+    }
+  }
+
+  @Override
+  public @Nullable LoneRead loneRead() {
+    return loneRead;
+  }
+
+  @Override
+  public void onAnswered(List<FramedMessage> answer, long token) {
+    if (isOver) {
+      return;
+    }
+    LoneRead read = Objects.requireNonNull(loneRead);
+    isWaiting = false;
     hasRun = true;
+    taken.remove();
+    for (int i = 1; i < read.length(); i++) {
+      input.next();
+    }
+    tell(new Note.Seen(token).message());
+    answer.subList(0, answer.size() - 1).forEach(this::tell);
+    tell(state().settled(token, Doings.NOTHING, null).message());
+    tell(answer.getLast());
+    tell(FramedMessage.of('Z', out -> out.int8('I')));
+    pool.hurry(site, false);
     proceed();
+  }
+
+  @Override
+  public void onSetDown(boolean mayRideAgain) {
+    if (!isOver) {
+      loneRead = mayRideAgain ? loneRead : null;
+      pool.queue.add(this, waitingSinceNanos);
+    }
   }
 
   @Override

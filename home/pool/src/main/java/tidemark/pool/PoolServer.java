@@ -45,8 +45,9 @@ public final class PoolServer implements AutoCloseable {
     pool = own.call(() -> new Pool(own, dialler, timeline, readLimit, url, size, metrics));
     roles = own.call(() -> new RoleWatch(own, url));
     LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
+    Convoys convoys = own.call(() -> new Convoys(pool, readLimit, metrics));
     BiFunction<Peer, Stream, Stream.Listener> accept =
-        (peer, stream) -> new Lease(pool, checks, peer.site(), stream);
+        (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
     tunnel =
         own.call(
             () -> new HomeEnd(own, network.apply(own), new SecureRandom(), pool.queue, accept));

@@ -52,6 +52,9 @@ final class Preparations {
 
   private @Nullable FramedMessage errorInstead;
 
+  /** Until then it may be one that the session has ended, by a Query in a {@link Convoy}. */
+  private boolean isUnnamedKnown;
+
   Preparations(Pool pool, ServerConnection connection, SessionState state, Line line) {
     this.pool = pool;
     this.connection = connection;
@@ -72,6 +75,7 @@ final class Preparations {
     ByteBuffer source = parse.body();
     String name = nameIn(source);
     aliases.remove(name);
+    isUnnamedKnown |= name.isEmpty();
     if (prepare.use() == Note.Prepare.Use.ASKED) {
       state.noteUnparsed(prepare.id());
       line.send(
@@ -172,7 +176,8 @@ final class Preparations {
     ByteBuffer body = message.body();
     char type = message.type();
     boolean namesStatement = type == 'B' || ((type == 'C' || type == 'D') && body.get() == 'S');
-    if (!namesStatement || (type != 'C' && aliases.isEmpty())) {
+    if (!namesStatement) {
+      isUnnamedKnown |= type == 'P' && nameIn(body).isEmpty();
       line.send(message, () -> {});
       return;
     }
@@ -186,6 +191,10 @@ final class Preparations {
       held.doubt(name);
       line.send(message, () -> held.remove(name));
     } else {
+      if (name.isEmpty() && !isUnnamedKnown) {
+        isUnnamedKnown = true;
+        forget("");
+      }
       String alias = aliases.get(name);
       line.send(
           alias == null ? message : replace(message, start, body.position() - 1, alias), () -> {});

@@ -140,7 +140,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     for (var line : lines.entrySet()) {
       var first = line.getValue().firstEntry();
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
-      Need need = isOverdue ? Need.WRITE : line.getKey().need;
+      Need need = isOverdue || reads() < eighths(1) ? Need.WRITE : line.getKey().need;
       if ((bestNeed == null || need.compareTo(bestNeed) < 0)
           && mayStart(line.getKey(), isOverdue)) {
         best = first.getKey();
@@ -160,6 +160,28 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
         .orElse(null);
   }
 
+  boolean hasAny(Need need) {
+    return lines.keySet().stream().anyMatch(line -> line.need == need);
+  }
+
+  /** Serves the oldest of those near the front who pass a test, without a loan of their own. */
+  List<T> take(Need need, int most, Predicate<T> test) {
+    List<T> taken =
+        lines.entrySet().stream()
+            .filter(line -> line.getKey().need == need)
+            .flatMap(line -> line.getValue().entrySet().stream().limit(NEAR_THE_FRONT))
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .filter(test)
+            .limit(most)
+            .toList();
+    for (T waiter : taken) {
+      remove(waiter);
+      onServed(need);
+    }
+    return taken;
+  }
+
   boolean hasWaitedLong(T waiter) {
     Long sinceNanos = Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter);
     return scheduler.nowNanos() - Objects.requireNonNull(sinceNanos) > SHORT_WAIT_NANOS;
@@ -171,7 +193,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
       return true;
     }
     int fallbacks = kind(Need.FALLBACK).running;
-    int reads = fallbacks + kind(Need.READ).running;
+    int reads = reads();
     return reads < eighths(6)
         && readsBySite.getOrDefault(line.site, 0) < eighths(5)
         && (line.need == Need.READ || fallbacks < eighths(4))
@@ -179,6 +201,10 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
             || limit.allows(
                 (line.need == Need.READ ? reads : fallbacks)
                     - (isOverdue ? OVERDUE_BEYOND_LIMIT : 0)));
+  }
+
+  private int reads() {
+    return kind(Need.FALLBACK).running + kind(Need.READ).running;
   }
 
   private int eighths(int count) {

@@ -18,6 +18,9 @@ final class ReadLimit {
   private static final long LATE_NANOS = Scheduler.MILLIS;
   private static final long LATE_WHILE_LAGGING_NANOS = LATE_NANOS / 2;
 
+  /** A probe that takes this much longer than its round trip counts as late until it is back. */
+  private static final long OVERDUE_NANOS = 20 * Scheduler.MILLIS;
+
   /** PostgreSQL is left in peace once no read has been subject to the limit for this long. */
   private static final long UNUSED_NANOS = Scheduler.SECONDS;
 
@@ -29,6 +32,8 @@ final class ReadLimit {
   private final LongSupplier mirrorLagNanos;
   private double limit = AT_FIRST;
   private long usedUntilNanos = Long.MIN_VALUE;
+  private long probedNanos;
+  private long quickestProbeNanos = STEP_NANOS;
   private boolean isProbing;
   private boolean wasReached;
 
@@ -46,6 +51,16 @@ final class ReadLimit {
     return (int) limit;
   }
 
+  /** How many reads may go in one {@link Convoy}, which counts as one read. */
+  int seats() {
+    return reads() * reads();
+  }
+
+  /** More reads would have run but for the limit. */
+  void onReached() {
+    wasReached = true;
+  }
+
   boolean isMirrorLagging() {
     return mirrorLagNanos.getAsLong() > LAGGING_NANOS;
   }
@@ -60,16 +75,19 @@ final class ReadLimit {
   private void step() {
     if (scheduler.nowNanos() >= usedUntilNanos) {
       limit = AT_FIRST;
-    } else if (isProbing) {
-      shrink();
-    } else {
+    } else if (!isProbing) {
       isProbing = true;
+      probedNanos = scheduler.nowNanos();
       probe.accept(this::onDelay);
+    } else if (scheduler.nowNanos() - probedNanos > quickestProbeNanos + OVERDUE_NANOS) {
+      shrink();
     }
   }
 
   private void onDelay(long delayNanos) {
     isProbing = false;
+    long tookNanos = scheduler.nowNanos() - probedNanos;
+    quickestProbeNanos = Math.min(tookNanos, quickestProbeNanos + STEP_NANOS / 100);
     if (delayNanos > (isMirrorLagging() ? LATE_WHILE_LAGGING_NANOS : LATE_NANOS)) {
       shrink();
     } else if (wasReached) {

@@ -13,6 +13,10 @@ import tidemark.core.SqlState;
 /** Cuts bytes into {@link FramedMessage}s. */
 public final class Splitter {
   private static final int PIECE_BYTES = 32 << 10;
+
+  /** Home reads a text of up to this length before it runs. */
+  private static final int WHOLE_QUERY_BYTES = 1 << 20;
+
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -53,6 +57,11 @@ public final class Splitter {
     return queuedBytes;
   }
 
+  /** A copy of the bytes that have not been given out. */
+  public byte[] queued() {
+    return peek(Math.toIntExact(queuedBytes));
+  }
+
   /** The bytes that have been given out, or that are no use until more have come. */
   public long consumedBytes() {
     return isStarved ? addedBytes : addedBytes - queuedBytes;
@@ -86,7 +95,8 @@ public final class Splitter {
     if (length < FramedMessage.HEADER_BYTES) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
     }
-    if (length > PIECE_BYTES && streamedTypes.indexOf(type) >= 0) {
+    if (length > (type == 'Q' ? WHOLE_QUERY_BYTES : PIECE_BYTES)
+        && streamedTypes.indexOf(type) >= 0) {
       restBytes = length;
       return nextPiece(true);
     }

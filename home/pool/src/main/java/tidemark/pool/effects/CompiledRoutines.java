@@ -14,6 +14,8 @@ final class CompiledRoutines {
               + "|current_query|RI_FKey_.*|unique_key_recheck|tsvector_update_trigger.*"
               + "|suppress_redundant_updates_trigger");
 
+  private static final Pattern OF_TRANSACTION = Pattern.compile("current_setting|(pg|txid)_.*");
+
   private static final Pattern RUNS_SQL =
       Pattern.compile("(query|cursor|table|schema|database)_to_xml.*|ts_stat|ts_rewrite");
 
@@ -33,6 +35,14 @@ final class CompiledRoutines {
   private CompiledRoutines() {}
 
   static Code ofBuiltIn(String name, boolean isVolatile) {
+    Code code = effectsOfBuiltIn(name, isVolatile);
+    if (isVolatile || OF_TRANSACTION.matcher(name).matches()) {
+      code.effects.add(Effect.NEEDS_OWN_TRANSACTION);
+    }
+    return code;
+  }
+
+  private static Code effectsOfBuiltIn(String name, boolean isVolatile) {
     return switch (name) {
       case "nextval", "setval" -> Code.of(Effect.ADVANCES_SEQUENCES);
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);

@@ -37,7 +37,10 @@ public enum Effect {
   /** Its value depends on a table, a setting, the role or the clock. */
   READS_STATE,
 
-  /** It calls a routine that does so but is marked immutable, so that plans keep its value. */
+  /** It could tell that it shares its transaction with others, or that this is rolled back. */
+  NEEDS_OWN_TRANSACTION,
+
+  /** It calls a routine that reads state but is marked immutable, so that plans keep its value. */
   FOLDS_STATE,
 
   /** It reads {@code pg_prepared_statements}. */

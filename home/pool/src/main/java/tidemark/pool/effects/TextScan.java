@@ -206,6 +206,7 @@ final class TextScan {
   private void takeName(int at) {
     String name = tokens.at(at).text();
     code.use(Use.READ, name);
+    addIf(name.startsWith("pg_") && !name.equals("pg_catalog"), Effect.NEEDS_OWN_TRANSACTION);
     boolean isCalled = tokens.at(at + 1).is("(") && at != lastTarget;
     if (isCalled && name.equals("set_config")) {
       takeSetConfig(tokens.argumentsOf(at));

@@ -48,6 +48,9 @@ final class TreeScan {
         default -> takeCall(Long.parseLong(value), tree, field.end(), code);
       }
     }
+    if (named.contains("pg_settings")) {
+      code.effects.add(Effect.NEEDS_OWN_TRANSACTION);
+    }
     for (String name : named) {
       code.use(Use.READ, name);
       if (writes) {

@@ -70,7 +70,11 @@ record CatalogGraphTest(Path programs) {
 
   /** These bear only on what may be reused. */
   private static final Set<Effect> UNSHOWN =
-      Set.of(Effect.READS_STATE, Effect.RUNS_ROUTINES, Effect.CHANGES_MEANINGS);
+      Set.of(
+          Effect.READS_STATE,
+          Effect.NEEDS_OWN_TRANSACTION,
+          Effect.RUNS_ROUTINES,
+          Effect.CHANGES_MEANINGS);
 
   private static Postgres server;
   private static Link admin;

@@ -1,0 +1,151 @@
+package tidemark.pool;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * A group that runs one query to its end and leaves nothing behind, so that any connection can run
+ * it under any name.
+ *
+ * @param source the end of its Parse: the text and the types
+ * @param resultType what its client has been told of a statement that it prepared earlier, else 0
+ * @param requests the Bind, the Execute and any Describes
+ * @param isQuery whether its client sent a simple query
+ * @param length how many messages and notes the group has
+ */
+record LoneRead(
+    String sql,
+    ByteBuffer source,
+    long resultType,
+    List<FramedMessage> requests,
+    boolean isQuery,
+    int length) {
+  static final int MAX_BYTES = 16 << 10;
+
+  /** Without backslashes and in ASCII, it is read alike under any settings. */
+  private static final Pattern ONE_QUERY =
+      Pattern.compile(
+          "(?i)(?=[\\x01-\\x5b\\x5d-\\x7f]*+\\z)\\s*+(?:/\\*[^*]*+(?<!/)\\*/\\s*+)?"
+              + "(?:select|with)\\b[^;]*+;?\\s*+");
+
+  private static final Pattern EXTENDED = Pattern.compile("D?BD?ES");
+  private static final List<FramedMessage> AS_QUERY =
+      List.of(
+          FramedMessage.of('B', out -> out.raw(new byte[2 + 3 * Short.BYTES])),
+          FramedMessage.DESCRIBE,
+          FramedMessage.EXECUTE);
+
+  /** Null unless that first message and the bytes after it are exactly such a group. */
+  static @Nullable LoneRead of(FramedMessage first, byte[] rest) {
+    Splitter splitter = new Splitter("", Integer.MAX_VALUE);
+    splitter.add(rest);
+    List<FramedMessage> group = new ArrayList<>();
+    Note.Prepare prepare = null;
+    int length = 0;
+    for (FramedMessage next = first; next != null; next = splitter.next()) {
+      length++;
+      Note note = next.type() == Note.TYPE ? Note.read(next) : null;
+      if (note instanceof Note.Prepare found && prepare == null && group.isEmpty()) {
+        prepare = found;
+      } else if (!(note instanceof Note.Presume)) {
+        group.add(next);
+      }
+    }
+    if (!first.isLast() || first.bytes().length > MAX_BYTES || splitter.queuedBytes() > 0) {
+      return null;
+    }
+    LoneRead read = null;
+    if (prepare != null) {
+      read = ofExtended(prepare, group, length);
+    } else if (group.size() == 1 && group.getFirst().type() == 'Q') {
+      read = ofQuery(FramedMessage.string(group.getFirst().body()), length);
+    }
+    return read != null && ONE_QUERY.matcher(read.sql).matches() ? read : null;
+  }
+
+  /** A simple query is run as an extended one, since it would make PostgreSQL send what it has. */
+  static LoneRead ofQuery(String sql, int length) {
+    ByteBuffer source = FramedMessage.parse("", sql, List.of()).body();
+    FramedMessage.string(source);
+    return new LoneRead(sql, source.slice(), 0, AS_QUERY, true, length);
+  }
+
+  private static @Nullable LoneRead ofExtended(
+      Note.Prepare prepare, List<FramedMessage> group, int length) {
+    ByteBuffer source = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
+    String name = FramedMessage.string(source);
+    StringBuilder types = new StringBuilder();
+    group.forEach(message -> types.append(isAbout(name, message) ? message.type() : '?'));
+    boolean isAsked = prepare.use() == Note.Prepare.Use.ASKED;
+    boolean isDescribed = prepare.use() == Note.Prepare.Use.BOUND && prepare.resultType() != 0;
+    return (isAsked || isDescribed) && EXTENDED.matcher(types).matches()
+        ? new LoneRead(
+            FramedMessage.string(source.slice()),
+            source.slice(),
+            isAsked ? 0 : prepare.resultType(),
+            group.subList(0, group.size() - 1),
+            false,
+            length)
+        : null;
+  }
+
+  /** Whether it names nothing but that statement and the unnamed portal. */
+  private static boolean isAbout(String statement, FramedMessage message) {
+    ByteBuffer body = message.body();
+    return switch (message.type()) {
+      case 'B' ->
+          FramedMessage.string(body).isEmpty() && FramedMessage.string(body).equals(statement);
+      case 'D' ->
+          isSame(message, FramedMessage.DESCRIBE)
+              || isSame(message, FramedMessage.about('D', 'S', statement));
+      case 'E' -> isSame(message, FramedMessage.EXECUTE);
+      default -> isSame(message, FramedMessage.SYNC);
+    };
+  }
+
+  private static boolean isSame(FramedMessage one, FramedMessage other) {
+    return Arrays.equals(one.bytes(), other.bytes());
+  }
+
+  /** Whether its statement was prepared in an earlier group. */
+  boolean isPrepared() {
+    return resultType != 0;
+  }
+
+  FramedMessage parseAs(String name) {
+    return FramedMessage.of(
+        'P',
+        out ->
+            FramedMessage.put(out, name)
+                .raw(source.array(), source.arrayOffset(), source.remaining()));
+  }
+
+  /** One of its requests, for the statement of that name. */
+  static FramedMessage naming(String name, FramedMessage request) {
+    if (request.type() != 'B') {
+      return request.type() == 'D' && !isSame(request, FramedMessage.DESCRIBE)
+          ? FramedMessage.about('D', 'S', name)
+          : request;
+    }
+    ByteBuffer body = request.body();
+    FramedMessage.string(body);
+    FramedMessage.string(body);
+    return FramedMessage.of(
+        'B',
+        out ->
+            FramedMessage.put(out.int8(0), name)
+                .raw(request.bytes(), body.position(), body.remaining()));
+  }
+
+  /** Whether its client gets a reply of this type to its Parse or its requests. */
+  boolean expects(char reply) {
+    return !isQuery || "12".indexOf(reply) < 0;
+  }
+}
