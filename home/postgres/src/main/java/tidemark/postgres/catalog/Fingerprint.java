@@ -1,5 +1,7 @@
 package tidemark.postgres.catalog;
 
+import java.util.function.Supplier;
+import tidemark.postgres.connect.Batch;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +65,7 @@ public record Fingerprint(String relations, String hash) {
   private static final String QUERY =
       "SELECT pg_current_snapshot()::text, %s || %s".formatted(SMALL_CATALOGS, LARGE_CATALOGS);
 
-  private static String hashOf(String... selections) {
+  static String hashOf(String... selections) {
     return Stream.of(selections)
         .map(rows -> "hash_array_extended(ARRAY(SELECT " + rows + "), 0)")
         .collect(Collectors.joining(", ", "concat_ws(' ', ", ")"));
@@ -76,12 +78,20 @@ public record Fingerprint(String relations, String hash) {
     return new Fingerprint(relations, new Fingerprint(relations, "").look(link).hash);
   }
 
-  /** The hash as it is now. */
-  public Sighting look(Link link) throws SQLException {
-    return link.one(
+  /** The hash as it will be when the batch runs. */
+  static Supplier<Sighting> ask(Batch batch, String relations) {
+    return batch.one(
         QUERY,
         row -> new Sighting(Snapshot.parse(row.getString(1)), row.getString(2)),
         relations,
         relations);
+  }
+
+  /** The hash as it is now. */
+  public Sighting look(Link link) throws SQLException {
+    Batch batch = new Batch();
+    Supplier<Sighting> sighting = ask(batch, relations);
+    batch.run(link);
+    return sighting.get();
   }
 }

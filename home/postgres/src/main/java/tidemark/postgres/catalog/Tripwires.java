@@ -1,5 +1,7 @@
 package tidemark.postgres.catalog;
 
+import java.util.function.Supplier;
+import tidemark.postgres.connect.Batch;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -87,26 +89,37 @@ public final class Tripwires {
     ROUTINES
   }
 
+  /**
+   * What one connection saw.
+   *
+   * @param micros PostgreSQL's time since 1970, just after the snapshot
+   * @param mayHaveChanged the catalog, since that connection's last glance
+   * @param endedNanos no earlier than PostgreSQL answered
+   */
+  public record Glance(
+      Snapshot snapshot, long micros, Set<Stir> stirs, boolean mayHaveChanged, long endedNanos) {}
+
   private final Link link;
+  private final Wires own;
   private final Runnable onFullLook;
   private final Set<Stir> stirs = EnumSet.noneOf(Stir.class);
-  private String analysed = "";
-  private String smallCatalogs = "";
+  private volatile List<String> typeNames = List.of();
   private long micros;
-  private String[] typeNames = {};
 
   /** That of a glance which no look has used yet. */
   private @Nullable Snapshot glanced;
 
-  /** What the last full look found, if nothing has tripped since. */
+  /** What the last full look or reading found, if nothing has tripped since. */
   private @Nullable Fingerprint current;
+
+  /** When that began. */
+  private long currentNanos;
 
   /** A link can have only one. */
   public Tripwires(Link link, Runnable onFullLook) throws SQLException {
-    link.execute(
-        "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
     this.link = link;
     this.onFullLook = onFullLook;
+    own = new Wires(link);
   }
 
   private static String wire(String index, String question) {
@@ -118,9 +131,9 @@ public final class Tripwires {
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
     if (glanced == null) {
       try (PreparedStatement statement = link.jdbc().prepareStatement(QUERY)) {
-        bind(statement, 1);
+        own.bind(statement, 1);
         statement.execute();
-        read(statement);
+        take(own.read(statement));
       }
     }
     Snapshot snapshot = Objects.requireNonNull(glanced);
@@ -129,59 +142,38 @@ public final class Tripwires {
       return new Fingerprint.Sighting(snapshot, known.hash());
     }
     onFullLook.run();
-    typeNames =
-        link.list("SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES, row -> row.getString(1))
-            .toArray(String[]::new);
-    String hash = known.look(link).hash();
+    currentNanos = System.nanoTime();
+    Batch batch = new Batch();
+    List<String> names =
+        batch.list("SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1", row -> row.getString(1));
+    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
+    batch.run(link);
+    typeNames = names;
+    String hash = sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
   }
 
-  /** The next look must show what has happened up to now. */
-  public void forgetGlance() {
-    glanced = null;
+  /** A reading of the catalog, begun since the last look, is current until something trips. */
+  public void onRead(Fingerprint read, long beganNanos) {
+    current = read;
+    currentNanos = beganNanos;
   }
 
-  /** Sets the one parameter of {@link #QUERY}. */
-  public void bind(PreparedStatement statement, int index) throws SQLException {
-    statement.setArray(index, link.jdbc().createArrayOf("text", typeNames));
-  }
-
-  /** Takes the results of {@link #QUERY} for the next look, starting with the current one. */
-  public void read(PreparedStatement statement) throws SQLException {
-    ResultSet first = rowOf(statement);
-    Snapshot snapshot = Snapshot.parse(first.getString(1));
-    micros = first.getLong(2);
-    boolean isInDoubt =
-        Stream.of((Long[]) first.getArray(3).getArray())
-            .anyMatch(
-                xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
-    statement.getMoreResults();
-    if (hasTripped(statement) || isInDoubt) {
+  /** The next look dates from this glance. None may be left out, nor pass one of its connection. */
+  public void take(Glance glance) {
+    if (glance.mayHaveChanged && glance.endedNanos - currentNanos >= 0) {
       current = null;
     }
-    glanced = snapshot;
+    stirs.addAll(glance.stirs);
+    micros = glance.micros;
+    glanced = glance.snapshot;
   }
 
   private static ResultSet rowOf(PreparedStatement statement) throws SQLException {
     ResultSet row = statement.getResultSet();
     row.next();
     return row;
-  }
-
-  private boolean hasTripped(PreparedStatement statement) throws SQLException {
-    ResultSet row = rowOf(statement);
-    boolean relations = row.getLong(2) != row.getLong(1) || !row.getBoolean(3);
-    boolean routines = row.getLong(6) != row.getLong(4) || row.getLong(10) != row.getLong(8);
-    boolean others = !row.getString(7).equals(smallCatalogs);
-    smallCatalogs = row.getString(7);
-    statement.getMoreResults();
-    String now = rowOf(statement).getString(1);
-    routines |= !now.equals(analysed);
-    analysed = now;
-    stirs.addAll(relations ? List.of(Stir.RELATIONS) : List.of());
-    stirs.addAll(routines ? List.of(Stir.ROUTINES) : List.of());
-    return relations || routines || others;
   }
 
   /** PostgreSQL's time since 1970, just after the last look's snapshot. */
@@ -194,5 +186,56 @@ public final class Tripwires {
     Set<Stir> taken = Set.copyOf(stirs);
     stirs.clear();
     return taken;
+  }
+
+  /** Those of one connection to the same server, which may have a thread of its own. */
+  public final class Wires {
+    private String analysed = "";
+    private String smallCatalogs = "";
+    private List<String> boundNames = List.of();
+
+    public Wires(Link link) throws SQLException {
+      link.execute(
+          "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
+    }
+
+    /** Sets the one parameter of {@link #QUERY}. */
+    public void bind(PreparedStatement statement, int index) throws SQLException {
+      List<String> names = typeNames;
+      if (!names.equals(boundNames)) {
+        // A type may have lost its name again before it was first asked after.
+        smallCatalogs = "";
+      }
+      boundNames = names;
+      statement.setObject(index, names.toArray(String[]::new));
+    }
+
+    /** Takes the results of {@link #QUERY}, starting with the current one. */
+    public Glance read(PreparedStatement statement) throws SQLException {
+      ResultSet first = rowOf(statement);
+      Snapshot snapshot = Snapshot.parse(first.getString(1));
+      long seenMicros = first.getLong(2);
+      boolean isInDoubt =
+          Stream.of((Long[]) first.getArray(3).getArray())
+              .anyMatch(
+                  xid -> xid == ALTERS_PUBLICATION || (xid > 0 && snapshot.sees(xid.intValue())));
+      statement.getMoreResults();
+      ResultSet row = rowOf(statement);
+      Set<Stir> stirred = EnumSet.noneOf(Stir.class);
+      if (row.getLong(2) != row.getLong(1) || !row.getBoolean(3)) {
+        stirred.add(Stir.RELATIONS);
+      }
+      boolean routines = row.getLong(6) != row.getLong(4) || row.getLong(10) != row.getLong(8);
+      boolean others = !row.getString(7).equals(smallCatalogs);
+      smallCatalogs = row.getString(7);
+      statement.getMoreResults();
+      String now = rowOf(statement).getString(1);
+      if (routines || !now.equals(analysed)) {
+        stirred.add(Stir.ROUTINES);
+      }
+      analysed = now;
+      boolean mayHaveChanged = isInDoubt || others || !stirred.isEmpty();
+      return new Glance(snapshot, seenMicros, stirred, mayHaveChanged, System.nanoTime());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.postgres.connect;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
@@ -55,16 +56,32 @@ public final class Link implements AutoCloseable {
   }
 
   private final Connection connection;
-  private final Succession succession;
+  private final PostgresUrl url;
+  private final List<Link> siblings = new CopyOnWriteArrayList<>();
   private volatile boolean isWaiting;
 
-  private Link(Connection connection, Succession succession) {
+  private Link(Connection connection, PostgresUrl url) {
     this.connection = connection;
-    this.succession = succession;
+    this.url = url;
   }
 
   public static Link open(PostgresUrl url) throws SQLException {
     return connect(url, "tidemark", List.of(), new Properties());
+  }
+
+  /** Another connection to the same run of the same server, which is closed with this one. */
+  public Link openSibling() throws SQLException {
+    Link sibling = open(url);
+    siblings.add(sibling);
+    if (!sibling.serverStart().equals(serverStart())) {
+      throw new SQLException("another server has taken its place");
+    }
+    return sibling;
+  }
+
+  /** Tells one run of a server from any other. */
+  public String serverStart() throws SQLException {
+    return one("SELECT extract(epoch FROM pg_postmaster_start_time())::text", row -> row.getString(1));
   }
 
   /** A connection that takes replication commands. */
@@ -134,7 +151,7 @@ public final class Link implements AutoCloseable {
         "jdbc:postgresql://%s/%s"
             .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
     return new Link(
-        Objects.requireNonNull(new Driver().connect(address, properties)), url.succession());
+        Objects.requireNonNull(new Driver().connect(address, properties)), url);
   }
 
   private static void translate(String parameter, String value, Properties properties) {
@@ -240,7 +257,8 @@ public final class Link implements AutoCloseable {
   /** Does not wait for the thread that is using it, whose call then fails. */
   @Override
   public void close() {
-    succession.leave(this);
+    url.succession().leave(this);
+    siblings.forEach(Link::close);
     if (isWaiting) {
       isWaiting = false;
       Thread.ofVirtual().start(this::cancelAndClose);

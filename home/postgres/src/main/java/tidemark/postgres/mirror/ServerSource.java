@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import tidemark.postgres.seal.Demands;
+import tidemark.postgres.connect.PostgresUrl;
 import java.security.SecureRandom;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -23,26 +25,16 @@ import tidemark.postgres.stream.ChangeStream;
 import tidemark.postgres.stream.Rollbacks;
 import tidemark.postgres.stream.StreamedCommit;
 
-/** A real server, through an ordinary connection and the stream. */
+/** A real server, through an ordinary connection, the heartbeats and the stream. */
 final class ServerSource implements SealSource {
   private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
   private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
 
-  /** One that waited for a dead standby for ever would keep its server process, too. */
-  private static final int HEARTBEAT_SECONDS = 2;
+  /** While seals go on they show the same, and a watch only keeps its connection in use. */
+  private static final long SEALING_WATCH_NANOS = 10 * Scheduler.SECONDS;
 
   /** PostgreSQL counts from the year 2000. */
   private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
-
-  private static final String HEARTBEAT =
-      """
-      BEGIN;
-      SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
-        pg_current_xact_id()::text::int8, pg_current_snapshot()::text
-      WHERE NOT %s;
-      COMMIT; %s
-      """
-          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, Tripwires.QUERY);
 
   private final Link link;
   private final Slot slot;
@@ -50,8 +42,8 @@ final class ServerSource implements SealSource {
   private final CatalogReader catalog;
   private final Keeper keeper;
   private final Tripwires tripwires;
-  private final PreparedStatement heartbeat;
-  private long mark = new SecureRandom().nextLong();
+  private final Pulse pulse;
+  private long beatNanos;
   private long watchedNanos;
   private long latestCommitMicros;
 
@@ -69,29 +61,21 @@ final class ServerSource implements SealSource {
     this.catalog = catalog;
     this.keeper = keeper;
     tripwires = new Tripwires(link, looks::increment);
-    heartbeat = link.jdbc().prepareStatement(HEARTBEAT);
-    heartbeat.setQueryTimeout(HEARTBEAT_SECONDS);
+    pulse = new Pulse(link, tripwires, stream);
     watchedNanos = System.nanoTime();
+    beatNanos = watchedNanos;
   }
 
-  /** A commit whose wait for a standby is cancelled succeeds, with only a warning. */
   @Override
-  public @Nullable Heartbeat beat() throws SQLException {
-    heartbeat.setLong(1, ++mark);
-    tripwires.bind(heartbeat, 2);
-    heartbeat.execute();
-    boolean isConfirmed = heartbeat.getWarnings() == null;
-    heartbeat.getMoreResults();
-    ResultSet row = heartbeat.getResultSet();
-    if (!row.next()) {
-      throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
+  public @Nullable Beat nextBeat(Demands demands) throws SQLException, InterruptedException {
+    Pulse.Reply reply = pulse.poll(demands, POLL_NANOS);
+    if (reply == null) {
+      watch();
+      return null;
     }
-    stream.onServer(row.getLong(1), Snapshot.parse(row.getString(3)));
-    Heartbeat sent = new Heartbeat((int) row.getLong(2), mark);
-    heartbeat.getMoreResults();
-    heartbeat.getMoreResults();
-    tripwires.read(heartbeat);
-    return isConfirmed ? sent : null;
+    beatNanos = System.nanoTime();
+    tripwires.take(reply.glance());
+    return reply.beat();
   }
 
   @Override
@@ -108,6 +92,11 @@ final class ServerSource implements SealSource {
   @Override
   public void pause(int millis) throws SQLException, InterruptedException {
     Thread.sleep(millis);
+    // A heartbeat that is on its way spares the next look a round trip of its own.
+    Tripwires.Glance glance = pulse.peek(POLL_NANOS);
+    if (glance != null) {
+      tripwires.take(glance);
+    }
     watch();
   }
 
@@ -118,10 +107,12 @@ final class ServerSource implements SealSource {
 
   /** Also notices a server that is stopping, which would wait for the stream to go. */
   private void watch() throws SQLException {
-    if (System.nanoTime() - watchedNanos < WATCH_NANOS) {
+    long nowNanos = System.nanoTime();
+    boolean isSealing = nowNanos - beatNanos < WATCH_NANOS;
+    if (nowNanos - watchedNanos < (isSealing ? SEALING_WATCH_NANOS : WATCH_NANOS)) {
       return;
     }
-    watchedNanos = System.nanoTime();
+    watchedNanos = nowNanos;
     if (link.one("SELECT " + Requirements.WRITES_WOULD_WAIT, row -> row.getBoolean(1))) {
       throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
     }
@@ -129,12 +120,6 @@ final class ServerSource implements SealSource {
     if (state == null || state.holder() != stream.serverProcess()) {
       throw new SQLException("the stream no longer holds the slot");
     }
-  }
-
-  @Override
-  public Snapshot snapshot() throws SQLException {
-    tripwires.forgetGlance();
-    return Snapshot.read(link);
   }
 
   @Override
@@ -158,7 +143,10 @@ final class ServerSource implements SealSource {
 
   ServerCatalog readChangedCatalog() throws SQLException {
     keeper.nudge();
-    return catalog.read();
+    long beganNanos = System.nanoTime();
+    ServerCatalog server = catalog.read();
+    tripwires.onRead(server.fingerprint(), beganNanos);
+    return server;
   }
 
   @Override

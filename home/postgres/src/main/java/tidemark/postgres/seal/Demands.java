@@ -43,8 +43,7 @@ public final class Demands {
       if (refusal == null) {
         waiting.add(new Demand(++lastNumber, clock.getAsLong(), reply));
         if (isUrgent) {
-          isHurried = true;
-          notifyAll();
+          hurry();
         }
         return;
       }
@@ -52,8 +51,14 @@ public final class Demands {
     reply.fail(refusal);
   }
 
+  /** Has a heartbeat sent at once. */
+  public synchronized void hurry() {
+    isHurried = true;
+    notifyAll();
+  }
+
   /** Returns when somebody has asked urgently since the last {@link #take}, or the time is up. */
-  synchronized void await(long nanos) throws InterruptedException {
+  public synchronized void await(long nanos) throws InterruptedException {
     long untilNanos = System.nanoTime() + nanos;
     while (!isHurried && untilNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, untilNanos - System.nanoTime());

@@ -7,7 +7,7 @@ import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
 
-/** What a seal asks of PostgreSQL, over one pair of connections, and the time that passes. */
+/** What a seal asks of PostgreSQL, and the time that passes. */
 public interface SealSource {
   /** Any role can send a message like ours, but not in our transaction. */
   record Heartbeat(int xid, long mark) {
@@ -16,8 +16,20 @@ public interface SealSource {
     }
   }
 
-  /** Commits a heartbeat as durably as any write. Null if a synchronous standby did not confirm. */
-  @Nullable Heartbeat beat() throws SQLException;
+  /**
+   * A heartbeat that has been committed as durably as any write.
+   *
+   * @param position in the WAL, after all that preceded it and before its commit
+   * @param taken names the {@link Demands} that were made before it was sent
+   */
+  record Beat(Heartbeat heartbeat, long position, long taken, long sentNanos) {}
+
+  /**
+   * The next in the order of sending, which need not be that of the WAL. The source sends them by
+   * itself as they are demanded, so one may be on its way while another is being sealed. Null if
+   * none comes soon, or a synchronous standby did not confirm it.
+   */
+  @Nullable Beat nextBeat(Demands demands) throws SQLException, InterruptedException;
 
   /** Null if no commit comes soon. Fails unless the stream is alive, harmless and this server's. */
   @Nullable StreamedCommit poll() throws SQLException, InterruptedException;
@@ -25,9 +37,7 @@ public interface SealSource {
   /** Waits, and then fails as {@link #poll} would. */
   void pause(int millis) throws SQLException, InterruptedException;
 
-  Snapshot snapshot() throws SQLException;
-
-  /** It may date from just after the last heartbeat, unless a snapshot has been taken since. */
+  /** The first after {@link #nextBeat} may date from just after that heartbeat. */
   Fingerprint.Sighting look(Fingerprint known) throws SQLException;
 
   /** Lets the server forget every commit before this one. Any thread may call it. */

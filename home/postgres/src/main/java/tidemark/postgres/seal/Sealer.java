@@ -1,5 +1,6 @@
 package tidemark.postgres.seal;
 
+import tidemark.postgres.seal.SealSource.Beat;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,15 +27,10 @@ import tidemark.postgres.stream.StreamedCommit;
  * </ol>
  */
 public final class Sealer {
-  private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
-  private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
-  private static final long MIN_REST_NANOS = Scheduler.MILLIS / 2;
+  /** Looks and readings may take this long at a stretch, and half of the time after that. */
+  private static final long BURST_NANOS = 300 * Scheduler.MILLIS;
+
   private static final long MAX_REST_NANOS = 100 * Scheduler.MILLIS;
-
-  /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
-  private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
-
-  private static final int MAX_HEARTBEATS = 20;
 
   /** After so many and so long the catalog is changing steadily, and those tables miss a seal. */
   private static final int MAX_ATTEMPTS = 2;
@@ -44,9 +40,6 @@ public final class Sealer {
   /** When the server has gone back in time, timestamps also pass tokens that no seal covered. */
   private static final long LEAP = 1L << 32;
 
-  /** A heartbeat, and the demands that were made before it. */
-  private record Sent(SealSource.Heartbeat heartbeat, long taken, long nanos) {}
-
   private final SealSource source;
   private final Target target;
   private final Demands demands;
@@ -54,27 +47,28 @@ public final class Sealer {
   /** The streamed transactions that no snapshot has shown yet. */
   private final List<Integer> unseen = new ArrayList<>();
 
-  /** The heartbeats that the stream has yet to deliver, oldest first. */
-  private final ArrayDeque<Sent> sent = new ArrayDeque<>();
-
   private long walOffset;
   private int commits;
 
-  private @Nullable Snapshot lastSnapshot;
-  private boolean isServerQuiet;
+  /** The end of the last commit that the stream has delivered. */
+  private long streamedPosition;
 
   /** The last seal gave up on confirming the catalog, so trying again would hold up every table. */
   private boolean isChangingSteadily;
 
-  private long lookNanos;
+  /** When the catalog was last read. An earlier heartbeat cannot show that it is not too new. */
   private long readNanos;
-  private long beatNanos;
+
+  /** When the time spent on the catalog will have been matched by as much spent otherwise. */
+  private long restedNanos;
 
   public Sealer(SealSource source, Target target, Demands demands) {
     this.source = source;
     this.target = target;
     this.demands = demands;
     walOffset = target.place().walOffset();
+    readNanos = source.nanos();
+    restedNanos = readNanos;
   }
 
   /**
@@ -96,78 +90,74 @@ public final class Sealer {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       // However many ask, a large catalog does not take all of one of the server's cores.
-      if (lookNanos + readNanos > MIN_REST_NANOS) {
-        LockSupport.parkNanos(Math.min(lookNanos + readNanos, MAX_REST_NANOS));
-      }
-      readNanos = 0;
-      if (sent.isEmpty()) {
-        demands.await(isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS);
-      }
+      LockSupport.parkNanos(
+          Math.min(restedNanos - source.nanos() - BURST_NANOS, MAX_REST_NANOS));
       sealOnce();
     }
   }
 
   public void sealOnce() throws SQLException, InterruptedException {
+    Beat beat = awaitBeat();
     long firstNanos = source.nanos();
     for (int attempt = 1; ; attempt++) {
-      while (sent.isEmpty()) {
-        beat();
-      }
-      Sent oldest = sent.remove();
-      SealSource.Heartbeat heartbeat = oldest.heartbeat;
-      // The stream is on its way meanwhile, and mostly this one look is enough.
+      // Mostly this one look is enough.
       Fingerprint.Sighting sighting = look();
-      isServerQuiet =
-          lastSnapshot != null && sighting.snapshot().addsOnly(heartbeat.xid(), lastSnapshot);
-      lastSnapshot = sighting.snapshot();
-      StreamedCommit last = takeInUpTo(heartbeat, sighting.snapshot());
+      StreamedCommit last = takeInUpTo(beat.heartbeat(), sighting.snapshot());
       sighting = awaitVisible(sighting);
       boolean hasChanged = !sighting.hash().equals(target.fingerprint().hash());
       if (hasChanged) {
-        sent.clear();
         long startNanos = source.nanos();
         boolean isLast =
             isChangingSteadily
                 || (attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS);
         target.readCatalog(isLast);
-        readNanos += source.nanos() - startNanos;
+        readNanos = source.nanos();
+        charge(startNanos);
+        demands.hurry();
         if (!isLast) {
+          beat = awaitBeat();
           continue;
         }
       }
       isChangingSteadily = hasChanged;
-      close(last, oldest);
+      close(last, beat);
       return;
     }
   }
 
-  private void beat() throws SQLException {
-    long taken = demands.take();
-    long startNanos = source.nanos();
-    SealSource.Heartbeat heartbeat = source.beat();
-    beatNanos = source.nanos();
-    if (heartbeat != null) {
-      sent.add(new Sent(heartbeat, taken, startNanos));
+  /** The demands of one that is of no use are met by a later one. */
+  private Beat awaitBeat() throws SQLException, InterruptedException {
+    while (true) {
+      Beat beat = source.nextBeat(demands);
+      if (beat != null && beat.sentNanos() - readNanos > 0) {
+        if (beat.position() > streamedPosition) {
+          return beat;
+        }
+        demands.hurry();
+      }
     }
   }
 
   private Fingerprint.Sighting look() throws SQLException {
     long startNanos = source.nanos();
     Fingerprint.Sighting sighting = source.look(target.fingerprint());
-    lookNanos = source.nanos() - startNanos;
+    charge(startNanos);
     return sighting;
+  }
+
+  private void charge(long startNanos) {
+    long owedNanos = Math.clamp(restedNanos - startNanos, 0, BURST_NANOS);
+    restedNanos = startNanos + owedNanos + 2 * (source.nanos() - startNanos);
   }
 
   private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat, Snapshot snapshot)
       throws SQLException, InterruptedException {
     while (true) {
-      if (source.nanos() - beatNanos > LAGGING_PERIOD_NANOS && sent.size() < MAX_HEARTBEATS) {
-        beat();
-      }
       StreamedCommit commit = source.poll();
       if (commit == null) {
         continue;
       }
+      streamedPosition = commit.endPosition();
       if (!snapshot.sees(commit.xid())) {
         unseen.add(commit.xid());
       }
@@ -181,17 +171,16 @@ public final class Sealer {
 
   private Fingerprint.Sighting awaitVisible(Fingerprint.Sighting first)
       throws SQLException, InterruptedException {
-    if (unseen.isEmpty()) {
-      return first;
-    }
+    Fingerprint.Sighting sighting = first;
     for (int pauseMillis = 0; !unseen.isEmpty(); pauseMillis = Math.min(2 * pauseMillis + 1, 50)) {
       source.pause(pauseMillis);
-      unseen.removeIf(source.snapshot()::sees);
+      sighting = look();
+      unseen.removeIf(sighting.snapshot()::sees);
     }
-    return look();
+    return sighting;
   }
 
-  private void close(StreamedCommit heartbeat, Sent sending) throws InterruptedException {
+  private void close(StreamedCommit heartbeat, Beat beat) throws InterruptedException {
     if (heartbeat.endPosition() + walOffset <= target.closedTs()) {
       walOffset = target.closedTs() + LEAP - heartbeat.endPosition();
     }
@@ -202,8 +191,8 @@ public final class Sealer {
         new ResumePoint(walOffset, anchor),
         closedTs -> {
           source.confirm(anchor);
-          demands.onProved(sending.nanos);
-          demands.answer(sending.taken, closedTs);
+          demands.onProved(beat.sentNanos());
+          demands.answer(beat.taken(), closedTs);
         });
     commits = 0;
   }

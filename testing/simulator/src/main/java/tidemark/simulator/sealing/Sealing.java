@@ -1,5 +1,7 @@
 package tidemark.simulator.sealing;
 
+import tidemark.postgres.seal.SealSource.Beat;
+import java.util.ArrayDeque;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class Sealing {
   private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
   private static final List<Kind> UNUSUAL = List.of(Kind.MIGRATION, Kind.GRANT, Kind.MESSAGE);
   private static final int TROUBLED_STEPS = 3_000;
+  private static final int MAX_HEARTBEATS = 2;
   private static final int MAX_STEPS = 2 * TROUBLED_STEPS;
 
   private final SplittableRandom random;
@@ -209,9 +212,23 @@ public final class Sealing {
     counts.merge(Objects.requireNonNull(what), 1L, Long::sum);
   }
 
+  /** A heartbeat, and what its connection saw at some time after committing it. */
+  private static final class Sent {
+    final Transaction transaction;
+    final Beat beat;
+    Fingerprint.@Nullable Sighting glance;
+
+    Sent(Transaction transaction, Beat beat) {
+      this.transaction = transaction;
+      this.beat = beat;
+    }
+  }
+
   private final class Connection implements SealSource {
     private final int era = faults;
+    private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private long position;
+    private Fingerprint.@Nullable Sighting glance;
 
     Connection(@Nullable Anchor anchor) {
       position =
@@ -221,20 +238,47 @@ public final class Sealing {
     }
 
     @Override
-    public @Nullable Heartbeat beat() throws SQLException {
-      turn();
-      Transaction heartbeat = server.beginHeartbeat(++lastMark);
-      while (!heartbeat.isVisible()) {
-        turn();
-        server.advance(heartbeat);
+    public @Nullable Beat nextBeat(Demands asked) throws SQLException {
+      pass();
+      if (sent.isEmpty()) {
+        send();
       }
-      return random.nextInt(30) == 0 ? null : new Heartbeat((int) heartbeat.xid, heartbeat.mark);
+      while (sent.getFirst().glance == null) {
+        pass();
+        server.advance(sent.getFirst().transaction);
+      }
+      Sent oldest = sent.remove();
+      glance = oldest.glance;
+      return random.nextInt(30) == 0 ? null : oldest.beat;
+    }
+
+    /** Heartbeats come and go whatever the sealer is doing. */
+    private void pass() throws SQLException {
+      turn();
+      if (sent.size() < MAX_HEARTBEATS && random.nextInt(4) == 0) {
+        send();
+      }
+      for (Sent each : sent) {
+        if (each.glance == null && each.transaction.isVisible()) {
+          each.glance = sight();
+        }
+      }
+    }
+
+    private void send() {
+      Transaction heartbeat = server.beginHeartbeat(++lastMark);
+      Heartbeat name = new Heartbeat((int) heartbeat.xid, heartbeat.mark);
+      sent.add(new Sent(heartbeat, new Beat(name, server.position() + 1, demands.take(), nanos)));
+    }
+
+    private Fingerprint.Sighting sight() {
+      return new Fingerprint.Sighting(server.snapshot(), server.catalog().toString());
     }
 
     @Override
     public @Nullable StreamedCommit poll() throws SQLException {
       if (random.nextInt(3) == 0) {
-        turn();
+        pass();
         return null;
       }
       for (Transaction next : server.wal) {
@@ -248,18 +292,19 @@ public final class Sealing {
 
     @Override
     public void pause(int millis) throws SQLException {
-      turn();
-    }
-
-    @Override
-    public Snapshot snapshot() throws SQLException {
-      turn();
-      return server.snapshot();
+      pass();
     }
 
     @Override
     public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
-      return new Fingerprint.Sighting(snapshot(), server.catalog().toString());
+      Fingerprint.Sighting earlier = glance;
+      glance = null;
+      if (earlier != null && random.nextBoolean()) {
+        return earlier;
+      }
+      pass();
+      // After a wire has tripped, the hash is later than the glance.
+      return earlier == null ? sight() : new Fingerprint.Sighting(earlier.snapshot(), sight().hash());
     }
 
     @Override

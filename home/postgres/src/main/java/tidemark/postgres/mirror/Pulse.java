@@ -1,0 +1,227 @@
+package tidemark.postgres.mirror;
+
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import java.security.SecureRandom;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.seal.Demands;
+import tidemark.postgres.seal.SealSource.Beat;
+import tidemark.postgres.seal.SealSource.Heartbeat;
+import tidemark.postgres.stream.ChangeStream;
+import tidemark.postgres.stream.StreamedCommit;
+
+/**
+ * Sends heartbeats as they are demanded. Its lanes, each a connection and a thread, take turns, so
+ * that a write need not wait for the round trip of a heartbeat that left just before it.
+ */
+final class Pulse {
+  private static final int LANES = 2;
+  private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
+  private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
+
+  /** Each costs PostgreSQL about half a millisecond. */
+  private static final long LEAST_PERIOD_NANOS = 2 * Scheduler.MILLIS;
+
+  /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
+  private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
+
+  private static final int MAX_UNTAKEN = 20;
+
+  /** One that waited for a dead standby for ever would keep its server process, too. */
+  private static final int HEARTBEAT_SECONDS = 2;
+
+  private static final String HEARTBEAT =
+      """
+      BEGIN;
+      SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
+        pg_current_xact_id()::text::int8, pg_current_snapshot()::text
+      WHERE NOT %s;
+      COMMIT; %s
+      """
+          .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, Tripwires.QUERY);
+
+  /** Its beat is null if a synchronous standby did not confirm it. */
+  record Reply(@Nullable Beat beat, Tripwires.Glance glance) {}
+
+  private static final class Sent {
+    final long mark;
+    final long taken;
+    final long nanos = System.nanoTime();
+    @Nullable Reply reply;
+    boolean wasPeeked;
+
+    Sent(long mark, long taken) {
+      this.mark = mark;
+      this.taken = taken;
+    }
+  }
+
+  private final ChangeStream stream;
+  private final List<Lane> unstarted = new ArrayList<>();
+
+  /** Guards the next two. It is fair, so that no lane's wires go unread for long. */
+  private final Lock turn = new ReentrantLock(true);
+
+  private long mark = new SecureRandom().nextLong();
+  private long sentNanos = System.nanoTime() - IDLE_PERIOD_NANOS;
+
+  // Guarded by this, as are the replies.
+  private final ArrayDeque<Sent> untaken = new ArrayDeque<>();
+  private @Nullable SQLException failure;
+  private @Nullable Snapshot lastSnapshot;
+  private boolean isServerQuiet;
+
+  /** It ends when the link is closed. */
+  Pulse(Link link, Tripwires tripwires, ChangeStream stream) throws SQLException {
+    this.stream = stream;
+    while (unstarted.size() < LANES) {
+      unstarted.add(new Lane(link.openSibling(), tripwires));
+    }
+  }
+
+  /** In the order of sending; null if none comes in time. The first call starts them. */
+  synchronized @Nullable Reply poll(Demands demands, long nanos)
+      throws SQLException, InterruptedException {
+    for (Lane lane : unstarted) {
+      Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> lane.run(demands));
+    }
+    unstarted.clear();
+    if (!await(() -> !untaken.isEmpty() && untaken.getFirst().reply != null, nanos)) {
+      return null;
+    }
+    notifyAll();
+    return untaken.remove().reply;
+  }
+
+  /**
+   * The glance of the next heartbeat, which stays to be polled. Null if none is on its way, or
+   * comes in time, or if it has been given before.
+   */
+  synchronized Tripwires.@Nullable Glance peek(long nanos)
+      throws SQLException, InterruptedException {
+    Sent next = untaken.peek();
+    if (next == null || next.wasPeeked || !await(() -> next.reply != null, nanos)) {
+      return null;
+    }
+    next.wasPeeked = true;
+    return Objects.requireNonNull(next.reply).glance;
+  }
+
+  private synchronized boolean await(BooleanSupplier condition, long nanos)
+      throws SQLException, InterruptedException {
+    long untilNanos = System.nanoTime() + nanos;
+    while (!condition.getAsBoolean()) {
+      if (failure != null) {
+        throw failure;
+      }
+      if (untilNanos - System.nanoTime() <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, untilNanos - System.nanoTime());
+    }
+    return true;
+  }
+
+  private Sent awaitTurn(Link link, Demands demands) throws SQLException, InterruptedException {
+    turn.lockInterruptibly();
+    try {
+      demands.await(sentNanos + awaitRoom(link) - System.nanoTime());
+      LockSupport.parkNanos(sentNanos + LEAST_PERIOD_NANOS - System.nanoTime());
+      Sent sent = new Sent(++mark, demands.take());
+      sentNanos = sent.nanos;
+      synchronized (this) {
+        untaken.add(sent);
+      }
+      return sent;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Gives the period of the heartbeats that nobody asks for. */
+  private synchronized long awaitRoom(Link link) throws SQLException, InterruptedException {
+    while (untaken.size() >= LANES && !link.jdbc().isClosed()) {
+      long leftNanos = sentNanos + LAGGING_PERIOD_NANOS - System.nanoTime();
+      if (leftNanos <= 0 && untaken.size() < MAX_UNTAKEN) {
+        break;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, leftNanos > 0 ? leftNanos : LAGGING_PERIOD_NANOS);
+    }
+    return isServerQuiet ? IDLE_PERIOD_NANOS : BUSY_PERIOD_NANOS;
+  }
+
+  private synchronized void onReply(Sent sent, int xid, Reply reply) {
+    Snapshot snapshot = reply.glance.snapshot();
+    isServerQuiet = lastSnapshot != null && snapshot.addsOnly(xid, lastSnapshot);
+    lastSnapshot = snapshot;
+    sent.reply = reply;
+    notifyAll();
+  }
+
+  private synchronized void onFailure(SQLException why) {
+    failure = failure == null ? why : failure;
+    notifyAll();
+  }
+
+  private final class Lane {
+    private final Link link;
+    private final Tripwires.Wires wires;
+    private final PreparedStatement statement;
+
+    Lane(Link link, Tripwires tripwires) throws SQLException {
+      this.link = link;
+      wires = tripwires.new Wires(link);
+      statement = link.jdbc().prepareStatement(HEARTBEAT);
+      statement.setQueryTimeout(HEARTBEAT_SECONDS);
+    }
+
+    void run(Demands demands) {
+      try {
+        while (true) {
+          beat(awaitTurn(link, demands));
+        }
+      } catch (SQLException e) {
+        onFailure(e);
+      } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+        onFailure(new SQLException("a heartbeat failed: " + e, e));
+      }
+    }
+
+    /** A commit whose wait for a standby is cancelled succeeds, with only a warning. */
+    private void beat(Sent sent)
+        throws SQLException {
+      statement.setLong(1, sent.mark);
+      wires.bind(statement, 2);
+      statement.execute();
+      boolean isConfirmed = statement.getWarnings() == null;
+      statement.getMoreResults();
+      ResultSet row = statement.getResultSet();
+      if (!row.next()) {
+        throw new SQLException(Requirements.SYNCHRONOUS_NAMES.toString());
+      }
+      long position = row.getLong(1);
+      int xid = (int) row.getLong(2);
+      stream.onServer(position, Snapshot.parse(row.getString(3)));
+      statement.getMoreResults();
+      statement.getMoreResults();
+      Beat beat = new Beat(new Heartbeat(xid, sent.mark), position, sent.taken, sent.nanos);
+      onReply(sent, xid, new Reply(isConfirmed ? beat : null, wires.read(statement)));
+    }
+  }
+}
