@@ -34,6 +34,7 @@ final class CatalogWatch {
   /** Those whom the look that is under way will serve. Null while there is none. */
   private @Nullable List<Waiter> served;
 
+  private @Nullable Runnable atNextStart;
   private CatalogGraph graph = new CatalogGraph();
   private long changes;
   private long lookedNanos;
@@ -92,6 +93,11 @@ final class CatalogWatch {
     }
   }
 
+  /** Runs a task as the next look starts, in the place of any that was to run then. */
+  void atNextStart(Runnable task) {
+    atNextStart = task;
+  }
+
   /** The pool's connections go to another server than the looks do, as after a failover. */
   void redial() {
     if (scheduler.nowNanos() >= nextRedialNanos) {
@@ -106,6 +112,11 @@ final class CatalogWatch {
       next = new ArrayList<>();
       beganNanos = scheduler.nowNanos();
       thread.execute(this::lookOnThread);
+      Runnable task = atNextStart;
+      atNextStart = null;
+      if (task != null) {
+        task.run();
+      }
     }
   }
 

@@ -452,7 +452,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         Reply.of(
             finding -> {
               errands--;
-              pool.hurry(site, finding.note().doings().mayHaveWritten());
+              if (finding.note().doings().mayHaveWritten()) {
+                pool.timeline.hurryTo(site, finding.note().token());
+              } else {
+                pool.hurry(site, false);
+              }
               if (finding.reach().has(Effect.RECALLS_SEQUENCES)) {
                 pool.noteThatSequencesAreRead(connection.login);
               }

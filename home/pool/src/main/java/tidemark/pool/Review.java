@@ -57,7 +57,11 @@ final class Review {
   }
 
   void start() {
-    pool.watchOf(connection).look(this::onLook);
+    CatalogWatch watch = pool.watchOf(connection);
+    if (watch.equals(pool.watches.mirrored) && transcript.namesWrite()) {
+      watch.atNextStart(pool.timeline::expectWrites);
+    }
+    watch.look(this::onLook);
   }
 
   private void onLook(Lookout.@Nullable Look look) {

@@ -25,4 +25,13 @@ public interface Timeline {
 
   /** Has the mirror catch up with PostgreSQL now, and tell this site at once. */
   void hurry(String site);
+
+  /**
+   * The position for some writes' token is being asked for. A seal that starts now nearly always
+   * covers it, and is a round trip ahead of one that starts with the answer.
+   */
+  void expectWrites();
+
+  /** As {@link #hurry}, but an expected seal will do if it reaches this token. */
+  void hurryTo(String site, long token);
 }

@@ -1,5 +1,7 @@
 package tidemark.node;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,10 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   /** The sites for which a seal is about to be asked. */
   private final Set<String> due = ConcurrentHashMap.newKeySet();
 
+  /** For each site that waits for an expected seal, its highest token. */
+  private final Map<String, Long> awaited = new HashMap<>();
+
+  private int expectedSeals;
   private long timedNanos;
   private volatile boolean isTiming;
   private volatile long lastLagNanos;
@@ -118,6 +124,43 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   @Override
   public void readPosition(InetSocketAddress server, Reply<Long> reply) {
     positions.ask(server, reply);
+  }
+
+  @Override
+  public void expectWrites() {
+    scheduler.execute(
+        () -> {
+          expectedSeals++;
+          database.prove(Reply.of(_ -> onExpectedSeal(), _ -> onExpectedSeal()));
+        });
+  }
+
+  private void onExpectedSeal() {
+    expectedSeals--;
+    awaited.keySet().forEach(hurryFeed);
+    awaited.entrySet().removeIf(site -> !leaveToExpectedSeal(site.getKey(), site.getValue()));
+  }
+
+  @Override
+  public void hurryTo(String site, long token) {
+    scheduler.execute(
+        () -> {
+          if (leaveToExpectedSeal(site, token)) {
+            awaited.merge(site, token, Math::max);
+          }
+        });
+  }
+
+  /** If it gives false, it has seen to the site itself. */
+  private boolean leaveToExpectedSeal(String site, long token) {
+    if (token <= database.closedTs()) {
+      hurryFeed.accept(site);
+      return false;
+    }
+    if (expectedSeals == 0) {
+      hurry(site);
+    }
+    return expectedSeals > 0;
   }
 
   @Override
