@@ -1,8 +1,8 @@
 package tidemark.node;
 
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,6 +2,7 @@ package tidemark.postgres.catalog;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.DataType;
@@ -26,12 +28,14 @@ import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.ServerCatalog.Schema;
 import tidemark.postgres.catalog.ServerCatalog.View;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
  * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
- * Whatever it reads must count in the {@link Fingerprint}. A reader that is used again reads only
- * the tables whose rows in the catalog have changed, and gives the others as the same objects.
+ * Whatever it reads must count in the {@link Fingerprint}. No seal closes meanwhile, so it takes
+ * two round trips: one asks what has changed since this reader's last reading, and the other reads
+ * that. The tables that have not changed are given as the same objects.
  */
 public final class CatalogReader {
   private static final String USER_RELATIONS =
@@ -40,30 +44,51 @@ public final class CatalogReader {
       WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname <> 'pg_toast'
       """;
 
-  private final Link link;
-  private final TableFilter filter;
+  private static final String DESCRIBABLE = USER_RELATIONS + "AND relkind IN ('r', 'p', 'v', 'c')";
 
   /** For each relation, a hash of the ids of the transactions that wrote what is read of it. */
   private static final String VERSIONS =
       """
       SELECT relation, hash_array_extended(array_agg(writer), 0) FROM (
-        SELECT c.oid, unnest(ARRAY[c.xmin, n.xmin, CASE WHEN reltuples >= %d THEN c.xmin END])
-          %s AND relkind IN ('r', 'p', 'v', 'c')
+        SELECT c.oid, unnest(ARRAY[c.xmin, n.xmin, CASE WHEN reltuples >= %1$d THEN c.xmin END]) %2$s
         UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0
-          AND attrelid = ANY (?::text::oid[])
+          AND attrelid = ANY (ARRAY(SELECT c.oid %2$s))
         UNION ALL SELECT indrelid, unnest(ARRAY[x.xmin, c.xmin]) FROM pg_index x
-          JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = ANY (?::text::oid[])
+          JOIN pg_class c ON c.oid = indexrelid
+          WHERE indrelid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
         UNION ALL SELECT polrelid, xmin FROM pg_policy
         UNION ALL SELECT unnest(ARRAY[inhrelid, inhparent]), xmin FROM pg_inherits
         UNION ALL SELECT conrelid, xmin FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
       ) written (relation, writer) GROUP BY relation
       """
-          .formatted(ServerCatalog.LARGE_ROWS, USER_RELATIONS);
+          .formatted(ServerCatalog.LARGE_ROWS, DESCRIBABLE);
+
+  private static final String NAMES_VERSION =
+      """
+      SELECT hash_array_extended(ARRAY(SELECT hashnameextended(relname,
+        hashnameextended(nspname, ascii(relkind::text))) %s), 0)::text
+      """
+          .formatted(USER_RELATIONS);
+
+  // These lists can be long, so they are sent once, ahead of any large result.
+  private static final String CHANGED =
+      "(SELECT current_setting('tidemark.changed')::oid[])::oid[]";
+  private static final String REDESCRIBED =
+      "(SELECT current_setting('tidemark.redescribed')::oid[])::oid[]";
+
+  /**
+   * @param parent the table of which it is a partition, or 0
+   */
+  private record Listed(Name name, boolean isTable, long parent) {}
 
   /** What the last reading found, by relation. */
   private record Known(
       Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
 
+  private final Link link;
+  private final TableFilter filter;
+  private final Section names = new Section();
+  private final Section code = new Section();
   private Known known = new Known(Map.of(), Map.of(), Map.of());
 
   public CatalogReader(Link link, TableFilter filter) {
@@ -76,9 +101,7 @@ public final class CatalogReader {
   }
 
   public ServerCatalog read() throws SQLException {
-    link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     ServerCatalog catalog = readInSnapshot();
-    link.execute("COMMIT");
     boolean hasTexts =
         !catalog.views().isEmpty()
             || catalog.tables().values().stream().anyMatch(table -> !table.policies().isEmpty());
@@ -86,96 +109,122 @@ public final class CatalogReader {
   }
 
   private ServerCatalog readInSnapshot() throws SQLException {
-    Set<Long> included = included();
-    Set<Long> described = new TreeSet<>(included);
-    described.addAll(
-        link.list(
-            "SELECT c.oid " + USER_RELATIONS + "AND relkind IN ('v', 'c')", row -> row.getLong(1)));
-    String tableIds = arrayOf(described);
-    known = catchUp(included, described, tableIds);
-    Map<Long, List<Attribute>> columns = known.columns;
-    return new ServerCatalog(
-        database(),
-        schemas(),
-        link.list(
-            "SELECT nspname, relname "
-                + USER_RELATIONS
-                + "AND relkind NOT IN ('i', 'I') ORDER BY 1, 2",
-            row -> name(row, 1)),
-        link.list(
-            "SELECT nspname, relname " + USER_RELATIONS + "AND relkind IN ('i', 'I') ORDER BY 1, 2",
-            row -> name(row, 1)),
-        known.tables,
-        views(columns),
-        types(usedIn(columns, Attribute::type)),
-        link.list(
+    Batch batch = new Batch();
+    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    Map<Long, Listed> listed =
+        batch.byId(
             """
-            SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
-            WHERE typrelid = 0 AND typcategory <> 'A' OR typtype = 'd' OR typtype = 'e' ORDER BY 1, 2
-            """,
-            row -> name(row, 1)),
-        CollationReader.read(link, usedIn(columns, Attribute::collation)),
-        roles(),
-        labelled(),
-        routines(),
-        hasUserCasts(),
-        RoutineReader.read(link),
-        RoutineReader.plainTypes(link),
-        ZoneReader.read(link),
-        publication(),
-        Fingerprint.read(link, tableIds),
-        Snapshot.read(link),
-        StoredQueries.NONE);
+            SELECT c.oid, nspname, relname, relkind IN ('r', 'p'), CASE WHEN relispartition
+              THEN (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid) END
+            """
+                + DESCRIBABLE,
+            row -> new Listed(name(row, 2), row.getBoolean(4), row.getLong(5)));
+    Map<Long, Long> versions = batch.byId(VERSIONS, row -> row.getLong(2));
+    names.ask(batch, NAMES_VERSION);
+    code.ask(batch, RoutineReader.VERSION);
+    batch.run(link);
+
+    Set<Long> described = new TreeSet<>(listed.keySet());
+    described.removeIf(oid -> !isDescribed(oid, listed));
+    versions.keySet().retainAll(listed.keySet());
+    versions.replaceAll((oid, version) -> described.contains(oid) ? version : ~version);
+    return readChanged(versions, described);
   }
 
-  private Known catchUp(Set<Long> included, Set<Long> described, String describedIds)
+  /** The filter goes by the root of a partition. */
+  private boolean isDescribed(long oid, Map<Long, Listed> listed) {
+    Listed relation = listed.get(oid);
+    return relation != null
+        && (relation.parent != 0
+            ? isDescribed(relation.parent, listed)
+            : !relation.isTable || filter.admits(relation.name));
+  }
+
+  /**
+   * @param described the relations whose columns and indexes are wanted
+   */
+  private ServerCatalog readChanged(Map<Long, Long> versions, Set<Long> described)
       throws SQLException {
-    Map<Long, Long> versions = byId(VERSIONS, row -> row.getLong(2), describedIds, describedIds);
     Set<Long> changed = new TreeSet<>(versions.keySet());
     changed.removeIf(oid -> Objects.equals(versions.get(oid), known.versions.get(oid)));
     Predicate<Long> isOutdated = oid -> changed.contains(oid) || !versions.containsKey(oid);
-    String changedIds =
-        arrayOf(changed.stream().filter(described::contains).collect(Collectors.toSet()));
-
     Map<Long, List<Attribute>> columns = new HashMap<>(known.columns);
     columns.keySet().removeIf(isOutdated);
-    columns.putAll(columns(changedIds));
     Map<Long, Relation> tables = new TreeMap<>(known.tables);
     tables.keySet().removeIf(isOutdated);
-    tables.putAll(tables(arrayOf(changed), included, indexes(changedIds), columns));
-    return new Known(versions, columns, tables);
+
+    Batch batch = new Batch();
+    String describedIds = arrayOf(described.stream());
+    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, describedIds);
+    batch.execute(
+        """
+        SELECT set_config('tidemark.changed', ?, true) IS NULL,
+          set_config('tidemark.redescribed', ?, true) IS NULL
+        """,
+        arrayOf(changed.stream()),
+        arrayOf(changed.stream().filter(described::contains)));
+    CollationReader collations =
+        new CollationReader(batch, usedIn("attcollation"), usedIn(columns, Attribute::collation));
+    Map<Long, DataType> types = types(batch, usedIn(columns, Attribute::type));
+    readColumns(batch, columns);
+    Map<Long, Relation> changedTables = tables(batch, described, columns);
+    List<View> views = views(batch, columns);
+    Supplier<Database> database = database(batch);
+    Map<Long, Schema> schemas = schemas(batch);
+    Map<Long, Role> roles = roles(batch);
+    List<Long> labelled = labelled(batch);
+    List<Publication> publication = publication(batch);
+    String ordered =
+        "SELECT nspname, relname " + USER_RELATIONS + "AND relkind %s ('i', 'I') ORDER BY 1, 2";
+    Supplier<List<Name>> relations =
+        names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
+    Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
+    RoutineReader routines = new RoutineReader(batch, code);
+    batch.execute("COMMIT");
+    batch.run(link);
+
+    tables.putAll(changedTables);
+    known = new Known(versions, columns, tables);
+    names.onRead();
+    code.onRead();
+    return new ServerCatalog(
+        database.get(),
+        schemas,
+        relations.get(),
+        indexes.get(),
+        tables,
+        views,
+        types,
+        routines.typeNames(),
+        collations.finish(link),
+        roles,
+        Set.copyOf(labelled),
+        routines.candidates(),
+        routines.hasUserCasts(),
+        routines.sources(),
+        routines.plainTypes(),
+        ZoneReader.read(link, database.get().serverStart()),
+        publication.isEmpty() ? null : publication.getFirst(),
+        new Fingerprint(describedIds, sighting.get().hash()),
+        sighting.get().snapshot(),
+        StoredQueries.NONE);
   }
 
   private static String usedIn(Map<Long, List<Attribute>> columns, Function<Attribute, Long> id) {
-    return arrayOf(
-        columns.values().stream().flatMap(List::stream).map(id).collect(Collectors.toSet()));
+    return arrayOf(columns.values().stream().flatMap(List::stream).map(id).distinct());
   }
 
-  /** The tables that the filter admits, and their partitions at every level. */
-  private Set<Long> included() throws SQLException {
-    Map<Long, Name> roots =
-        byId(
-            "SELECT c.oid, nspname, relname "
-                + USER_RELATIONS
-                + "AND relkind IN ('r', 'p') AND NOT relispartition",
-            row -> name(row, 2));
-    roots.values().removeIf(name -> !filter.admits(name));
-    return new TreeSet<>(
-        link.list(
-            """
-            WITH RECURSIVE tree (oid) AS (
-              SELECT unnest(?::text::oid[])
-              UNION
-              SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
-                JOIN pg_class c ON c.oid = inhrelid AND relispartition)
-            SELECT oid FROM tree
-            """,
-            row -> row.getLong(1),
-            arrayOf(roots.keySet())));
+  /** A query for the ids in its one parameter, and those that the changed relations have. */
+  private static String usedIn(String column) {
+    return """
+    SELECT unnest(?::text::oid[]) UNION SELECT %s FROM pg_attribute
+    WHERE attrelid = ANY (%s) AND attnum > 0 AND NOT attisdropped
+    """
+        .formatted(column, REDESCRIBED);
   }
 
-  private Database database() throws SQLException {
-    return link.one(
+  private static Supplier<Database> database(Batch batch) {
+    return batch.one(
         """
         SELECT oid, datname, datdba, pg_encoding_to_char(encoding),
           current_setting('server_version_num')::int,
@@ -194,31 +243,28 @@ public final class CatalogReader {
                 row.getString(7)));
   }
 
-  private Map<Long, Schema> schemas() throws SQLException {
-    return byId(
+  private static Map<Long, Schema> schemas(Batch batch) {
+    return batch.byId(
         "SELECT oid, nspname, %s FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%%'"
             .formatted(grantees("nspacl", "acldefault('n', nspowner)", "USAGE")),
         row -> new Schema(row.getLong(1), row.getString(2), new TreeSet<>(ids(row, 3))));
   }
 
-  private Map<Long, Relation> tables(
-      String ids,
-      Set<Long> included,
-      Map<Long, List<Btree>> indexes,
-      Map<Long, List<Attribute>> columns)
-      throws SQLException {
+  private static Map<Long, Relation> tables(
+      Batch batch, Set<Long> included, Map<Long, List<Attribute>> columns) {
+    Map<Long, List<Btree>> indexes = indexes(batch);
     Map<Long, List<Policy>> policies =
-        grouped(
+        batch.grouped(
             """
             SELECT polrelid, oid, polroles::int8[], polpermissive FROM pg_policy
             WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL ORDER BY polname
             """,
             row -> new Policy(row.getLong(2), new TreeSet<>(ids(row, 3)), row.getBoolean(4)));
     Map<Long, List<Partition>> children =
-        grouped(
+        batch.grouped(
             "SELECT inhparent, inhrelid, inhdetachpending, xmin FROM pg_inherits ORDER BY 2",
             row -> new Partition(row.getLong(2), row.getBoolean(3), row.getString(4)));
-    return byId(
+    return batch.byId(
         """
         SELECT c.oid, relnamespace, nspname, relname, relkind = 'p', relispartition,
           (SELECT min(inhparent) FROM pg_inherits WHERE inhrelid = c.oid),
@@ -229,12 +275,13 @@ public final class CatalogReader {
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
             WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
           relnatts
-        %s AND relkind IN ('r', 'p') AND c.oid = ANY (?::text::oid[])
+        %s AND relkind IN ('r', 'p') AND c.oid = ANY (%s)
         """
             .formatted(
                 grantees("relacl", "acldefault('r', relowner)", "SELECT"),
                 ServerCatalog.LARGE_ROWS,
-                USER_RELATIONS),
+                USER_RELATIONS,
+                CHANGED),
         row -> {
           long oid = row.getLong(1);
           boolean isPartitioned = row.getBoolean(5);
@@ -262,12 +309,11 @@ public final class CatalogReader {
               row.getBoolean(15),
               new TreeSet<>(ids(row, 16)),
               row.getInt(17));
-        },
-        ids);
+        });
   }
 
-  private List<View> views(Map<Long, List<Attribute>> columns) throws SQLException {
-    return link.list(
+  private static List<View> views(Batch batch, Map<Long, List<Attribute>> columns) {
+    return batch.list(
         """
         SELECT c.oid, nspname, relname, relowner, EXISTS (
           SELECT FROM pg_options_to_table(reloptions)
@@ -285,8 +331,8 @@ public final class CatalogReader {
                 columns.getOrDefault(row.getLong(1), List.of())));
   }
 
-  private Map<Long, List<Attribute>> columns(String tableIds) throws SQLException {
-    return grouped(
+  private static void readColumns(Batch batch, Map<Long, List<Attribute>> into) {
+    batch.each(
         """
         SELECT attrelid, attnum, attname, atttypid, atttypmod,
           -- From version 18 a column may be marked NOT NULL before its rows have been checked.
@@ -295,31 +341,34 @@ public final class CatalogReader {
             WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0),
           attgenerated <> '', attcollation, attndims, xmin
         FROM pg_attribute
-        WHERE attrelid = ANY (?::text::oid[]) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
-        """,
+        WHERE attrelid = ANY (%s) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
+        """
+            .formatted(REDESCRIBED),
         row ->
-            new Attribute(
-                row.getInt(2),
-                row.getString(3),
-                row.getLong(4),
-                row.getInt(5),
-                row.getBoolean(6),
-                row.getBoolean(7),
-                row.getLong(8),
-                row.getInt(9),
-                row.getString(10)),
-        tableIds);
+            into.computeIfAbsent(row.getLong(1), _ -> new ArrayList<>())
+                .add(
+                    new Attribute(
+                        row.getInt(2),
+                        row.getString(3),
+                        row.getLong(4),
+                        row.getInt(5),
+                        row.getBoolean(6),
+                        row.getBoolean(7),
+                        row.getLong(8),
+                        row.getInt(9),
+                        row.getString(10))));
   }
 
-  private Map<Long, List<Btree>> indexes(String tableIds) throws SQLException {
-    return grouped(
+  private static Map<Long, List<Btree>> indexes(Batch batch) {
+    return batch.grouped(
         """
         SELECT indrelid, relname, (indkey::int2[])[0:indnkeyatts - 1]::int8[],
           indisunique AND indimmediate AND indpred IS NULL, indisprimary, indisreplident, indexrelid,
           indexprs::text
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
-        WHERE indrelid = ANY (?::text::oid[]) AND indisvalid AND amname = 'btree' ORDER BY 1, 2
-        """,
+        WHERE indrelid = ANY (%s) AND indisvalid AND amname = 'btree' ORDER BY 1, 2
+        """
+            .formatted(REDESCRIBED),
         row -> {
           List<Integer> columns = ids(row, 3).stream().map(Long::intValue).toList();
           return new Btree(
@@ -330,15 +379,14 @@ public final class CatalogReader {
               row.getBoolean(4),
               row.getBoolean(5),
               row.getBoolean(6));
-        },
-        tableIds);
+        });
   }
 
-  private Map<Long, DataType> types(String ids) throws SQLException {
-    return byId(
+  private static Map<Long, DataType> types(Batch batch, String ids) {
+    return batch.byId(
         """
         WITH RECURSIVE used (oid) AS (
-          SELECT unnest(?::text::oid[])
+          (%s)
           UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype])
           FROM used JOIN pg_type USING (oid) LEFT JOIN pg_range ON rngtypid = oid)
         SELECT t.oid, nspname, typname, typtype, typbasetype,
@@ -348,7 +396,8 @@ public final class CatalogReader {
           typlen, typtypmod, (SELECT prosrc FROM pg_proc WHERE oid = typoutput), typsend <> 0
         FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
         LEFT JOIN pg_range ON rngtypid = t.oid
-        """,
+        """
+            .formatted(usedIn("atttypid")),
         row ->
             new DataType(
                 row.getLong(1),
@@ -366,8 +415,8 @@ public final class CatalogReader {
   }
 
   /** From version 16 each membership says whether it is inherited. Before, the member did. */
-  private Map<Long, Role> roles() throws SQLException {
-    return byId(
+  private static Map<Long, Role> roles(Batch batch) {
+    return batch.byId(
         """
         SELECT oid, rolname, rolsuper, rolcanlogin, rolbypassrls, ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
@@ -391,71 +440,27 @@ public final class CatalogReader {
                 ids(row, 7)));
   }
 
-  /** A conversion of an enum through text is what PostgreSQL does anyway. */
-  private boolean hasUserCasts() throws SQLException {
-    return link.one(
-        """
-        SELECT EXISTS (
-          SELECT FROM pg_cast c
-          JOIN pg_type s ON s.oid = castsource AND (s.oid < 16384 OR s.typtype = 'e')
-          JOIN pg_type t ON t.oid = casttarget AND (t.oid < 16384 OR t.typtype = 'e')
-          WHERE c.oid >= 16384 AND NOT (castmethod = 'i' AND 'e' IN (s.typtype, t.typtype)))
-        """,
-        row -> row.getBoolean(1));
-  }
-
   /** A provider of labels, such as an extension that masks columns, may change any answer. */
-  private Set<Long> labelled() throws SQLException {
-    return Set.copyOf(
-        link.list(
-            """
+  private static List<Long> labelled(Batch batch) {
+    return batch.list(
+        """
             SELECT objoid FROM pg_seclabel WHERE classoid = 'pg_class'::regclass
             UNION SELECT objoid FROM pg_shseclabel WHERE classoid = 'pg_authid'::regclass
             """,
-            row -> row.getLong(1)));
+        row -> row.getLong(1));
   }
 
-  /**
-   * Extensions have many of the built-in names, for types of their own. Those do not count. A
-   * built-in function that not everyone may call does. If it can be called without being named,
-   * {@code =} stands in for it, which every statement is taken to use.
-   */
-  private List<Name> routines() throws SQLException {
-    return link.list(
-        """
-        WITH foreign_type AS (
-          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e')),
-        restricted AS (
-          SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
-            AND NOT EXISTS (SELECT FROM aclexplode(nullif(proacl, '{}')) WHERE grantee = 0))
-        SELECT nspname, name FROM pg_namespace n JOIN (
-          SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
-            AND coalesce(proargtypes[0], 0) NOT IN (TABLE foreign_type)
-          UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
-            AND oprleft NOT IN (TABLE foreign_type) AND oprright NOT IN (TABLE foreign_type)
-          UNION SELECT pronamespace, proname FROM restricted
-          UNION SELECT pronamespace, '=' FROM restricted
-            WHERE oid IN (SELECT oprcode::oid FROM pg_operator UNION ALL SELECT castfunc FROM pg_cast)
-              OR proname IN ('btrim', 'ltrim', 'rtrim', 'timezone', 'like_escape', 'overlaps',
-                'similar_to_escape', 'is_normalized', 'current_schema')
-        ) routine (schema, name) ON n.oid = schema
-        WHERE nspname NOT LIKE 'pg\\_t%' ORDER BY 1, 2
-        """,
-        row -> name(row, 1));
-  }
-
-  private @Nullable Publication publication() throws SQLException {
+  private static List<Publication> publication(Batch batch) {
     Map<Long, Published> tables =
-        byId(
+        batch.byId(
             """
             SELECT prrelid, prqual IS NULL AND prattrs IS NULL AND r.xmax = '0', r.oid
             FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
             """,
             row -> new Published(row.getBoolean(2), row.getString(3)),
             ServerCatalog.PUBLICATION);
-    List<Publication> found =
-        link.list(
-            """
+    return batch.list(
+        """
             SELECT pubowner,
               pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
                 AND xmax = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 'n') = 'n',
@@ -463,27 +468,10 @@ public final class CatalogReader {
               oid || '/' || xmin
             FROM pg_publication p WHERE pubname = ?
             """,
-            row ->
-                new Publication(
-                    row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getString(4), tables),
-            ServerCatalog.PUBLICATION);
-    return found.isEmpty() ? null : found.getFirst();
-  }
-
-  /** By the first column, in its order. */
-  private <T> Map<Long, T> byId(String sql, Link.RowReader<T> reader, Object... arguments)
-      throws SQLException {
-    Map<Long, T> values = new TreeMap<>();
-    grouped(sql, reader, arguments).forEach((id, group) -> values.put(id, group.getFirst()));
-    return values;
-  }
-
-  private <T> Map<Long, List<T>> grouped(String sql, Link.RowReader<T> reader, Object... arguments)
-      throws SQLException {
-    return link.list(sql, row -> Map.entry(row.getLong(1), reader.read(row)), arguments).stream()
-        .collect(
-            Collectors.groupingBy(
-                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        row ->
+            new Publication(
+                row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getString(4), tables),
+        ServerCatalog.PUBLICATION);
   }
 
   /** A list that is empty has no dimensions, which {@code aclexplode} refuses. */
@@ -495,7 +483,7 @@ public final class CatalogReader {
         .formatted(list, otherwise, privilege);
   }
 
-  private static Name name(ResultSet row, int column) throws SQLException {
+  static Name name(ResultSet row, int column) throws SQLException {
     return new Name(row.getString(column), row.getString(column + 1));
   }
 
@@ -503,7 +491,7 @@ public final class CatalogReader {
     return List.of((Long[]) row.getArray(column).getArray());
   }
 
-  private static String arrayOf(Set<Long> ids) {
-    return ids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  private static String arrayOf(Stream<Long> ids) {
+    return ids.map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import tidemark.core.collation.CaseMap;
 import tidemark.core.collation.Collation;
 import tidemark.core.collation.Sample;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -31,13 +32,17 @@ final class CollationReader {
   private record Known(
       long oid, String name, char provider, String locale, String version, String serverRun) {}
 
-  private CollationReader() {}
+  private final List<Known> all;
 
-  /** The deterministic ones among those given, and the default. */
-  static Map<Long, Collation> read(Link link, String ids) throws SQLException {
+  /**
+   * Asks for the default, and the deterministic ones among those that a query gives.
+   *
+   * @param argument that query's
+   */
+  CollationReader(Batch batch, String idsSql, String argument) {
     // The columns have changed between versions, hence the JSON.
-    List<Known> all =
-        link.list(
+    all =
+        batch.list(
             """
             SELECT *, concat_ws(' ', pg_postmaster_start_time(), current_database()) FROM (
               SELECT 100::oid, 'pg_catalog."default"', datlocprovider, coalesce(
@@ -46,14 +51,15 @@ final class CollationReader {
                   THEN pg_database_collation_actual_version(oid) END, datctype
               FROM pg_database d WHERE datname = current_database()
               UNION ALL
-              SELECT oid, format('%s.%I', collnamespace::regnamespace, collname), collprovider,
+              SELECT oid, format('%%s.%%I', collnamespace::regnamespace, collname), collprovider,
                 coalesce(to_jsonb(c) ->> 'colllocale', to_jsonb(c) ->> 'colliculocale', collcollate),
                 CASE WHEN to_jsonb(c) ->> 'collicurules' IS NULL
                   THEN pg_collation_actual_version(oid) END, collctype
-              FROM pg_collation c WHERE oid <> 100 AND collisdeterministic AND oid = ANY (?::text::oid[])
+              FROM pg_collation c WHERE oid <> 100 AND collisdeterministic AND oid IN (%s)
                 AND has_schema_privilege(collnamespace, 'USAGE')
             ) known WHERE getdatabaseencoding() = 'UTF8'
-            """,
+            """
+                .formatted(idsSql),
             row ->
                 new Known(
                     row.getLong(1),
@@ -62,7 +68,11 @@ final class CollationReader {
                     row.getString(4),
                     Objects.requireNonNullElse(row.getString(5), ""),
                     row.getString(6) + " " + row.getString(7)),
-            ids);
+            argument);
+  }
+
+  /** Once the batch has run. */
+  Map<Long, Collation> finish(Link link) throws SQLException {
     if (KEPT.size() > MAX_KEPT) {
       KEPT.clear();
     }

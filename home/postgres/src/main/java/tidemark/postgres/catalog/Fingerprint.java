@@ -1,10 +1,10 @@
 package tidemark.postgres.catalog;
 
-import java.util.function.Supplier;
-import tidemark.postgres.connect.Batch;
 import java.sql.SQLException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -73,10 +73,6 @@ public record Fingerprint(String relations, String hash) {
 
   /** What one statement saw. */
   public record Sighting(Snapshot snapshot, String hash) {}
-
-  static Fingerprint read(Link link, String relations) throws SQLException {
-    return new Fingerprint(relations, new Fingerprint(relations, "").look(link).hash);
-  }
 
   /** The hash as it will be when the batch runs. */
   static Supplier<Sighting> ask(Batch batch, String relations) {

@@ -4,8 +4,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import tidemark.postgres.connect.Link;
+import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Routine;
 
@@ -126,24 +128,114 @@ final class RoutineReader {
       """
               .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
 
-  private RoutineReader() {}
+  /** A conversion of an enum through text is what PostgreSQL does anyway. */
+  private static final String HAS_CASTS =
+      """
+        SELECT EXISTS (
+          SELECT FROM pg_cast c
+          JOIN pg_type s ON s.oid = castsource AND (s.oid < 16384 OR s.typtype = 'e')
+          JOIN pg_type t ON t.oid = casttarget AND (t.oid < 16384 OR t.typtype = 'e')
+          WHERE c.oid >= 16384 AND NOT (castmethod = 'i' AND 'e' IN (s.typtype, t.typtype)))
+        """;
 
-  static Map<String, Routine> read(Link link) throws SQLException {
-    return link
-        .list(
+  /**
+   * Extensions have many of the built-in names, for types of their own. Those do not count. A
+   * built-in function that not everyone may call does. If it can be called without being named,
+   * {@code =} stands in for it, which every statement is taken to use.
+   */
+  private static final String CANDIDATES =
+      """
+        WITH foreign_type AS (
+          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e')),
+        restricted AS (
+          SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+            AND NOT EXISTS (SELECT FROM aclexplode(nullif(proacl, '{}')) WHERE grantee = 0))
+        SELECT nspname, name FROM pg_namespace n JOIN (
+          SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
+            AND coalesce(proargtypes[0], 0) NOT IN (TABLE foreign_type)
+          UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
+            AND oprleft NOT IN (TABLE foreign_type) AND oprright NOT IN (TABLE foreign_type)
+          UNION SELECT pronamespace, proname FROM restricted
+          UNION SELECT pronamespace, '=' FROM restricted
+            WHERE oid IN (SELECT oprcode::oid FROM pg_operator UNION ALL SELECT castfunc FROM pg_cast)
+              OR proname IN ('btrim', 'ltrim', 'rtrim', 'timezone', 'like_escape', 'overlaps',
+                'similar_to_escape', 'is_normalized', 'current_schema')
+        ) routine (schema, name) ON n.oid = schema
+        WHERE nspname NOT LIKE 'pg\\_t%' ORDER BY 1, 2
+        """;
+
+  private static final String TYPE_NAMES =
+      """
+      SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+      WHERE typrelid = 0 AND typcategory <> 'A' OR typtype = 'd' OR typtype = 'e' ORDER BY 1, 2
+      """;
+
+  /** Changes with any row that the queries above read. A table's columns mostly do not count. */
+  static final String VERSION =
+      "SELECT "
+          + Fingerprint.hashOf(
+              "xmin FROM pg_type",
+              "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
+              "xmin FROM pg_operator WHERE oid >= 16384",
+              "xmin FROM pg_cast WHERE oid >= 16384",
+              "xmin FROM pg_constraint WHERE conrelid = 0",
+              "xmin FROM pg_namespace",
+              "xmin FROM pg_extension",
+              "xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass",
+              """
+              xmin FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
+                SELECT (SELECT coalesce((SELECT typrelid FROM pg_type WHERE oid = t.typelem), typrelid)
+                  FROM pg_type t WHERE oid = refobjid)
+                FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))
+              """);
+
+  private final Supplier<List<Name>> typeNames;
+  private final Supplier<List<Name>> candidates;
+  private final Supplier<List<Boolean>> hasUserCasts;
+  private final Supplier<List<Map.Entry<String, Routine>>> sources;
+  private final Supplier<List<Map.Entry<Long, String>>> plainTypes;
+
+  /** Its methods give what the batch has read. The section goes by {@link #VERSION}. */
+  RoutineReader(Batch batch, Section section) {
+    typeNames = section.list(batch, TYPE_NAMES, row -> CatalogReader.name(row, 1));
+    candidates = section.list(batch, CANDIDATES, row -> CatalogReader.name(row, 1));
+    hasUserCasts = section.list(batch, HAS_CASTS, row -> row.getBoolean(1));
+    sources =
+        section.list(
+            batch,
             QUERY,
             row ->
                 Map.entry(
                     row.getString(1),
                     row.getBoolean(2)
                         ? Routine.OPAQUE
-                        : new Routine(false, texts(row, 3), texts(row, 4))))
-        .stream()
-        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+                        : new Routine(false, texts(row, 3), texts(row, 4))));
+    plainTypes =
+        section.list(batch, PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2)));
   }
 
-  static Map<Long, String> plainTypes(Link link) throws SQLException {
-    return link.list(PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
+  List<Name> typeNames() {
+    return typeNames.get();
+  }
+
+  List<Name> candidates() {
+    return candidates.get();
+  }
+
+  boolean hasUserCasts() {
+    return hasUserCasts.get().getFirst();
+  }
+
+  Map<String, Routine> sources() {
+    return mapOf(sources.get());
+  }
+
+  Map<Long, String> plainTypes() {
+    return mapOf(plainTypes.get());
+  }
+
+  private static <K, V> Map<K, V> mapOf(List<Map.Entry<K, V>> entries) {
+    return entries.stream()
         .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

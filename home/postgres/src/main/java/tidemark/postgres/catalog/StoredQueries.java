@@ -1,9 +1,11 @@
 package tidemark.postgres.catalog;
 
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -16,42 +18,45 @@ import tidemark.postgres.connect.Link;
 public record StoredQueries(Map<Long, String> views, Map<Long, String> policies) {
   static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of());
 
+  private static final List<String> SETTINGS =
+      List.of(
+          "lock_timeout = 20",
+          "IntervalStyle = postgres",
+          "extra_float_digits = 1",
+          "bytea_output = hex",
+          "TimeZone = UTC",
+          "standard_conforming_strings = on",
+          "quote_all_identifiers = off");
+
+  private static final String TEXTS =
+      """
+      SELECT true, oid, pg_get_viewdef(oid) FROM pg_class
+        WHERE relkind = 'v' AND oid = ANY (?::text::oid[])
+      UNION ALL SELECT false, oid, pg_get_expr(polqual, polrelid) FROM pg_policy
+        WHERE polrelid = ANY (?::text::oid[])
+      """;
+
   static StoredQueries read(Link link, Fingerprint fingerprint) throws SQLException {
-    StoredQueries texts;
-    link.execute(
-        """
-        BEGIN READ ONLY; SET LOCAL lock_timeout = 20; SET LOCAL IntervalStyle = postgres;
-        SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = hex; SET LOCAL TimeZone = UTC;
-        SET LOCAL standard_conforming_strings = on; SET LOCAL quote_all_identifiers = off
-        """);
+    StoredQueries texts = new StoredQueries(new HashMap<>(), new HashMap<>());
+    Batch batch = new Batch();
+    batch.execute("BEGIN READ ONLY");
+    SETTINGS.forEach(setting -> batch.execute("SET LOCAL " + setting));
+    batch.each(TEXTS, texts::add, fingerprint.relations(), fingerprint.relations());
+    batch.execute("ROLLBACK");
     try {
-      texts =
-          new StoredQueries(
-              texts(
-                  link,
-                  "SELECT oid, pg_get_viewdef(oid) FROM pg_class WHERE relkind = 'v' AND oid = ANY (?::text::oid[])",
-                  fingerprint),
-              texts(
-                  link,
-                  "SELECT oid, pg_get_expr(polqual, polrelid) FROM pg_policy WHERE polrelid = ANY (?::text::oid[])",
-                  fingerprint));
+      batch.run(link);
     } catch (SQLException _) {
       // A table is locked, or has just been dropped. A lost connection fails the rollback too.
-      texts = NONE;
+      link.execute("ROLLBACK");
+      return NONE;
     }
-    link.execute("ROLLBACK");
     return fingerprint.look(link).hash().equals(fingerprint.hash()) ? texts : NONE;
   }
 
-  private static Map<Long, String> texts(Link link, String sql, Fingerprint fingerprint)
-      throws SQLException {
-    return link
-        .list(
-            sql,
-            row -> Map.entry(row.getLong(1), Objects.requireNonNullElse(row.getString(2), "")),
-            fingerprint.relations())
-        .stream()
-        .filter(text -> !text.getValue().isEmpty())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  private void add(ResultSet row) throws SQLException {
+    String text = row.getString(3);
+    if (text != null && !text.isEmpty()) {
+      (row.getBoolean(1) ? views : policies).put(row.getLong(2), text);
+    }
   }
 }

@@ -1,7 +1,5 @@
 package tidemark.postgres.catalog;
 
-import java.util.function.Supplier;
-import tidemark.postgres.connect.Batch;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -9,8 +7,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -145,7 +145,9 @@ public final class Tripwires {
     currentNanos = System.nanoTime();
     Batch batch = new Batch();
     List<String> names =
-        batch.list("SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1", row -> row.getString(1));
+        batch.list(
+            "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
+            row -> row.getString(1));
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
     batch.run(link);
     typeNames = names;

@@ -69,9 +69,10 @@ final class ZoneReader {
 
   private ZoneReader() {}
 
-  /** The link must be in a transaction. */
-  static DifferingZones read(Link link) throws SQLException {
-    String run = serverRun(link);
+  /**
+   * @param run as in {@link ServerCatalog.Database#serverStart}
+   */
+  static DifferingZones read(Link link, String run) throws SQLException {
     Answer answer = latest;
     return answer != null && answer.serverRun.equals(run) ? answer.zones : askOnce(link, run);
   }
@@ -87,9 +88,7 @@ final class ZoneReader {
 
   /** The rules may be updated while the server runs, but a session keeps those that it has used. */
   static void readAgain(Link fresh) throws SQLException {
-    fresh.execute("BEGIN READ ONLY");
-    latest = new Answer(serverRun(fresh), ask(fresh));
-    fresh.execute("COMMIT");
+    latest = new Answer(fresh.serverStart(), ask(fresh));
   }
 
   static DifferingZones latest(DifferingZones otherwise) {
@@ -97,13 +96,8 @@ final class ZoneReader {
     return answer == null ? otherwise : answer.zones;
   }
 
-  private static String serverRun(Link link) throws SQLException {
-    return link.one(
-        "SELECT extract(epoch FROM pg_postmaster_start_time())", row -> row.getString(1));
-  }
-
   private static DifferingZones ask(Link link) throws SQLException {
-    String own = link.setting("timezone");
+    link.execute("BEGIN READ ONLY");
     Set<String> unknown = new HashSet<>(TimeZones.names());
     Map<String, List<Offset>> theirs = new HashMap<>();
     // The driver prints a warning when a session takes one of these three.
@@ -124,7 +118,7 @@ final class ZoneReader {
             name, link.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans));
       }
     }
-    use(link, own);
+    link.execute("COMMIT");
     return DifferingZones.of(unknown, theirs);
   }
 

@@ -1,6 +1,5 @@
 package tidemark.postgres.connect;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.Driver;
@@ -81,7 +81,8 @@ public final class Link implements AutoCloseable {
 
   /** Tells one run of a server from any other. */
   public String serverStart() throws SQLException {
-    return one("SELECT extract(epoch FROM pg_postmaster_start_time())::text", row -> row.getString(1));
+    return one(
+        "SELECT extract(epoch FROM pg_postmaster_start_time())::text", row -> row.getString(1));
   }
 
   /** A connection that takes replication commands. */
@@ -150,8 +151,7 @@ public final class Link implements AutoCloseable {
     String address =
         "jdbc:postgresql://%s/%s"
             .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
-    return new Link(
-        Objects.requireNonNull(new Driver().connect(address, properties)), url);
+    return new Link(Objects.requireNonNull(new Driver().connect(address, properties)), url);
   }
 
   private static void translate(String parameter, String value, Properties properties) {

@@ -1,7 +1,5 @@
 package tidemark.postgres.mirror;
 
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
 import java.security.SecureRandom;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,17 +7,18 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
-import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.seal.Demands;
 import tidemark.postgres.seal.SealSource.Beat;
 import tidemark.postgres.seal.SealSource.Heartbeat;
@@ -204,8 +203,7 @@ final class Pulse {
     }
 
     /** A commit whose wait for a standby is cancelled succeeds, with only a warning. */
-    private void beat(Sent sent)
-        throws SQLException {
+    private void beat(Sent sent) throws SQLException {
       statement.setLong(1, sent.mark);
       wires.bind(statement, 2);
       statement.execute();

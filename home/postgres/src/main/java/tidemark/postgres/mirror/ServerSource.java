@@ -1,10 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.postgres.seal.Demands;
-import tidemark.postgres.connect.PostgresUrl;
-import java.security.SecureRandom;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,9 +11,9 @@ import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
-import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.seal.Demands;
 import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;

@@ -3,7 +3,6 @@ package tidemark.postgres.seal;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Fingerprint;
-import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
 

@@ -1,15 +1,13 @@
 package tidemark.postgres.seal;
 
-import tidemark.postgres.seal.SealSource.Beat;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.seal.SealSource.Beat;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
 
@@ -90,8 +88,7 @@ public final class Sealer {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       // However many ask, a large catalog does not take all of one of the server's cores.
-      LockSupport.parkNanos(
-          Math.min(restedNanos - source.nanos() - BURST_NANOS, MAX_REST_NANOS));
+      LockSupport.parkNanos(Math.min(restedNanos - source.nanos() - BURST_NANOS, MAX_REST_NANOS));
       sealOnce();
     }
   }

@@ -47,6 +47,11 @@ class CatalogChangesTest extends MirrorTest {
       ALTER DOMAIN r.mood RENAME TO level
       CREATE FUNCTION f(int, int) RETURNS int RETURN 1
       CREATE OPERATOR === (FUNCTION = f, LEFTARG = int, RIGHTARG = int)
+      CREATE FUNCTION first_id(r.a[]) RETURNS int LANGUAGE sql AS 'SELECT $1[1].id'
+      ALTER TABLE r.a ADD at time
+      DROP FUNCTION first_id
+      CREATE CAST (int AS date) WITH INOUT
+      CREATE EXTENSION citext
       REVOKE EXECUTE ON FUNCTION upper(text) FROM PUBLIC
       CREATE ROLE passing
       ALTER ROLE passing BYPASSRLS
@@ -84,6 +89,16 @@ class CatalogChangesTest extends MirrorTest {
 
   private static List<Object> partsOf(ServerCatalog catalog) {
     return List.of(
-        catalog.tables(), catalog.views(), catalog.types(), catalog.collations().keySet());
+        catalog.tables(),
+        catalog.views(),
+        catalog.types(),
+        catalog.collations().keySet(),
+        catalog.relations(),
+        catalog.indexes(),
+        catalog.typeNames(),
+        catalog.routines(),
+        catalog.hasUserCasts(),
+        catalog.sources(),
+        catalog.plainTypes());
   }
 }

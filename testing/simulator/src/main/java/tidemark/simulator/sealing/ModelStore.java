@@ -1,6 +1,7 @@
 package tidemark.simulator.sealing;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ final class ModelStore implements Target {
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
   private final Map<Integer, Copy> copies = new HashMap<>();
   private List<Long> catalog = List.of();
+  private boolean mayBeAhead;
   State durable = new State(0, new ResumePoint(0, null), Map.of());
   long seals;
   long servedTables;
@@ -95,6 +97,7 @@ final class ModelStore implements Target {
   @Override
   public void readCatalog(boolean isLast) {
     catalog = server.catalog();
+    mayBeAhead = isLast;
     copies.entrySet().removeIf(copy -> copy.getValue().migration != catalog.get(copy.getKey()));
     catalogReads++;
   }
@@ -123,6 +126,12 @@ final class ModelStore implements Target {
   @Override
   public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable) {
     Promise.ONE_HISTORY.require(ts > closedTs(), () -> ts + " is not above " + closedTs());
+    Set<Long> later =
+        server.ids(each -> each.kind == Kind.MIGRATION && each.end > ts - place.walOffset());
+    Promise.RESULT_MATCHES_LABEL.require(
+        mayBeAhead || Collections.disjoint(catalog.subList(0, ModelServer.TABLES), later),
+        () -> "the catalog at " + ts + " has a later migration");
+    mayBeAhead = false;
     Map<Integer, Served> served = new HashMap<>();
     copies.forEach(
         (table, copy) -> {

@@ -1,8 +1,7 @@
 package tidemark.simulator.sealing;
 
-import tidemark.postgres.seal.SealSource.Beat;
-import java.util.ArrayDeque;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +14,10 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
-import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.seal.Demands;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.SealSource;
+import tidemark.postgres.seal.SealSource.Beat;
 import tidemark.postgres.seal.Sealer;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
@@ -304,7 +303,9 @@ public final class Sealing {
       }
       pass();
       // After a wire has tripped, the hash is later than the glance.
-      return earlier == null ? sight() : new Fingerprint.Sighting(earlier.snapshot(), sight().hash());
+      return earlier == null
+          ? sight()
+          : new Fingerprint.Sighting(earlier.snapshot(), sight().hash());
     }
 
     @Override
