@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.ReceiveBuffers;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
+import tidemark.frontend.http.Probes;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
@@ -44,6 +49,8 @@ import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Origin;
 
 /**
  * A node's two client ports. They run on the event loop that is the backend's thread, unless the
@@ -76,6 +83,7 @@ public final class Frontend {
   private final Clients clients;
   private final Parsers parsers =
       Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+  private final Probes probes = new Probes();
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
 
@@ -167,7 +175,55 @@ public final class Frontend {
             channel.pipeline().addLast(sqlPorts.get(channel.eventLoop()));
           }
         };
-    return listen(address, sqlLoops, port, sqlListeners);
+    return listenSql(address, port, sqlListeners);
+  }
+
+  int listenSql(InetSocketAddress address, ChannelHandler port, List<Channel> listeners)
+      throws IOException {
+    return listen(address, sqlLoops, port, listeners);
+  }
+
+  /**
+   * Call it once the node has a catalog. It shares the loops and the rows, and no statistics.
+   *
+   * @param offstage a thread that lasts as long as the rehearsal
+   * @param patience for each reply, since what the site would pass through is never answered
+   */
+  public DressRehearsal newRehearsal(Scheduler offstage, SharedTokens siteWrites, Duration patience)
+      throws IOException {
+    Catalog catalog = Objects.requireNonNull(backend.catalogAt(0));
+    Origin origin = catalog.origin();
+    Gateway gateway =
+        origin == null ? null : Offstage.gateway(offstage, readerOfAll(origin), siteWrites);
+    Map<EventExecutor, SqlPort> ports = new HashMap<>();
+    backends.forEach(
+        (each, reached) -> {
+          SqlPort port =
+              new SqlPort(
+                  sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), null);
+          if (gateway != null) {
+            port.routeWith(
+                new Routing(
+                    each,
+                    reached,
+                    gateway,
+                    Tallies.alone(),
+                    Metrics.NONE,
+                    new Audits(0, Metrics.NONE),
+                    new KeptAnswers(0, Metrics.NONE),
+                    new SplittableRandom(0)));
+          }
+          ports.put(each, port);
+        });
+    return new DressRehearsal(this, ports, catalog, patience);
+  }
+
+  private static String readerOfAll(Origin origin) {
+    return origin.definitions().roles().entrySet().stream()
+        .filter(role -> role.getValue().readsAll() && role.getValue().bypassesPolicies())
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(Offstage.LOGIN.user());
   }
 
   /**
@@ -179,6 +235,7 @@ public final class Frontend {
       throws IOException {
     HttpPort port = new HttpPort(sessions, clients, security, names, backend, routes);
     port.parseOn(parsers);
+    port.countIn(probes);
     Optional.ofNullable(routings.get(loop.next())).ifPresent(port::routeWith);
     return listen(address, loop, port, httpListeners);
   }
@@ -208,6 +265,13 @@ public final class Frontend {
     }
     listeners.add(bound.channel());
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Fails {@code /readyz}, and serves on until a load balancer that probes it has noticed. */
+  public CompletableFuture<Void> withdraw() {
+    long nanos = probes.leave(System.nanoTime());
+    return CompletableFuture.runAsync(
+        () -> {}, CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS));
   }
 
   /**

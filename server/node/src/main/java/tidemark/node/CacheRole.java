@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.CacheNode;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.cache.read.Practice;
 import tidemark.core.Keys;
 import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
@@ -64,6 +65,11 @@ final class CacheRole implements Role {
         scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 4 * threads)),
         scheduler.newWorkers("disk-loader", Math.max(MIN_WORKERS, threads)),
         DISK_QUEUE_BYTES);
+  }
+
+  @Override
+  public void practiseOn(Practice.Stage stage) {
+    cache.practiseOn(stage);
   }
 
   @Override

@@ -107,8 +107,16 @@ public final class Node {
                 loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
             metrics,
             security);
+    SharedTokens sharedTokens =
+        scheduler.call(
+            () ->
+                new SharedTokens(
+                    scheduler, network, role::neighbours, () -> role.backend().catalogAt(0)));
+    if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
+      role.practiseOn(new PracticeStage(frontend, sharedTokens));
+    }
     frontend.routeThrough(
-        newGateway(),
+        newGateway(sharedTokens),
         metrics,
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
@@ -118,16 +126,10 @@ public final class Node {
   }
 
   /** On a thread of its own, so that what is passed through cannot delay the log or its proofs. */
-  private Gateway newGateway() {
+  private Gateway newGateway(SharedTokens sharedTokens) {
     EventLoopScheduler own = new EventLoopScheduler("gateway");
     Supplier<Peer> leader = sampled(role::leader);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    EventLoopScheduler node = wiring.scheduler();
-    SharedTokens sharedTokens =
-        node.call(
-            () ->
-                new SharedTokens(
-                    node, wiring.network(), role::neighbours, () -> role.backend().catalogAt(0)));
     return own.call(
         () ->
             new Gateway(
@@ -221,7 +223,8 @@ public final class Node {
 
   /** Lets clients finish what they are doing, and then closes the node's files. */
   public void stop() {
-    LOG.info("Asked to stop: taking no new connections, and closing each one when it is idle");
+    LOG.info("Asked to stop: failing /readyz, and then closing each connection when it is idle");
+    frontend.withdraw().join();
     frontend.drain().join();
     role.close();
     LOG.info("Stopped");

@@ -1,6 +1,7 @@
 package tidemark.node;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.cache.read.Practice;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
@@ -36,6 +37,8 @@ interface Role extends Observed {
   default @Nullable String obstacle() {
     return backend().obstacle();
   }
+
+  default void practiseOn(Practice.Stage stage) {}
 
   /** On the scheduler thread. */
   default void suffer(NodeFaults faults) {}

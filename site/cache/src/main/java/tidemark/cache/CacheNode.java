@@ -288,6 +288,11 @@ public final class CacheNode implements Backend {
     return held != null && held.isColderThanItsSite();
   }
 
+  /** Where it practises before it takes clients from a neighbour. Any thread may say. */
+  public void practiseOn(Practice.Stage stage) {
+    practice.useStage(stage);
+  }
+
   /** Saves what the disk has been given, and closes it. Any thread may ask. */
   public void close(Runnable done) {
     if (parts.disk() == null) {
@@ -323,7 +328,6 @@ public final class CacheNode implements Backend {
       if (held == null) {
         return false;
       }
-      practice.onRead(read.call(), ++count);
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
       if (passesPendingWrites(held, read, arrivalNanos, sink)) {
@@ -331,6 +335,7 @@ public final class CacheNode implements Backend {
       }
       Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
       if (demand == null || (demand.floor.proved() && reads.answer(held, demand))) {
+        practice.onRead(read.call(), ++count);
         return true;
       }
       boolean refused = gate.refuses(demand.floor, held.log.frontier().ts(), scheduler.nowNanos());

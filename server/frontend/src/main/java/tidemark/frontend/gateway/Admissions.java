@@ -89,11 +89,12 @@ final class Admissions {
     }
   }
 
-  /** Takes a login as accepted just now, without asking. */
+  /** Takes a login as accepted for the next ten minutes, without asking. */
   void assume(PostgresLogin login, Profile profile) {
     Known known = new Known(login);
     known.profile = profile;
-    known.acceptedNanos = scheduler.nowNanos();
+    known.usedNanos = scheduler.nowNanos();
+    known.acceptedNanos = known.usedNanos + UNUSED_NANOS;
     logins.put(login, known);
   }
 

@@ -3,6 +3,7 @@ package tidemark.frontend.gateway;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -11,39 +12,67 @@ import tidemark.passthrough.wire.Profile;
 
 /** A gateway for a rehearsal. It admits one login, and whatever is sent through it goes nowhere. */
 public final class Offstage implements Scheduler, Network {
-  public static final PostgresLogin LOGIN = new PostgresLogin("player", "stage", "", Map.of());
-
-  private static final Profile PROFILE =
-      new Profile(
-          true,
-          Map.of("TimeZone", "UTC", "DateStyle", "ISO, MDY", "client_encoding", "UTF8"),
-          Map.of(
-              "session_authorization", LOGIN.user(),
-              "client_encoding", "UTF8",
-              "standard_conforming_strings", "on",
-              "default_transaction_isolation", "read committed",
-              "datestyle", "ISO, MDY",
-              "timezone", "UTC"),
-          Map.of(),
-          Map.of());
+  public static final PostgresLogin LOGIN = new PostgresLogin("player", "tidemark", "", Map.of());
 
   private long nowNanos;
 
   private Offstage() {}
 
+  /** For the calling thread alone. */
   public static Gateway gateway() {
-    Offstage nowhere = new Offstage();
-    Gateway gateway =
-        new Gateway(
-            nowhere,
-            nowhere,
-            List.of(),
-            nowhere::self,
-            () -> Gateway.Mode.POSTGRES,
-            new SharedTokens(nowhere, nowhere, List::of, () -> null),
-            new SplittableRandom(0));
-    gateway.admissions.assume(LOGIN, PROFILE);
+    Gateway gateway = gateway(new Offstage());
+    gateway.admissions.assume(LOGIN, profileOf(LOGIN.user()));
     return gateway;
+  }
+
+  /**
+   * On a real thread, and with the site's real writes to wait for.
+   *
+   * @param role whose rights the login has
+   */
+  public static Gateway gateway(Scheduler scheduler, String role, SharedTokens site) {
+    CompletableFuture<Gateway> made =
+        CompletableFuture.supplyAsync(
+            () -> {
+              Gateway gateway = gateway(scheduler);
+              gateway.admissions.assume(LOGIN, profileOf(role));
+              site.echoTo(gateway.sharedTokens.of(new Role(LOGIN.user(), LOGIN.database())));
+              return gateway;
+            },
+            scheduler);
+    return made.join();
+  }
+
+  private static Gateway gateway(Scheduler scheduler) {
+    Offstage nowhere = new Offstage();
+    return new Gateway(
+        scheduler,
+        nowhere,
+        List.of(),
+        nowhere::self,
+        () -> Gateway.Mode.POSTGRES,
+        tokens(scheduler),
+        new SplittableRandom(0));
+  }
+
+  /** Of a site with no other node. */
+  public static SharedTokens tokens(Scheduler scheduler) {
+    return new SharedTokens(scheduler, new Offstage(), List::of, () -> null);
+  }
+
+  private static Profile profileOf(String role) {
+    return new Profile(
+        true,
+        Map.of("TimeZone", "UTC", "DateStyle", "ISO, MDY", "client_encoding", "UTF8"),
+        Map.of(
+            "session_authorization", role,
+            "client_encoding", "UTF8",
+            "standard_conforming_strings", "on",
+            "default_transaction_isolation", "read committed",
+            "datestyle", "ISO, MDY",
+            "timezone", "UTC"),
+        Map.of(),
+        Map.of());
   }
 
   /** Its time passes for a second only, so its login stays good. */

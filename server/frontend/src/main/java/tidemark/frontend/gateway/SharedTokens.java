@@ -2,9 +2,11 @@ package tidemark.frontend.gateway;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -24,6 +26,7 @@ public final class SharedTokens {
   private final Supplier<List<Peer>> neighbours;
   private final Supplier<@Nullable Catalog> catalog;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
+  private volatile @Nullable SharedToken echo;
 
   public SharedTokens(
       Scheduler scheduler,
@@ -40,6 +43,11 @@ public final class SharedTokens {
   SharedToken of(Role role) {
     return tokens.computeIfAbsent(
         role, _ -> new SharedToken(write -> scheduler.execute(() -> tell(role, write))));
+  }
+
+  /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */
+  public void echoTo(@Nullable SharedToken token) {
+    echo = token;
   }
 
   /** Forgets the other roles, once their writes no longer matter. */
@@ -64,8 +72,10 @@ public final class SharedTokens {
   private void onMessage(Peer from, byte[] message) {
     ByteReader in = new ByteReader(message);
     SharedToken token = tokens.get(new Role(in.string(), in.string()));
-    if (token != null && from.site().equals(network.self().site())) {
-      token.note(Committed.readFrom(in, catalog.get()), scheduler.nowNanos());
+    List<SharedToken> told = Stream.of(token, echo).filter(Objects::nonNull).toList();
+    if (!told.isEmpty() && from.site().equals(network.self().site())) {
+      Committed write = Committed.readFrom(in, catalog.get());
+      told.forEach(each -> each.note(write, scheduler.nowNanos()));
     }
   }
 }

@@ -28,6 +28,7 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   @Nullable Routing routing;
   Parsers parsers = Parsers.INLINE;
   final List<HttpRoute> routes = new ArrayList<>();
+  private Probes probes = new Probes();
 
   public HttpPort(
       Sessions sessions,
@@ -55,17 +56,23 @@ public final class HttpPort extends ChannelInitializer<Channel> {
     parsers = given;
   }
 
+  /** Call it before the first connection. */
+  public void countIn(Probes given) {
+    probes = given;
+  }
+
   private static HttpRoute probe(String path, Supplier<Response> answer) {
     return new HttpRoute("GET", path, true, (request, respond) -> respond.accept(answer.get()));
   }
 
   private Response readiness(Backend backend) {
-    if (!clients.isDraining()
+    if (probes.onProbe(System.nanoTime())
+        && !clients.isDraining()
         && (security == null || security.users().isReadable())
         && backend.isReady()) {
       return backend.isCold()
           ? QueryJson.error(
-              new SqlException("57P03", "the node is still copying rows from its site"), 0)
+              new SqlException("57P03", "the node is still warming, and a neighbour is ready"), 0)
           : Response.text(200, "ok");
     }
     String obstacle = backend.obstacle();

@@ -39,11 +39,12 @@ final class Warmth {
     this.progressNanos = parts.scheduler().nowNanos();
     parts
         .neighbours()
-        .handle(Neighbours.Ask.WARMTH, (_, reply) -> reply.succeed(out -> out.bool(warm)));
+        .handle(
+            Neighbours.Ask.WARMTH, (_, reply) -> reply.succeed(out -> out.bool(warm && !defers)));
   }
 
   boolean isWarm() {
-    return warm;
+    return warm && !defers;
   }
 
   /** Whether clients are better off with a neighbour. Any thread may ask. */
@@ -51,9 +52,14 @@ final class Warmth {
     return defers;
   }
 
-  /** If it can afford to, it first prepares with a warm neighbour's help. */
+  /** If it can afford to, it first prepares with the help of a neighbour, while that lasts. */
   void onWarm(BiConsumer<Peer, Runnable> prepare) {
+    if (warm) {
+      step(progressBytes);
+      return;
+    }
     warm = true;
+    progressNanos = parts.scheduler().nowNanos();
     if (defers && warmNeighbour != null) {
       prepare.accept(warmNeighbour, () -> defers = false);
     } else {

@@ -1,0 +1,73 @@
+package tidemark.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.cache.rehearsal.RehearsalBackend;
+import tidemark.core.Metrics;
+import tidemark.core.Rows;
+import tidemark.frontend.DressRehearsal;
+import tidemark.frontend.Frontend;
+import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.gateway.SharedTokens;
+import tidemark.sql.Call;
+import tidemark.sql.Shape;
+import tidemark.transport.loop.EventLoopScheduler;
+
+@Timeout(120)
+class DressRehearsalTest {
+  @AutoClose private final EventLoopScheduler loop = new EventLoopScheduler("sql");
+
+  private DressRehearsal rehearse(String role) throws IOException {
+    Frontend frontend =
+        new Frontend(
+            loop.eventLoop(),
+            loop.serverChannelClass(),
+            new RehearsalBackend(role),
+            null,
+            Metrics.NONE,
+            null);
+    SharedTokens writes = Offstage.tokens(loop);
+    return frontend.newRehearsal(loop, writes, Duration.ofSeconds(100));
+  }
+
+  private static Call call(String sql, long argument) {
+    return new Call(new Shape(sql, List.of()), Rows.encode(new Object[] {argument}), "UTC", 0);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "player")
+  void everyReadIsAnsweredThoughOneStatementCannotBePlanned(String role) throws IOException {
+    List<String> queries = RehearsalBackend.QUERIES;
+    List<Call> calls =
+        IntStream.range(0, 200)
+            .mapToObj(i -> call(queries.get(i % queries.size()), RehearsalBackend.argumentOf(i)))
+            .toList();
+    try (DressRehearsal rehearsal = rehearse(role)) {
+      rehearsal.play(List.of(call("SELECT * FROM gone WHERE id = $1", 1)));
+      rehearsal.play(calls);
+      rehearsal.play(calls);
+      assertEquals(2L * calls.size(), rehearsal.answered());
+    }
+  }
+
+  @Test
+  void itsPortHangsUpOnAnyoneElse() throws IOException {
+    try (DressRehearsal rehearsal = rehearse("player");
+        Socket stranger = new Socket()) {
+      stranger.connect(rehearsal.address());
+      assertEquals(-1, stranger.getInputStream().read());
+    }
+  }
+}
