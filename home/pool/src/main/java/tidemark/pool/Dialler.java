@@ -77,14 +77,19 @@ final class Dialler {
 
   void dial(PostgresLogin login, Reply<ServerConnection> reply) {
     dial(login, _ -> {}, reply);
-  }
+}
+
+/** With start-up parameters besides the login's own. */
+void dialWith(PostgresLogin login, Map<String, String> more, Reply<ServerConnection> reply) {
+  new Attempt(login, more, firstHost, url.hosts().size() - 1, _ -> {}, reply).start();
+}
 
   /** Also says when the password has passed, after which PostgreSQL may still lack room. */
   void dial(
       PostgresLogin login,
       Consumer<Authentication> onAuthenticated,
       Reply<ServerConnection> reply) {
-    new Attempt(login, firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
+    new Attempt(login, Map.of(), firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
   }
 
   boolean hasStandbys() {
@@ -186,7 +191,8 @@ final class Dialler {
   /** One login at one host. */
   private final class Attempt implements ServerConnection.Listener {
     private final PostgresLogin login;
-    private final int hostIndex;
+    private final Map<String, String> more;
+private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
     private final Consumer<Authentication> onAuthenticated;
@@ -197,14 +203,14 @@ final class Dialler {
     private boolean isOver;
 
     Attempt(
-        PostgresLogin login,
-        int hostIndex,
+        PostgresLogin login, Map<String, String> more, int hostIndex,
         int hostsLeft,
         Consumer<Authentication> onAuthenticated,
         Reply<ServerConnection> reply) {
       this.onAuthenticated = onAuthenticated;
       this.login = login;
-      this.hostIndex = hostIndex;
+      this.more = more;
+this.hostIndex = hostIndex;
       this.hostsLeft = hostsLeft;
       this.reply = reply;
       host = url.hosts().get(hostIndex);
@@ -246,6 +252,7 @@ final class Dialler {
       }
       ServerConnection opened = new ServerConnection(scheduler, channel, login, this);
       connection = opened;
+opened.startedWith = more;
       channel.attr(HOST).set(host);
       url.succession()
           .enter(
@@ -296,7 +303,8 @@ final class Dialler {
       String binding = url.parameters().getOrDefault("channel_binding", "prefer");
       authentication = new Authentication(login, certificate, binding);
       Map<String, String> parameters = new LinkedHashMap<>(login.parameters());
-      parameters.put("user", login.user());
+      parameters.putAll(more);
+parameters.put("user", login.user());
       parameters.put("database", login.database());
       opened.sendNow(
           untyped(
@@ -382,7 +390,7 @@ final class Dialler {
         fail(cause);
       } else if (giveUp()) {
         new Attempt(
-                login, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply)
+                login, more, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply)
             .start();
       }
     }

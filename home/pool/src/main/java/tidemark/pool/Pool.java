@@ -491,8 +491,7 @@ final class Pool {
   private void connect(Borrower borrower) {
     PostgresLogin own = borrower.opening().login();
     PostgresLogin login = Objects.requireNonNullElse(external.newestFor(own), own);
-    dialler.dial(
-        login,
+    dialler.dialWith(login, borrower.state().startsWith,
         Reply.of(
             connection -> {
               if (stopsDialling(borrower)) {

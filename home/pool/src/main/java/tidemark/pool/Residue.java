@@ -36,7 +36,8 @@ final class Residue {
   /** What each of the profile's defaults would be without its role's or its database's say. */
   private final Map<String, String> beneathDefaults;
 
-  private final boolean canCheckClient;
+  private final Map<String, String> startedWith;
+private final boolean canCheckClient;
 
   /** Null until a session has used it. */
   @Nullable Long session;
@@ -44,7 +45,10 @@ final class Residue {
   /** Whether it may have something that nothing undoes, so that no other session may have it. */
   boolean isPrivate;
 
-  /** All that a reset would undo. */
+  /** Whether it may have a custom setting whose name home does not know. */
+boolean hasRunUnreadCode;
+
+/** All that a reset would undo. */
   private Map<String, String> settings = Map.of();
 
   /** Those of them that a new session would not know of. PostgreSQL never forgets one. */
@@ -58,11 +62,12 @@ final class Residue {
   private boolean hasOwnPlans;
 
   Residue(
-      String server, Profile profile, Map<String, String> beneathDefaults, boolean canCheckClient) {
+      String server, Profile profile, Map<String, String> beneathDefaults, Map<String, String> startedWith, boolean canCheckClient) {
     this.server = server;
     this.profile = profile;
     this.beneathDefaults = beneathDefaults;
-    this.canCheckClient = canCheckClient;
+    this.startedWith = startedWith;
+this.canCheckClient = canCheckClient;
     setSettings(profile.preset());
   }
 
@@ -110,12 +115,13 @@ final class Residue {
                         isAddedName(name)
                             && !state.settings.containsKey(name)
                             && !state.defaults.containsKey(name));
-    return isPrivate || showsOthersNames ? -1 : customNames;
+    return isPrivate || showsOthersNames || !lacking(state.defaults).isEmpty() ? -1 : customNames;
   }
 
   void note(Reach reach) {
     isPrivate |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
-    hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
+    hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE);
+hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
     hasOwnPlans |=
         reach.has(Effect.FOLDS_STATE) || (hasPlans && reach.has(Effect.CHANGES_MEANINGS));
@@ -129,13 +135,19 @@ final class Residue {
     boolean checksClient =
         canCheckClient && !profile.settings().keySet().containsAll(CLIENT_CHECK.keySet());
     Map<String, String> ours = checksClient ? BOTH_CHECKS : canCheckClient ? KEEPALIVES : Map.of();
-    if (defaults.equals(profile.defaults())) {
-      return ours;
-    }
-    Map<String, String> overrides = new HashMap<>(ours);
-    overrides.putAll(beneathDefaults);
+    Map<String, String> lacking = lacking(defaults);
+return lacking.isEmpty() ? ours : union(ours, lacking);
+}
+
+/** Where a {@code RESET} would give another value here than it should for a session. */
+Map<String, String> lacking(Map<String, String> defaults) {
+if (defaults.equals(profile.defaults())) {
+  return Map.of();
+}
+Map<String, String> overrides = new HashMap<>(beneathDefaults);
     overrides.putAll(defaults);
     overrides.entrySet().removeAll(profile.settings().entrySet());
+overrides.entrySet().removeAll(startedWith.entrySet());
     return overrides;
   }
 

@@ -62,7 +62,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** Null until {@link Profiles} has read how it started. */
   @Nullable Residue residue;
 
-  boolean isRetired;
+  /** Start-up parameters that stand for an older session's defaults. */
+Map<String, String> startedWith = Map.of();
+
+boolean isRetired;
   long releasedNanos;
 
   /** Until when only its last session may have it. */

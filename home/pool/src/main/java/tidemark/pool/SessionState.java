@@ -19,7 +19,10 @@ final class SessionState {
   /** What its role and its database had set for it when it logged in. */
   final Map<String, String> defaults;
 
-  /** What it has changed since. */
+  /** The start-up parameters that a new connection is known to need, to have those defaults. */
+Map<String, String> startsWith = Map.of();
+
+/** What it has changed since. */
   Map<String, String> settings;
 
   boolean hasTemporaries;
