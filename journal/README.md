@@ -31,6 +31,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
+- [What a reply from PostgreSQL waits for](what-a-reply-waits-for.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
 - [Watching logins](watching-logins.md)

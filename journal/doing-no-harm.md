@@ -33,8 +33,8 @@ Dropping the key and updating, `SET UNLOGGED` and `SET EXPRESSION` fail for ever
 
 For a lost key it runs *after* the change, and asks the catalog which locked tables now lack an identity. So it needs
 to understand no names, and dropping a foreign key unpublishes nothing. It is spliced into a simple query's text, with
-its tag hidden and errors' positions moved back. It does not reach functions, dynamic SQL, `DROP INDEX CONCURRENTLY`, a
-query of over 32 KB, or a role that does not own the publication.
+its tag hidden and errors' positions moved back. In a `DO` block it also follows each `EXECUTE`. `DROP INDEX CONCURRENTLY` shares no
+transaction, so there it is committed beforehand. It does not reach functions, a query of over 1 MB, or a role that does not own the publication.
 
 ## Locks and snapshots
 

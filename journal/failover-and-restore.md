@@ -9,7 +9,7 @@ Only the successor's timeline gives it away. So each home node keeps a connectio
 standbys every 20 ms, and closes all connections to a host that has been overtaken. It remembers each host's last
 timeline, so the successor's crash does not revive the old one. Timelines count only within one system identifier,
 which `pg_upgrade` replaces. Asking all hosts before each passed-through statement would close the last 20 ms, at a round
-trip between zones for every write. That was not built.
+trip between zones for every write. Only reads [now do so](what-a-reply-waits-for.md#an-old-primary).
 
 ## A token that survives a restore
 

@@ -57,7 +57,8 @@ steps. It also does so before it returns to an old portal, because one such prog
 - **The zone of a prepared literal.** The site went by the settings that PostgreSQL had last reported, but it reports them only at
   the end of a pipeline. All eight orders of `SET`, Parse and Bind that were tried gave a wrong count. Behind a statement that may
   change a setting, the site now asks for the three that matter after a Parse, and puts the statement's own in force around a Bind's
-  second Parse. Neither takes another round trip. SQL's `EXECUTE` of a protocol's statement, and a Bind behind a trigger that sets the zone, are not covered.
+  second Parse. Neither takes another round trip. Since a trigger or a view can set the zone, any
+  statement now counts as one that may, until its transaction ends. SQL's `EXECUTE` is treated as a Bind, and six more settings bear on literals.
 - **The pool's own `DISCARD PLANS`** had PostgreSQL read such a literal again. It now prepares the session's statements anew afterwards.
 - **A NaN's sign.** Rows keep one form of NaN. Keeping its bits would still leave open which of two `max` or `DISTINCT` gives, so any
   result with a NaN in binary now comes from PostgreSQL, and may be kept.

@@ -55,7 +55,7 @@ still hashed on each look, since no lock orders a change to one against its use.
 Something may be made, run and dropped between two looks, by another connection. I thought that the drop had only the
 moment between the transaction's end and its look, but no lock holds a function, so it can go while its caller is still open. A test
 left `work_mem` to the next session that way. The look now has the tripwire of functions too, and a trip counts as a new catalog.
-The gap remains for a view or a trigger, whose drop does have to wait for that moment. Their wire trips too often to be treated alike.
+The wire of views and triggers trips too often to be treated alike, so [their traces are counted](what-a-reply-waits-for.md#code-that-came-and-went).
 
 ## What a connection keeps
 

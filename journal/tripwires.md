@@ -55,7 +55,8 @@ now has a wire, as PostgreSQL forgets all configurations when one changes. I fou
 collation empties, and asking after each known name in each schema would grow with the catalog. So no answer is kept for a query
 that names one without its schema, if another existing schema could hide it, nor under a path that has `pg_catalog` behind
 another schema. With one schema in the path that costs nothing. A collation, or the type before a quoted literal, that exists
-only for that moment still escapes: its answer is kept where PostgreSQL would give an error.
+only for that moment escaped for longer. Now any word before a literal must be a keyword or a known type, and no answer is kept for a
+query that names a collation other than `C`, since sites have no list of them.
 
 The first version had the literal `'now'` in the statement itself. That statement is prepared twice, alone and
 behind the heartbeat, so the two values would have alternated and dropped kept answers for nothing. It is now one

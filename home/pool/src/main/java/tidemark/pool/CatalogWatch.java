@@ -21,6 +21,9 @@ final class CatalogWatch {
   /** After this a transaction does without, which costs its session a closer inspection. */
   private static final long PATIENCE_NANOS = Scheduler.SECONDS;
 
+  /** Looks this close together nearly always find the traces of what came and went between them. */
+  private static final long PERIOD_NANOS = Scheduler.SECONDS;
+
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
   private final Scheduler scheduler;
@@ -37,6 +40,8 @@ final class CatalogWatch {
   private @Nullable Runnable atNextStart;
   private CatalogGraph graph = new CatalogGraph();
   private long changes;
+  private long blindSpots;
+  private long askedNanos;
   private long lookedNanos;
 
   // When the look that is under way began, and the last that succeeded.
@@ -75,6 +80,10 @@ final class CatalogWatch {
     return seenNanos != 0 && seenNanos - nanos > 0;
   }
 
+  long blindSpots() {
+    return blindSpots;
+  }
+
   /** Another number for each graph, whatever its database. */
   long changes() {
     return changes;
@@ -86,6 +95,11 @@ final class CatalogWatch {
       scheduler.execute(() -> then.accept(null));
       return;
     }
+    askedNanos = scheduler.nowNanos();
+    enqueue(then);
+  }
+
+  private void enqueue(Consumer<@Nullable Look> then) {
     next.add(new Waiter(scheduler.nowNanos(), then));
     if (served == null && next.size() == 1) {
       // Others that have ended in this turn of the loop come along.
@@ -137,6 +151,7 @@ final class CatalogWatch {
     served = null;
     lookedNanos = scheduler.nowNanos();
     seenNanos = look == null ? seenNanos : beganNanos;
+    blindSpots = look == null ? blindSpots : look.blindSpots();
     if (look != null && !look.graph().equals(graph)) {
       graph = look.graph();
       changes = lookedNanos;
@@ -163,9 +178,14 @@ final class CatalogWatch {
 
   void tick() {
     long nowNanos = scheduler.nowNanos();
-    if (served == null && lookedNanos != 0 && nowNanos - lookedNanos > idleNanos) {
+    if (served == null && lookedNanos != 0 && nowNanos - askedNanos > idleNanos) {
       lookedNanos = 0;
       thread.execute(lookout::close);
+    } else if (served == null
+        && lookedNanos != 0
+        && seenNanos == beganNanos
+        && nowNanos - lookedNanos > PERIOD_NANOS) {
+      enqueue(_ -> {});
     }
     for (List<Waiter> waiters : served == null ? List.of(next) : List.of(served, next)) {
       while (!waiters.isEmpty() && nowNanos - waiters.getFirst().sinceNanos > PATIENCE_NANOS) {

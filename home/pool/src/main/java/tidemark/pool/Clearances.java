@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.postgres.admin.Clearance;
@@ -16,6 +17,9 @@ import tidemark.postgres.admin.Clearance.Place;
 final class Clearances {
   private static final String OUR_NAME = "tidemark clearance";
   private static final int MAX_NAMES = 1_000;
+
+  /** Such a statement stands alone and is short, so a longer text is not read twice. */
+  private static final int MAX_APART_CHARS = 1_000;
 
   private final Map<String, String> reported;
   private final Preparations.Line line;
@@ -33,13 +37,35 @@ final class Clearances {
     this.line = line;
   }
 
+  /**
+   * What has to be committed before a Query, or before the Parse in a note; null if nothing has.
+   */
+  @Nullable String apartFrom(FramedMessage message) {
+    ByteBuffer body;
+    if (message.type() == 'Q' && message.isLast()) {
+      body = message.body();
+    } else if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Prepare prepare) {
+      body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
+      FramedMessage.string(body);
+    } else {
+      return null;
+    }
+    String sql = FramedMessage.string(body);
+    Clearance clearance = sql.length() > MAX_APART_CHARS ? Clearance.NONE : find(sql);
+    return isApart(clearance) ? clearance.insertions().getFirst().sql() : null;
+  }
+
+  private static boolean isApart(Clearance clearance) {
+    return clearance.insertions().stream().anyMatch(insertion -> insertion.place() == Place.APART);
+  }
+
   FramedMessage inQuery(FramedMessage query) {
     if (query.type() != 'Q' || !query.isLast()) {
       return query;
     }
     String sql = FramedMessage.string(query.body());
     Clearance clearance = find(sql);
-    if (clearance.insertions().isEmpty()) {
+    if (clearance.insertions().isEmpty() || isApart(clearance)) {
       return query;
     }
     asked = sql;

@@ -77,6 +77,7 @@ final class Convoy implements ServerConnection.Listener {
   private final List<Seat> seats;
   private final CatalogWatch watch;
   private final CatalogGraph graph;
+  private final long blindSpots;
   private final long startNanos;
   private final Awaited<Consumer<FramedMessage>> awaited = new Awaited<>(_ -> {});
 
@@ -97,6 +98,7 @@ final class Convoy implements ServerConnection.Listener {
     seats = riders.stream().map(Seat::new).toList();
     watch = pool.watchOf(connection);
     graph = watch.graph();
+    blindSpots = watch.blindSpots();
     token = pool.timeline.closedTs() + 1;
     startNanos = pool.scheduler.nowNanos();
   }
@@ -193,6 +195,7 @@ final class Convoy implements ServerConnection.Listener {
   private boolean vouches(Lookout.Look look) {
     token = Math.max(token, pool.tokenOf(SessionSql.position(look.position())));
     return look.server().equals(connection.residue().server)
+        && look.blindSpots() == blindSpots
         && seats.stream()
             .allMatch(seat -> look.graph().agreesOn(convoys.read(seat.read).code(), graph));
   }

@@ -77,12 +77,12 @@ final class Dialler {
 
   void dial(PostgresLogin login, Reply<ServerConnection> reply) {
     dial(login, _ -> {}, reply);
-}
+  }
 
-/** With start-up parameters besides the login's own. */
-void dialWith(PostgresLogin login, Map<String, String> more, Reply<ServerConnection> reply) {
-  new Attempt(login, more, firstHost, url.hosts().size() - 1, _ -> {}, reply).start();
-}
+  /** With start-up parameters besides the login's own. */
+  void dialWith(PostgresLogin login, Map<String, String> more, Reply<ServerConnection> reply) {
+    new Attempt(login, more, firstHost, url.hosts().size() - 1, _ -> {}, reply).start();
+  }
 
   /** Also says when the password has passed, after which PostgreSQL may still lack room. */
   void dial(
@@ -192,7 +192,7 @@ void dialWith(PostgresLogin login, Map<String, String> more, Reply<ServerConnect
   private final class Attempt implements ServerConnection.Listener {
     private final PostgresLogin login;
     private final Map<String, String> more;
-private final int hostIndex;
+    private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
     private final Consumer<Authentication> onAuthenticated;
@@ -203,14 +203,16 @@ private final int hostIndex;
     private boolean isOver;
 
     Attempt(
-        PostgresLogin login, Map<String, String> more, int hostIndex,
+        PostgresLogin login,
+        Map<String, String> more,
+        int hostIndex,
         int hostsLeft,
         Consumer<Authentication> onAuthenticated,
         Reply<ServerConnection> reply) {
       this.onAuthenticated = onAuthenticated;
       this.login = login;
       this.more = more;
-this.hostIndex = hostIndex;
+      this.hostIndex = hostIndex;
       this.hostsLeft = hostsLeft;
       this.reply = reply;
       host = url.hosts().get(hostIndex);
@@ -252,7 +254,7 @@ this.hostIndex = hostIndex;
       }
       ServerConnection opened = new ServerConnection(scheduler, channel, login, this);
       connection = opened;
-opened.startedWith = more;
+      opened.startedWith = more;
       channel.attr(HOST).set(host);
       url.succession()
           .enter(
@@ -304,7 +306,7 @@ opened.startedWith = more;
       authentication = new Authentication(login, certificate, binding);
       Map<String, String> parameters = new LinkedHashMap<>(login.parameters());
       parameters.putAll(more);
-parameters.put("user", login.user());
+      parameters.put("user", login.user());
       parameters.put("database", login.database());
       opened.sendNow(
           untyped(
@@ -390,7 +392,12 @@ parameters.put("user", login.user());
         fail(cause);
       } else if (giveUp()) {
         new Attempt(
-                login, more, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onAuthenticated, reply)
+                login,
+                more,
+                (hostIndex + 1) % url.hosts().size(),
+                hostsLeft - 1,
+                onAuthenticated,
+                reply)
             .start();
       }
     }

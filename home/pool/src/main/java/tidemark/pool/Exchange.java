@@ -85,7 +85,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean groupHasEnded;
   private long groups;
   private long closedTsAtStart;
+  private long blindSpotsAtStart;
   private boolean ran;
+  private boolean hasCleared;
 
   /** Null while nothing has been sent since the last transaction. */
   private @Nullable Transcript transcript;
@@ -141,7 +143,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       copy(message);
       return true;
     }
-    if (drains || errands > 0) {
+    if (drains || errands > 0 || clearsFirst(message)) {
       return false;
     }
     switch (message.type()) {
@@ -156,6 +158,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       default -> extended(message);
     }
     return true;
+  }
+
+  /** Whether a transaction of our own now goes before a message, which is then offered again. */
+  private boolean clearsFirst(FramedMessage message) {
+    String sql =
+        ran || hasCleared || !awaited.isEmpty() || awaited.skips()
+            ? null
+            : clearances.apartFrom(message);
+    if (sql != null) {
+      hasCleared = true;
+      errands++;
+      connection.query(sql, _ -> errands--);
+    }
+    return sql != null;
   }
 
   private void copy(FramedMessage message) {
@@ -229,6 +245,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (!ran) {
       ran = true;
       closedTsAtStart = pool.timeline.closedTs();
+      blindSpotsAtStart = pool.watchOf(connection).blindSpots();
     }
   }
 
@@ -433,7 +450,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       errands--;
       // A note in front of a chained COMMIT would pass for its token.
       releaseCompletion();
-      if (soFar != null) {
+      if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
         owner.tell(soFar.message());
         pool.hurry(site, false);
       }
@@ -466,13 +483,15 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
               pool.complain("Cannot read a session's state: " + error.getMessage());
               owner.lose();
             });
-    new Review(pool, connection, state, transcript(), closedTsAtStart + 1, reply).start();
+    new Review(pool, connection, state, transcript(), closedTsAtStart + 1, blindSpotsAtStart, reply)
+        .start();
   }
 
   private void onSettled(Note.Settled settled, boolean usedSequences) {
     owner.tell(settled.message());
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     ran = false;
+    hasCleared = false;
     transcript = null;
     owner.onSettled(usedSequences);
     owner.proceed();

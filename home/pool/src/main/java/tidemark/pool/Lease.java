@@ -1,10 +1,10 @@
 package tidemark.pool;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -195,21 +195,24 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     }
   }
 
-  /** A session keeps its role's old defaults, to which only a connection that starts with them resets. */
-private void onStarted(ServerConnection lent) {
-  Map<String, String> needed = new HashMap<>(state().startsWith);
-  needed.putAll(lent.residue().lacking(state().defaults));
-  if (needed.equals(state().startsWith)) {
-    restore(lent);
-    return;
+  /**
+   * A session keeps its role's old defaults, to which only a connection that starts with them
+   * resets.
+   */
+  private void onStarted(ServerConnection lent) {
+    Map<String, String> needed = new HashMap<>(state().startsWith);
+    needed.putAll(lent.residue().lacking(state().defaults));
+    if (needed.equals(state().startsWith)) {
+      restore(lent);
+      return;
+    }
+    state().startsWith = needed;
+    connection = null;
+    pool.giveBack(lent, false);
+    proceed();
   }
-  state().startsWith = needed;
-  connection = null;
-  pool.giveBack(lent, false);
-  proceed();
-}
 
-private void restore(ServerConnection lent) {
+  private void restore(ServerConnection lent) {
     lent.statements.sweep(!lent.isLastOf(opening().session()), lent::closeUnseen);
     String restore = lent.residue().passTo(opening().session(), state());
     boolean doubtsToken = need() != Note.Need.WRITE && pool.doubts(opening().token());

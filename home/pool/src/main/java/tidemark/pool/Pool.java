@@ -491,7 +491,9 @@ final class Pool {
   private void connect(Borrower borrower) {
     PostgresLogin own = borrower.opening().login();
     PostgresLogin login = Objects.requireNonNullElse(external.newestFor(own), own);
-    dialler.dialWith(login, borrower.state().startsWith,
+    dialler.dialWith(
+        login,
+        borrower.state().startsWith,
         Reply.of(
             connection -> {
               if (stopsDialling(borrower)) {

@@ -103,8 +103,7 @@ final class Profiles {
                 return;
               }
               CatalogGraph graph = pool.watchOf(connection).graph();
-              String query =
-                  QUERY.formatted(SessionSql.array(customNames(connection, graph)));
+              String query = QUERY.formatted(SessionSql.array(customNames(connection, graph)));
               Consumer<List<List<@Nullable String>>> conclude =
                   rows -> {
                     if (look != null && !graph.hasLoginTriggers()) {
@@ -122,10 +121,11 @@ final class Profiles {
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
-PostgresLogin login = connection.login;
+    PostgresLogin login = connection.login;
     Set<String> names = new HashSet<>(graph.customSettings());
     names.addAll(connection.startedWith.keySet());
-CUSTOM_NAME.matcher(login.parameters().keySet() + " " + login.parameters().get("options"))
+    CUSTOM_NAME
+        .matcher(login.parameters().keySet() + " " + login.parameters().get("options"))
         .results()
         .map(MatchResult::group)
         .forEach(names::add);
@@ -147,7 +147,8 @@ CUSTOM_NAME.matcher(login.parameters().keySet() + " " + login.parameters().get("
     for (List<@Nullable String> row : afterReset) {
       String name = SessionSql.nameIn(row);
       String value = settings.get(name);
-      if (value != null && ("login".equals(row.get(2)) || connection.startedWith.containsKey(name))) {
+      if (value != null
+          && ("login".equals(row.get(2)) || connection.startedWith.containsKey(name))) {
         defaults.put(name, value);
       } else if (value != null && "server".equals(row.get(2))) {
         serverValues.put(name, value);
@@ -164,7 +165,8 @@ CUSTOM_NAME.matcher(login.parameters().keySet() + " " + login.parameters().get("
             Map.copyOf(settings),
             Map.copyOf(defaults),
             Map.copyOf(preset));
-    connection.residue = new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
+    connection.residue =
+        new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
     return profile;
   }
 }

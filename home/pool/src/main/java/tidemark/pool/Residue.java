@@ -37,7 +37,7 @@ final class Residue {
   private final Map<String, String> beneathDefaults;
 
   private final Map<String, String> startedWith;
-private final boolean canCheckClient;
+  private final boolean canCheckClient;
 
   /** Null until a session has used it. */
   @Nullable Long session;
@@ -46,9 +46,9 @@ private final boolean canCheckClient;
   boolean isPrivate;
 
   /** Whether it may have a custom setting whose name home does not know. */
-boolean hasRunUnreadCode;
+  boolean hasRunUnreadCode;
 
-/** All that a reset would undo. */
+  /** All that a reset would undo. */
   private Map<String, String> settings = Map.of();
 
   /** Those of them that a new session would not know of. PostgreSQL never forgets one. */
@@ -62,12 +62,16 @@ boolean hasRunUnreadCode;
   private boolean hasOwnPlans;
 
   Residue(
-      String server, Profile profile, Map<String, String> beneathDefaults, Map<String, String> startedWith, boolean canCheckClient) {
+      String server,
+      Profile profile,
+      Map<String, String> beneathDefaults,
+      Map<String, String> startedWith,
+      boolean canCheckClient) {
     this.server = server;
     this.profile = profile;
     this.beneathDefaults = beneathDefaults;
     this.startedWith = startedWith;
-this.canCheckClient = canCheckClient;
+    this.canCheckClient = canCheckClient;
     setSettings(profile.preset());
   }
 
@@ -121,7 +125,7 @@ this.canCheckClient = canCheckClient;
   void note(Reach reach) {
     isPrivate |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
     hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE);
-hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
+    hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
     hasOwnPlans |=
         reach.has(Effect.FOLDS_STATE) || (hasPlans && reach.has(Effect.CHANGES_MEANINGS));
@@ -136,18 +140,18 @@ hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
         canCheckClient && !profile.settings().keySet().containsAll(CLIENT_CHECK.keySet());
     Map<String, String> ours = checksClient ? BOTH_CHECKS : canCheckClient ? KEEPALIVES : Map.of();
     Map<String, String> lacking = lacking(defaults);
-return lacking.isEmpty() ? ours : union(ours, lacking);
-}
+    return lacking.isEmpty() ? ours : union(ours, lacking);
+  }
 
-/** Where a {@code RESET} would give another value here than it should for a session. */
-Map<String, String> lacking(Map<String, String> defaults) {
-if (defaults.equals(profile.defaults())) {
-  return Map.of();
-}
-Map<String, String> overrides = new HashMap<>(beneathDefaults);
+  /** Where a {@code RESET} would give another value here than it should for a session. */
+  Map<String, String> lacking(Map<String, String> defaults) {
+    if (defaults.equals(profile.defaults())) {
+      return Map.of();
+    }
+    Map<String, String> overrides = new HashMap<>(beneathDefaults);
     overrides.putAll(defaults);
     overrides.entrySet().removeAll(profile.settings().entrySet());
-overrides.entrySet().removeAll(startedWith.entrySet());
+    overrides.entrySet().removeAll(startedWith.entrySet());
     return overrides;
   }
 

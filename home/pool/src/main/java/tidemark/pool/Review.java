@@ -34,6 +34,7 @@ final class Review {
   private final SessionState state;
   private final Transcript transcript;
   private final long leastToken;
+  private final long blindSpotsBefore;
   private final Reply<Finding> reply;
   private final Reach reach = new Reach();
   private Doings doings = Doings.ANYTHING;
@@ -46,12 +47,14 @@ final class Review {
       SessionState state,
       Transcript transcript,
       long leastToken,
+      long blindSpotsBefore,
       Reply<Finding> reply) {
     this.pool = pool;
     this.connection = connection;
     this.state = state;
     this.transcript = transcript;
     this.leastToken = leastToken;
+    this.blindSpotsBefore = blindSpotsBefore;
     this.reply = reply;
     residue = connection.residue();
   }
@@ -69,6 +72,10 @@ final class Review {
       return;
     }
     if (look != null && look.server().equals(residue.server)) {
+      if (look.blindSpots() != blindSpotsBefore) {
+        // It may have run something that is gone again.
+        transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+      }
       judge(look);
       onPosition(look.position());
       return;
@@ -104,13 +111,16 @@ final class Review {
     }
     state.hidesState |= reach.has(Effect.HIDES_STATE);
     Set<String> written = reach.written();
+    boolean mayShowHiddenSetting =
+        residue.hasRunUnreadCode
+            && !residue.settings().keySet().containsAll(code.possibleSettings());
     doings =
         new Doings(
             written,
             look != null && written != null && isProved && !reach.has(Effect.WRITES_INDIRECTLY)
                 ? Meanings.of(written, transcript.graphBefore, look, pool.timeline::tokenOf)
                 : List.of(),
-            isProved && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
+            isProved && !mayShowHiddenSetting && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
   }
 
   private void askForPosition() {

@@ -63,9 +63,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   @Nullable Residue residue;
 
   /** Start-up parameters that stand for an older session's defaults. */
-Map<String, String> startedWith = Map.of();
+  Map<String, String> startedWith = Map.of();
 
-boolean isRetired;
+  boolean isRetired;
   long releasedNanos;
 
   /** Until when only its last session may have it. */

@@ -20,9 +20,9 @@ final class SessionState {
   final Map<String, String> defaults;
 
   /** The start-up parameters that a new connection is known to need, to have those defaults. */
-Map<String, String> startsWith = Map.of();
+  Map<String, String> startsWith = Map.of();
 
-/** What it has changed since. */
+  /** What it has changed since. */
   Map<String, String> settings;
 
   boolean hasTemporaries;

@@ -55,7 +55,7 @@ public final class Literals {
     };
   }
 
-  static String string(String source) {
+  public static String string(String source) {
     return string(source, 0, source.length());
   }
 

@@ -1,5 +1,6 @@
 package tidemark.pool.effects;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -80,6 +81,10 @@ public final class Code {
   /** Whether what PostgreSQL makes of a statement, as it parses it, can depend on a setting. */
   public static boolean bearsOnMeanings(String setting) {
     return !NO_MEANING.matcher(setting).matches();
+  }
+
+  public Set<String> possibleSettings() {
+    return Collections.unmodifiableSet(possibleSettings);
   }
 
   public boolean has(Effect effect) {

@@ -10,6 +10,7 @@ import tidemark.core.SqlException;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.syntax.Lexer;
+import tidemark.sql.syntax.Literals;
 
 /**
  * Statements that take a table out of the publication just where a migration would trip over it.
@@ -26,7 +27,9 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   /** Where a statement of ours goes, relative to the user's. */
   public enum Place {
     BEFORE,
-    AFTER
+    AFTER,
+    /** In a transaction of its own, since the user's can share none. */
+    APART
   }
 
   /**
@@ -106,6 +109,17 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   private void judge(List<Token> statement, boolean isNested) {
     List<String> words = statement.stream().map(Token::word).toList();
     if (words.size() < 2 || words.contains("concurrently")) {
+      if (words.size() > 3
+          && words.subList(0, 3).equals(List.of("drop", "index", "concurrently"))
+          && !isNested) {
+        String index = Link.literal(nameAt(3, statement, words));
+        add(
+            0,
+            Place.APART,
+            false,
+            "prrelid IN (SELECT indrelid FROM pg_catalog.pg_index WHERE indisreplident AND indexrelid = pg_catalog.to_regclass(%s))"
+                .formatted(index));
+      }
       return;
     }
     if (words.getFirst().equals("do") && !isNested) {
@@ -113,6 +127,30 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
       searchBody(statement, words);
       return;
     }
+    if (isNested && words.getFirst().equals("execute")) {
+      judgeComputed(statement);
+    } else {
+      judgeWritten(statement, words, isNested);
+    }
+  }
+
+  /** What it will run shows only in part, so the catalog is asked afterwards in any case. */
+  private void judgeComputed(List<Token> statement) {
+    Token text = statement.get(1);
+    if (statement.size() == 2 && text.kind == Lexer.Kind.STRING) {
+      Clearance within = of(Literals.string(text.source));
+      within.insertions.stream()
+          .filter(insertion -> insertion.place == Place.BEFORE)
+          .forEach(
+              insertion ->
+                  insertions.add(
+                      new Insertion(
+                          statement.getFirst().start, Place.BEFORE, true, insertion.sql)));
+    }
+    add(statement.getLast().end, Place.AFTER, true, UNIDENTIFIED);
+  }
+
+  private void judgeWritten(List<Token> statement, List<String> words, boolean isNested) {
     boolean altersTable = words.subList(0, 2).equals(List.of("alter", "table"));
     if (altersTable && (sets(words, "unlogged") || sets(words, "expression"))) {
       String condition =
@@ -120,7 +158,7 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
       prrelid IN (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
         SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
       """
-              .formatted(Link.literal(tableName(statement, words)));
+              .formatted(Link.literal(nameAt(2, statement, words)));
       add(statement.getFirst().start, Place.BEFORE, isNested, condition);
     }
     if (altersTable
@@ -150,9 +188,11 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   }
 
   /** One that is not plainly written names no table. */
-  private static String tableName(List<Token> statement, List<String> words) {
-    int at = words.subList(2, 4).equals(List.of("if", "exists")) ? 4 : 2;
-    at += words.get(at).equals("only") ? 1 : 0;
+  private static String nameAt(int start, List<Token> statement, List<String> words) {
+    boolean isConditional =
+        start + 2 < words.size() && words.subList(start, start + 2).equals(List.of("if", "exists"));
+    int at = isConditional ? start + 2 : start;
+    at += words.get(at).equals("only") && at + 1 < words.size() ? 1 : 0;
     Token first = statement.get(at);
     boolean isQualified = at + 2 < words.size() && words.get(at + 1).equals(".");
     Token last = isQualified ? statement.get(at + 2) : first;
@@ -178,7 +218,7 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
             .replace('\n', ' ');
     String sql = "DO " + Link.literal(body).replace("$", "\\044");
     insertions.add(new Insertion(offset, place, isNested, sql));
-    if (!isNested) {
+    if (!isNested && place != Place.APART) {
       blocks.add(true);
     }
   }

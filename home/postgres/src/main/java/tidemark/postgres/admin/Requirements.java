@@ -111,8 +111,8 @@ public final class Requirements {
         ("PostgreSQL refuses to make a published table UNLOGGED%s. It refuses its updates and"
                 + " deletes from when it loses its key%s until Tidemark has unpublished it, which"
                 + " takes up to 2 s after the commit. Send such a migration through Tidemark, or"
-                + " begin it with ALTER PUBLICATION %s DROP TABLE name. Dynamic SQL, functions and"
-                + " DROP INDEX CONCURRENTLY always need the latter.")
+                + " begin it with ALTER PUBLICATION %s DROP TABLE name. One inside a function"
+                + " always needs the latter.")
             .formatted(
                 hasVirtualColumns ? ", or to SET EXPRESSION of a virtual column" : "",
                 hasVirtualColumns

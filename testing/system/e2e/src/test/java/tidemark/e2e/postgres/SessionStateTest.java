@@ -50,6 +50,8 @@ class SessionStateTest {
             CREATE VIEW reversal AS SELECT billing.reverse(0);
             CREATE UNLOGGED TABLE unlogged (id int);
             """);
+    // Its work can pass for a brief view or trigger, and so cost the pool its one connection.
+    fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
     fronted.awaitLocal("SELECT n FROM counter");
   }
@@ -120,6 +122,28 @@ class SessionStateTest {
       moved.exchange(FramedMessage.SYNC);
       assertEquals(usual, askOnce("app", memory));
       assertEquals("7MB", ask(moved, memory));
+    }
+  }
+
+  @Test
+  void aViewThatIsDroppedAsItsReaderCommitsMovesOnlyItsOwnSession() throws Exception {
+    for (int i = 0; i < 5; i++) {
+      String name = "brief.n" + i;
+      String read = "SELECT coalesce(current_setting('%s', true), 'none')".formatted(name);
+      try (RawClient moved = connect("app");
+          RawClient owner = new RawClient(fronted.server().port(), "app")) {
+        moved.run("BEGIN; SET LOCAL work_mem = '5MB'");
+        owner.run("CREATE VIEW brief AS SELECT set_config('%s', 'moved', false)".formatted(name));
+        // With no rows to send, home takes no look before the end.
+        moved.run("UPDATE counter SET n = n WHERE (TABLE brief) = 'moved'");
+        owner.send(RawClient.query("DROP VIEW brief"));
+        awaitWaiting("relation");
+        // The drop ends while the session's last statement is still running.
+        moved.run("END; UPDATE counter SET n = n WHERE pg_sleep(0.05) IS NULL");
+        owner.until("Z");
+        assertEquals("moved", ask(moved, read + ELSEWHERE));
+        assertEquals("none", askOnce("app", read + ELSEWHERE));
+      }
     }
   }
 
@@ -202,8 +226,13 @@ class SessionStateTest {
       Eventually.expect("the new defaults", () -> askOnce("clock", all).equals("Asia/Dubai9MB"));
       assertEquals(before, ask(old, all));
       assertEquals("Asia/Tokyo", ask(old, "SHOW timezone"));
-      old.run("RESET timezone");
+      assertEquals(before, ask(old, "BEGIN; RESET timezone; RESET ALL;" + all + "; COMMIT"));
       assertEquals(before, ask(old, all));
+      fronted.direct("ALTER ROLE clock RESET ALL");
+      String usual = askOnce("app", all);
+      Eventually.expect("no defaults", () -> askOnce("clock", all).equals(usual));
+      assertEquals(before, ask(old, "RESET ALL;" + all));
+      assertEquals(usual, askOnce("clock", "RESET ALL;" + all));
     }
   }
 
@@ -249,6 +278,29 @@ class SessionStateTest {
       Eventually.expect(
           "home to be back", () -> askOnce("app", "SELECT 1" + ELSEWHERE).equals("1"));
     }
+  }
+
+  @Test
+  void aCacheThatHasNotHeardFromHomeKeepsNoSessionInTheWrongDatabase() throws Exception {
+    fronted.direct("CREATE DATABASE tidemark");
+    fronted.cluster().fault("pause", "db-1");
+    List<Session> early = new ArrayList<>();
+    try {
+      fronted.cluster().fault("kill", Fronted.FAR);
+      fronted.cluster().fault("start", Fronted.FAR);
+      Eventually.expect(
+          "a login",
+          () ->
+              early.add(
+                  new Session(
+                      Fronted.connect(fronted.port(Fronted.FAR), "tidemark", "app", "secret"))));
+    } finally {
+      fronted.cluster().fault("resume", "db-1");
+    }
+    try (Session session = early.getFirst()) {
+      Eventually.expect("the session to end", () -> !session.jdbc().isValid(0));
+    }
+    fronted.awaitLocal("SELECT n FROM counter");
   }
 
   @Test

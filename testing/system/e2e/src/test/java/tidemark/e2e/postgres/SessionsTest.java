@@ -98,7 +98,11 @@ class SessionsTest {
             List.of(
                 "ALTER TABLE m0 ADD note text; ALTER TABLE m0 DROP CONSTRAINT m0_pkey; UPDATE m0 SET id = 2",
                 "DO $$BEGIN IF true THEN ALTER TABLE m1 DROP id; END IF; DELETE FROM m1; END$$",
-                "ALTER TABLE IF EXISTS ONLY public.\"m2\" SET UNLOGGED"));
+                "ALTER TABLE IF EXISTS ONLY public.\"m2\" SET UNLOGGED",
+                "DO $$BEGIN EXECUTE format('ALTER TABLE %I DROP id', 'm5'); DELETE FROM m5; EXECUTE 'ALTER TABLE m6 SET UNLOGGED'; END$$",
+                "ALTER TABLE m7 SET UNLOGGED /* " + "long ".repeat(20_000) + "*/",
+                "DROP INDEX CONCURRENTLY m8_id",
+                "DELETE FROM m8"));
     if (Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
         >= 18_0000) {
       migrations.add(
@@ -106,12 +110,14 @@ class SessionsTest {
     }
     try (Connection far = DriverManager.getConnection(url, "app", "secret");
         Statement sql = far.createStatement()) {
-      for (int i = 0; i < 5; i++) {
+      for (int i = 0; i < 9; i++) {
         sql.execute("CREATE TABLE m%d (id int PRIMARY KEY, n int)".formatted(i));
         sql.execute("INSERT INTO m%d VALUES (1, 1)".formatted(i));
       }
-      String published = "SELECT count(*) FROM pg_publication_tables WHERE tablename ~ '^m[0-4]'";
-      Eventually.expect("them to be published", () -> fronted.direct(published).equals("5"));
+      sql.execute(
+          "CREATE UNIQUE INDEX m8_id ON m8 (id); ALTER TABLE m8 REPLICA IDENTITY USING INDEX m8_id");
+      String published = "SELECT count(*) FROM pg_publication_tables WHERE tablename ~ '^m[0-8]'";
+      Eventually.expect("them to be published", () -> fronted.direct(published).equals("9"));
       for (String migration : migrations) {
         sql.execute(migration);
         int results = 1;
@@ -130,7 +136,7 @@ class SessionsTest {
       int start = mode.equals("simple") ? 0 : faulty.indexOf(';') + 1;
       assertEquals(
           faulty.indexOf("absent") + 1 - start, error.getServerErrorMessage().getPosition());
-      sql.execute("DROP TABLE m0, m1, m2, m3, m4");
+      sql.execute("DROP TABLE m0, m1, m2, m3, m4, m5, m6, m7, m8");
     }
   }
 
