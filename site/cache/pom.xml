@@ -45,5 +45,19 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-store</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-disk</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

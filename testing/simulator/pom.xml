@@ -55,6 +55,18 @@
       <artifactId>logback-classic</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-store</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-disk</artifactId>
+      <version>${project.version}</version>
+      <classifier>doubles</classifier>
+    </dependency>
   </dependencies>
 
   <build>
