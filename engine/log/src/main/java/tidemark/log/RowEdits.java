@@ -29,11 +29,14 @@ import tidemark.sql.catalog.Table;
  *
  * <p>Rows come in the order of their keys, in blocks that can be searched. A key leaves out what it
  * shares with the one before, an edit that equals the one before is left out, and an integer may be
- * given by how much it grew. So raising prices takes about three bytes a row before compression.
+ * given by how much it grew. So raising prices takes one to three bytes a row before compression.
  */
 public final class RowEdits {
   private static final int BLOCK_ROWS = 32;
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int SAME_EDIT = 1;
+  private static final int NEXT_KEY = 2;
+  private static final int FLAG_BITS = 2;
   private static final byte[] DELETION = {};
 
   /** Takes rows in the order of their primary keys. */
@@ -64,8 +67,15 @@ public final class RowEdits {
       }
       int shared = isFirst ? 0 : Arrays.mismatch(lastKey, key);
       boolean isRepeat = !isFirst && Arrays.equals(next, lastEdit);
-      block.varLong((long) shared << 1 | (isRepeat ? 1 : 0));
-      block.varLong(key.length - shared).raw(key, shared, key.length - shared);
+      if (!isFirst
+          && shared == key.length - 1
+          && lastKey.length == key.length
+          && key[shared] == (byte) (lastKey[shared] + 1)) {
+        block.varLong(NEXT_KEY | (isRepeat ? SAME_EDIT : 0));
+      } else {
+        block.varLong((long) shared << FLAG_BITS | (isRepeat ? SAME_EDIT : 0));
+        block.varLong(key.length - shared).raw(key, shared, key.length - shared);
+      }
       if (!isRepeat) {
         block.bytes(next);
       }
@@ -257,11 +267,15 @@ public final class RowEdits {
         in = all.open(++block);
       }
       int header = in.varInt();
-      int shared = header >>> 1;
-      int rest = in.varInt();
-      key = Arrays.copyOf(key == null ? DELETION : key, shared + rest);
-      System.arraycopy(all.bytes, in.skip(rest), key, shared, rest);
-      if ((header & 1) == 0) {
+      if ((header & NEXT_KEY) != 0) {
+        Objects.requireNonNull(key)[key.length - 1]++;
+      } else {
+        int shared = header >>> FLAG_BITS;
+        int rest = in.varInt();
+        key = Arrays.copyOf(key == null ? DELETION : key, shared + rest);
+        System.arraycopy(all.bytes, in.skip(rest), key, shared, rest);
+      }
+      if ((header & SAME_EDIT) == 0) {
         editLength = in.varInt();
         editStart = in.skip(editLength);
       }

@@ -25,6 +25,11 @@ public record Snapshot(long xmax, Set<Long> running) {
     return new Snapshot(Long.parseLong(parts[1]), running);
   }
 
+  /** Every earlier transaction had ended. */
+  public long xmin() {
+    return running.stream().reduce(xmax, Math::min);
+  }
+
   /** Takes a streamed id, which has only the low 32 bits, to be the nearest that ends in them. */
   public boolean sees(int committedXid) {
     long xid = xmax + (committedXid - (int) xmax);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import tidemark.core.Scheduler;
@@ -23,14 +24,24 @@ public final class PacedSockets extends SocketFactory {
 
   private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
 
-  /** A large transaction, or more small ones than the server can send at the shorter pause. */
-  private static final int FLOOD_BYTES_PER_WINDOW = 90_000;
+  /** A flood fills it within a few milliseconds, and it still lets 60 MB a second cross 3 ms. */
+  private static final int BUFFER_BYTES = 128 << 10;
 
-  private static final long FLOOD_PAUSE_NANOS = 20 * Scheduler.MILLIS;
+  /** From further away it would limit the stream, so there the kernel chooses. */
+  private static final long NEAR_NANOS = 8 * Scheduler.MILLIS;
 
   @Override
   public Socket createSocket() {
     return new Socket() {
+      @Override
+      public void connect(SocketAddress address, int timeoutMillis) throws IOException {
+        long startNanos = System.nanoTime();
+        super.connect(address, timeoutMillis);
+        if (System.nanoTime() - startNanos < NEAR_NANOS) {
+          setReceiveBufferSize(BUFFER_BYTES);
+        }
+      }
+
       @Override
       public InputStream getInputStream() throws IOException {
         return new PacedInput(super.getInputStream());
@@ -76,10 +87,7 @@ public final class PacedSockets extends SocketFactory {
       long nowNanos = System.nanoTime();
       if (nowNanos - windowNanos >= WINDOW_NANOS + 2 * pauseNanos) {
         long rate = windowBytes * WINDOW_NANOS / (nowNanos - windowNanos);
-        pauseNanos =
-            rate >= FLOOD_BYTES_PER_WINDOW
-                ? FLOOD_PAUSE_NANOS
-                : rate >= BUSY_BYTES_PER_WINDOW ? BUSY_PAUSE_NANOS : 0;
+        pauseNanos = rate >= BUSY_BYTES_PER_WINDOW ? BUSY_PAUSE_NANOS : 0;
         windowNanos = nowNanos;
         windowBytes = 0;
       }

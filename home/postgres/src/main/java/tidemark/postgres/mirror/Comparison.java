@@ -59,8 +59,8 @@ final class Comparison extends Reading {
     }
   }
 
-  /** Rows as a window's snapshot had them. */
-  private record Findings(Window window, Delta rows) {}
+  /** Rows as a window's snapshots had them, and a draft of the same if they are many. */
+  private record Report(Window window, Delta rows, @Nullable Draft draft) {}
 
   final SeenKeys seen;
 
@@ -68,11 +68,10 @@ final class Comparison extends Reading {
   private final boolean trustsStore;
   private final long maxSuspects;
   private final List<Window> windows = new ArrayList<>();
-  private final List<Findings> waiting = new ArrayList<>();
+  private final List<Report> waiting = new ArrayList<>();
   private final Set<RowKey> suspects = new LinkedHashSet<>();
   private Map<RowKey, BitSet> sinceSeal = new HashMap<>();
   private final List<Draft> draftsSinceSeal = new ArrayList<>();
-  private long settlements;
   private long comparedRows;
   private long correctedRows;
   private boolean isRead;
@@ -134,10 +133,16 @@ final class Comparison extends Reading {
   }
 
   /** Hands rows to the next seal, and waits for that. The stream must have passed the snapshot. */
-  synchronized void report(Window window, Delta rows) throws InterruptedException {
-    waiting.add(new Findings(window, rows));
-    for (long before = settlements; settlements == before && !isAbandoned(); ) {
-      wait();
+  synchronized void report(Window window, Delta rows, @Nullable Draft draft)
+      throws InterruptedException {
+    Report report = new Report(window, rows, draft);
+    waiting.add(report);
+    try {
+      while (waiting.contains(report) && !isAbandoned()) {
+        wait();
+      }
+    } finally {
+      waiting.remove(report);
     }
   }
 
@@ -146,24 +151,55 @@ final class Comparison extends Reading {
    */
   synchronized int settle(MirroredTable table, BulkBudget budget) {
     long before = correctedRows;
-    table.delta().expect(waiting.stream().mapToInt(findings -> findings.rows.size()).sum());
-    for (Findings findings : waiting) {
-      Delta rows = findings.rows;
-      boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
-      rows.forEach(
-          (key, read) -> {
-            if (correct(table, key, read, findings.window.unwritten(key))) {
-              correctedRows++;
-              if (!isListed) {
-                table.delta().countBulkRow();
-              }
-            }
-          });
+    for (Report report : List.copyOf(waiting)) {
+      Draft draft = report.window.drafts.isEmpty() ? report.draft : null;
+      if (draft != null && table.delta().hasDraft()) {
+        continue;
+      }
+      if (draft != null && table.delta().accepts(draft)) {
+        correctAtOnce(table, report, draft);
+      } else {
+        correctOneByOne(table, report, budget);
+      }
+      waiting.remove(report);
+      notifyAll();
     }
-    waiting.clear();
-    settlements++;
-    notifyAll();
     return (int) (correctedRows - before);
+  }
+
+  /** The draft is right but for the keys that the stream has touched. */
+  private void correctAtOnce(MirroredTable table, Report report, Draft draft) {
+    Delta touched = new Delta(table.table());
+    report.window.unwritten.forEach(
+        (key, unwritten) -> {
+          if (report.rows.covers(key)) {
+            byte[] stored = table.row(key);
+            touched.put(
+                key, unwritten.isEmpty() ? stored : patch(stored, report.rows.row(key), unwritten));
+          }
+        });
+    table.delta().lay(draft);
+    touched.forEach(table.delta()::put);
+    correctedRows += report.rows.size() - touched.size();
+  }
+
+  private void correctOneByOne(MirroredTable table, Report report, BulkBudget budget) {
+    Delta rows = report.rows;
+    table.delta().expect(rows.size());
+    boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
+    rows.forEach(
+        (key, read) -> {
+          if (correct(table, key, read, report.window.unwritten(key))) {
+            correctedRows++;
+            if (!isListed) {
+              table.delta().countBulkRow();
+            }
+          }
+        });
+  }
+
+  boolean trustsStore() {
+    return trustsStore;
   }
 
   /** Whether the stored row was wrong. */

@@ -77,6 +77,7 @@ final class Comparisons {
       }
       table.endComparison();
       table.setDoubt(doubt.failed());
+      table.setHorizon(null);
       return Outcome.NOTHING;
     }
     int rows = comparison.settle(table, budget);
@@ -90,11 +91,12 @@ final class Comparisons {
           "At least {} rows of {} differ from PostgreSQL's, and may have been served. Repairing it",
           rows,
           table.name());
+      table.setHorizon(null);
       return Outcome.FOUND_WRONG;
     }
     if (doubt != null && comparison.isWhole()) {
       return Outcome.PROVED;
     }
-    return rows > 0 ? Outcome.CORRECTED : Outcome.NOTHING;
+    return rows > 0 || table.delta().hasDraft() ? Outcome.CORRECTED : Outcome.NOTHING;
   }
 }

@@ -46,11 +46,10 @@ final class Copier implements AutoCloseable {
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;
-  private final ScheduledThreadPoolExecutor workers =
-      new ScheduledThreadPoolExecutor(
-          WORKERS,
-          Thread.ofPlatform().name("postgres-copier-", 1).daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ScheduledThreadPoolExecutor workers = threads("postgres-copier-");
+
+  /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
+  private final ScheduledThreadPoolExecutor haulers = threads("postgres-hauler-");
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -66,6 +65,13 @@ final class Copier implements AutoCloseable {
     this.copiedRows = copiedRows;
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static ScheduledThreadPoolExecutor threads(String name) {
+    return new ScheduledThreadPoolExecutor(
+        WORKERS,
+        Thread.ofPlatform().name(name, 1).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   synchronized void copy(MirroredTable table) {
@@ -115,6 +121,11 @@ final class Copier implements AutoCloseable {
   /** A step that finds its table locked is run again. Any other failure ends the copy. */
   void schedule(Reading reading, long delayNanos, Step step) {
     later(delayNanos, () -> run(reading, step));
+  }
+
+  /** Likewise, for one of many steps that each take a good part of a second. */
+  void scheduleLong(Reading reading, Step step) {
+    haulers.execute(() -> run(reading, step));
   }
 
   private void run(Reading reading, Step step) {
@@ -190,6 +201,7 @@ final class Copier implements AutoCloseable {
     isClosed = true;
     copies.forEach(Reading::abandon);
     workers.shutdownNow();
+    haulers.shutdownNow();
     idle.forEach(Link::close);
     busy.forEach(Link::close);
   }

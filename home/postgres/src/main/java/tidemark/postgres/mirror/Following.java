@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,9 @@ final class Following implements Upstream.Follower {
    * its disk, sites may have later rows, and only a new history makes them drop those.
    */
   private boolean isNewest;
+
+  /** Those of the last connection, which a lost slot does not take away. */
+  private Map<Integer, Horizon> horizons = Map.of();
 
   private int fruitlessStreams;
   private long wrongRows;
@@ -194,6 +198,7 @@ final class Following implements Upstream.Follower {
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
       isNewest |=
           state != null && !state.isUsable() && state.confirmedPosition() <= anchor.position();
+      horizons = serverPosition(link) > anchor.position() ? horizons : Map.of();
       startOver("the slot is lost, or is not where it was left");
       return;
     }
@@ -228,7 +233,15 @@ final class Following implements Upstream.Follower {
             new Foreworks(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
       Tables current =
           new Tables(
-              intake, link, copier, foreworks, server, settings.limits().heldBytes(), counters);
+              intake,
+              link,
+              copier,
+              foreworks,
+              stream::horizon,
+              horizons,
+              server,
+              settings.limits().heldBytes(),
+              counters);
       tables = current;
       ServerSource source =
           new ServerSource(link, slot, stream, catalog, keeper, counters.fingerprints());
@@ -244,6 +257,8 @@ final class Following implements Upstream.Follower {
         trouble = null;
         sealer.run();
       } else {
+        tables = null;
+        horizons = Map.of();
         startOver("the server's history is not the one that was followed");
       }
     } catch (SQLException e) {
@@ -255,11 +270,17 @@ final class Following implements Upstream.Follower {
       if (anchor == null || !UNREADABLE_SLOT.contains(code)) {
         throw e;
       }
+      keepHorizons();
       startOver(Link.describe(e));
     } finally {
-
+      keepHorizons();
       keeper.rest(Set.of());
     }
+  }
+
+  private void keepHorizons() {
+    Tables last = tables;
+    horizons = last == null ? horizons : last.horizons();
   }
 
   private synchronized void setEmpty(boolean value) {

@@ -43,6 +43,14 @@ final class Foreworks implements AutoCloseable {
     List<Change> waiting = new ArrayList<>();
     @Nullable Forework work;
     int rows;
+
+    void handOn() {
+      if (work != null) {
+        rows += waiting.size();
+        work.add(waiting);
+        waiting = new ArrayList<>();
+      }
+    }
   }
 
   private static final class Running {
@@ -106,6 +114,7 @@ final class Foreworks implements AutoCloseable {
         each.close();
       } else {
         advance(each, tables);
+        start(each);
       }
     }
   }
@@ -129,6 +138,14 @@ final class Foreworks implements AutoCloseable {
               table ->
                   transaction.shares.computeIfAbsent(table, _ -> new Share()).waiting.add(change));
     }
+    for (Share share : transaction.shares.values()) {
+      if (!share.waiting.isEmpty()) {
+        share.handOn();
+      }
+    }
+  }
+
+  private void start(Running transaction) {
     transaction.shares.forEach(
         (table, share) -> {
           if (share.work == null && share.waiting.size() >= MIN_ROWS && table.canBeDrafted()) {
@@ -141,11 +158,7 @@ final class Foreworks implements AutoCloseable {
                     transaction.preview,
                     usedDrafts);
           }
-          if (share.work != null) {
-            share.rows += share.waiting.size();
-            share.work.add(share.waiting);
-            share.waiting = new ArrayList<>();
-          }
+          share.handOn();
         });
   }
 
@@ -158,6 +171,7 @@ final class Foreworks implements AutoCloseable {
     List<Change> all = commit.changes();
     Running transaction = running.isEmpty() ? null : running.remove(commit.xid());
     if (transaction == null) {
+      running.values().forEach(each -> advance(each, tables));
       return all;
     }
     committed.add(transaction);

@@ -56,6 +56,7 @@ final class MirroredTable {
   private volatile @Nullable Doubt doubt;
 
   private @Nullable Comparison comparison;
+  private @Nullable Horizon horizon;
   private long wrongRows;
 
   private volatile String progress = "about to start";
@@ -389,6 +390,14 @@ final class MirroredTable {
 
   void setDoubt(@Nullable Doubt value) {
     doubt = value;
+  }
+
+  @Nullable Horizon horizon() {
+    return horizon;
+  }
+
+  void setHorizon(@Nullable Horizon value) {
+    horizon = value;
   }
 
   @Nullable Comparison comparison() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,14 @@ final class PageReader {
 
   private final Table table;
   private final List<Decoder> decoders;
+  private final int[] allSlots;
   private final Parts parts;
   private final boolean isKeyless;
 
   PageReader(MirroredTable mirrored) {
     table = mirrored.table();
     decoders = mirrored.decoders();
+    allSlots = IntStream.range(0, decoders.size()).toArray();
     parts = mirrored.parts();
     isKeyless = mirrored.isKeyless();
   }
@@ -46,13 +49,13 @@ final class PageReader {
   /** Ends the transaction that {@link #lock} began, and gives how many rows it read. */
   long read(Link link, Selection selection, Sink sink) throws SQLException, InterruptedException {
     Map<RowKey, Integer> equalRows = new HashMap<>();
-    CopyOut copy = link.copying().copyOut(statement(selection));
+    CopyOut copy = link.copying().copyOut(statement(selection, allSlots));
     List<Delta> pieces = new ArrayList<>(List.of(new Delta(table)));
     long rows = 0;
     // Each row is a message, and the first follows the header.
     int start = HEADER_BYTES;
     for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
-      @Nullable Object[] values = decode(message, start);
+      @Nullable Object[] values = decode(message, start, allSlots);
       if (values != null) {
         parts.mark(values, selection.leaf().table().oid());
         if (isKeyless) {
@@ -78,6 +81,23 @@ final class PageReader {
     return rows;
   }
 
+  /** Within the transaction that {@link #lock} began. Gives how many rows there were. */
+  long readKeys(Link link, Selection selection, Consumer<RowKey> onKey) throws SQLException {
+    int[] slots = table.primaryKey().columns().stream().mapToInt(Integer::intValue).toArray();
+    CopyOut copy = link.copying().copyOut(statement(selection, slots));
+    long rows = 0;
+    int start = HEADER_BYTES;
+    for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
+      @Nullable Object[] values = decode(message, start, slots);
+      if (values != null) {
+        parts.mark(values, selection.leaf().table().oid());
+        onKey.accept(key(values));
+        rows++;
+      }
+    }
+    return rows;
+  }
+
   private RowKey key(@Nullable Object[] values) {
     return new RowKey(table.key(table.primaryKey(), values));
   }
@@ -96,12 +116,12 @@ final class PageReader {
 
   /** Columns go by position, as they do in the stream. */
   @SuppressWarnings("ReferenceEquality")
-  private String statement(Selection selection) {
+  private String statement(Selection selection, int[] slots) {
     Leaf leaf = selection.leaf();
     List<String> names = IntStream.range(0, decoders.size()).mapToObj(Selection::column).toList();
     return "COPY (SELECT %s FROM ONLY %s AS t (%s) WHERE %s) TO STDOUT (FORMAT binary)"
         .formatted(
-            IntStream.range(0, decoders.size())
+            IntStream.of(slots)
                 .mapToObj(i -> decoders.get(i) == Decoder.NOTHING ? "NULL" : names.get(i))
                 .collect(Collectors.joining(", ")),
             leaf.table().name().quoted(),
@@ -110,17 +130,16 @@ final class PageReader {
   }
 
   /** Null for the trailer. */
-  private @Nullable Object @Nullable [] decode(byte[] message, int start) {
+  private @Nullable Object @Nullable [] decode(byte[] message, int start, int[] slots) {
     ByteBuffer in = ByteBuffer.wrap(message).position(start);
-    int count = in.getShort();
-    if (count < 0) {
+    if (in.getShort() < 0) {
       return null;
     }
-    @Nullable Object[] values = new Object[count];
-    for (int i = 0; i < count; i++) {
+    @Nullable Object[] values = new Object[decoders.size()];
+    for (int slot : slots) {
       int length = in.getInt();
       if (length >= 0) {
-        values[i] = decoders.get(i).decode(message, in.position(), length);
+        values[slot] = decoders.get(slot).decode(message, in.position(), length);
         in.position(in.position() + length);
       }
     }

@@ -95,17 +95,21 @@ final class SeenKeys {
     return parts[(int) (hash >>> (Long.SIZE - PART_BITS))];
   }
 
-  /** Never 0, which marks a free slot. */
+  /**
+   * Never 0, which marks a free slot. Eight keys in a row share a line of the processor's cache.
+   */
   private long hash(RowKey key) {
+    byte[] bytes = key.bytes();
+    int place = bytes[bytes.length - 1] & 7;
     long hash = salt;
     long word = 1;
-    for (byte next : key.bytes()) {
-      word = word << Byte.SIZE | (next & 0xFF);
+    for (byte next : bytes) {
       if (word >>> 56 != 0) {
         hash = Keys.mix(hash ^ word);
         word = 1;
       }
+      word = word << Byte.SIZE | (next & 0xFF);
     }
-    return Keys.mix(hash ^ word) | 1;
+    return (Keys.mix(hash ^ (word - place)) + 2L * place) | 1;
   }
 }

@@ -23,7 +23,7 @@ import tidemark.store.intake.RowKey;
 record Selection(Leaf leaf, String condition) {
   static final int MAX_KEYS = 1_000;
 
-  private static final long RANGE_BYTES = 2 << 20;
+  static final long RANGE_BYTES = 2 << 20;
 
   static String column(int position) {
     return "\"#" + position + '"';
@@ -33,8 +33,12 @@ record Selection(Leaf leaf, String condition) {
     return new Selection(leaf, "true");
   }
 
+  Selection and(String other) {
+    return new Selection(leaf, "(%s) AND (%s)".formatted(condition, other));
+  }
+
   /** Ranges of pages. Rows on pages that are added later come by the stream. */
-  static List<Selection> pages(Link link, List<Leaf> leaves) throws SQLException {
+  static List<Selection> pages(Link link, List<Leaf> leaves, long rangeBytes) throws SQLException {
     List<Selection> ranges = new ArrayList<>();
     for (Leaf leaf : leaves) {
       long[] size =
@@ -48,7 +52,7 @@ record Selection(Leaf leaf, String condition) {
               leaf.table().oid());
       // Even an empty table is read, since that takes the stream past this moment.
       long pages = Math.max(1, size[0]);
-      long step = Math.max(1, pages / Math.max(1, size[1] / RANGE_BYTES));
+      long step = Math.max(1, pages / Math.max(1, size[1] / rangeBytes));
       for (long page = 0; page < pages; page += step) {
         String range =
             "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(page, Math.min(pages, page + step));

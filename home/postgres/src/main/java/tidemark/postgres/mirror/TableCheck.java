@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
@@ -22,7 +23,8 @@ import tidemark.store.intake.RowKey;
 /**
  * The steps of one {@link Comparison}. It reads PostgreSQL's pages, which finds the rows that are
  * wrong or missing. It then sweeps the store for keys that were on no page, and looks those up,
- * which finds the rows that should not be there.
+ * which finds the rows that should not be there. Of rows behind a {@link Horizon} it reads only the
+ * keys.
  */
 final class TableCheck {
   /** At leisure, PostgreSQL works for under 1.5% of the time, and this process for under 10%. */
@@ -30,6 +32,11 @@ final class TableCheck {
 
   private static final int REST_PER_STEP = 9;
   private static final int KEYS_PER_SWEEP = 50_000;
+
+  /** In a hurry a step reads so many ranges of pages, and reports once. */
+  private static final int RANGES_PER_STEP = 4;
+
+  private static final long URGENT_RANGE_BYTES = 6 << 20;
 
   /** The store's keys after one and up to another. Null is no bound. */
   private record Stretch(@Nullable RowKey after, byte @Nullable [] last) {}
@@ -40,6 +47,8 @@ final class TableCheck {
   private final Comparison comparison;
   private final boolean isUrgent;
   private final Table table;
+  private final Table storedTable;
+  private final Footing footing;
   private final PageReader reader;
   private final List<Leaf> leaves;
 
@@ -53,6 +62,7 @@ final class TableCheck {
   private final TreeSet<byte[]> landmarks = new TreeSet<>(Arrays::compareUnsigned);
 
   private boolean mayHaveExtraRows = true;
+  private volatile @Nullable Horizon horizon;
 
   /** How long the current step has spent at home. At leisure there is one step at a time. */
   private volatile long homeNanos;
@@ -71,6 +81,8 @@ final class TableCheck {
     this.comparison = comparison;
     this.isUrgent = isUrgent;
     table = mirrored.table();
+    storedTable = mirrored.storedTable();
+    footing = mirrored.stored().source().footing();
     reader = new PageReader(mirrored);
     leaves = mirrored.stored().source().leaves();
   }
@@ -93,6 +105,7 @@ final class TableCheck {
     synchronized (this) {
       mayHaveExtraRows = addedLeaves == null;
     }
+    horizon = mirrored.horizon();
     awaitWriters(new EarlierWriters(wanted), wanted, 0);
   }
 
@@ -112,7 +125,12 @@ final class TableCheck {
 
   private void divide(Link link, List<Leaf> wanted) throws SQLException {
     long startNanos = System.nanoTime();
-    List<Selection> all = Selection.pages(link, wanted);
+    Horizon known = horizon;
+    if (known != null && !known.holds(link, footing)) {
+      horizon = null;
+    }
+    List<Selection> all =
+        Selection.pages(link, wanted, isUrgent ? URGENT_RANGE_BYTES : Selection.RANGE_BYTES);
     synchronized (this) {
       unread.addAll(all);
       ranges = all.size();
@@ -123,28 +141,45 @@ final class TableCheck {
   }
 
   private synchronized Copier.@Nullable Step nextRange() {
-    Selection range = unread.poll();
-    if (range == null) {
+    List<Selection> taken = new ArrayList<>();
+    while (!unread.isEmpty() && taken.size() < (isUrgent ? RANGES_PER_STEP : 1)) {
+      taken.add(unread.remove());
+    }
+    if (taken.isEmpty()) {
       return null;
     }
     int percent = (int) (100L * (ranges - unread.size() - 1) / ranges);
     mirrored.setProgress(String.format(Locale.ROOT, "%d%% compared", percent));
     return link -> {
-      try (Comparison.Window window = comparison.open()) {
-        List<RowKey> first = new ArrayList<>();
-        Consumer<RowKey> onKey =
-            key -> {
-              comparison.seen.add(key);
-              if (first.isEmpty()) {
-                first.add(key);
-              }
-            };
-        compare(link, range, window, onKey, /* reportsAll= */ false);
-        synchronized (this) {
-          first.forEach(key -> landmarks.add(key.bytes()));
+      try (Findings findings = newFindings()) {
+        for (Selection range : taken) {
+          compareRange(link, range, findings);
         }
+        report(findings);
       }
     };
+  }
+
+  private void compareRange(Link link, Selection range, Findings findings)
+      throws SQLException, InterruptedException {
+    List<RowKey> first = new ArrayList<>();
+    Consumer<RowKey> onKey =
+        key -> {
+          comparison.seen.add(key);
+          if (first.isEmpty()) {
+            first.add(key);
+          }
+        };
+    PageReader.lock(link, range.leaf());
+    Horizon known = horizon;
+    if (known != null) {
+      comparison.onCompared(reader.readKeys(link, range.and("NOT " + known.isNewer()), onKey));
+    }
+    Selection whole = known == null ? range : range.and(known.isNewer());
+    compare(link, whole, findings, onKey, /* reportsAll= */ false);
+    synchronized (this) {
+      first.forEach(key -> landmarks.add(key.bytes()));
+    }
   }
 
   /** By now the rows that moved to other pages while those were read are durable. */
@@ -188,7 +223,8 @@ final class TableCheck {
             if (!comparison.seen.contains(key) && !isGone(head, key)) {
               unseen.add(key);
             }
-            if (++count[0] == KEYS_PER_SWEEP || unseen.size() == Selection.MAX_KEYS) {
+            if (++count[0] == KEYS_PER_SWEEP
+                || (!isUrgent && unseen.size() == Selection.MAX_KEYS)) {
               rest.add(new Stretch(key, stretch.last));
             }
             return rest.isEmpty();
@@ -221,41 +257,47 @@ final class TableCheck {
       return;
     }
     Set<RowKey> absent = new HashSet<>(keys);
-    try (Comparison.Window window = comparison.open()) {
-      for (Selection selection : Selection.keys(leaves, table, keys)) {
-        compare(link, selection, window, absent::remove, reportsAll);
+    try (Findings findings = newFindings()) {
+      for (int from = 0; from < keys.size(); from += Selection.MAX_KEYS) {
+        List<RowKey> some = keys.subList(from, Math.min(keys.size(), from + Selection.MAX_KEYS));
+        for (Selection selection : Selection.keys(leaves, table, some)) {
+          PageReader.lock(link, selection.leaf());
+          compare(link, selection, findings, absent::remove, reportsAll);
+        }
       }
-      reportAbsent(window, absent);
+      absent.forEach(key -> findings.add(key, null));
+      report(findings);
     }
   }
 
   /** Rows that have no key cannot be looked up, so one snapshot must have them all. */
   private void compareAtOnce(Link link) throws SQLException, InterruptedException {
-    try (Comparison.Window window = comparison.open();
+    try (Findings findings = newFindings();
         Intake.Head head = intake.head()) {
       Set<RowKey> absent = new HashSet<>();
       head.forEachDurableKey(table, null, absent::add);
-      Selection all = Selection.all(leaves.getFirst());
-      compare(link, all, window, absent::remove, /* reportsAll= */ false);
-      reportAbsent(window, absent);
+      PageReader.lock(link, leaves.getFirst());
+      compare(
+          link,
+          Selection.all(leaves.getFirst()),
+          findings,
+          absent::remove,
+          /* reportsAll= */ false);
+      absent.forEach(key -> findings.add(key, null));
+      report(findings);
     }
   }
 
+  /** Ends the transaction in which the table has been locked. */
   private void compare(
-      Link link,
-      Selection selection,
-      Comparison.Window window,
-      Consumer<RowKey> onKey,
-      boolean reportsAll)
+      Link link, Selection selection, Findings findings, Consumer<RowKey> onKey, boolean reportsAll)
       throws SQLException, InterruptedException {
-    PageReader.lock(link, selection.leaf());
     long count =
         reader.read(
             link,
             selection,
             (pieces, isLocked) -> {
               long startNanos = System.nanoTime();
-              Delta differing = new Delta(table);
               try (Intake.Head head = intake.head()) {
                 for (Delta piece : pieces) {
                   head.forEachRow(
@@ -265,34 +307,24 @@ final class TableCheck {
                         onKey.accept(key);
                         byte[] read = piece.row(key);
                         if (reportsAll || !mirrored.isSameRow(stored, read)) {
-                          differing.put(key, read);
+                          findings.add(key, read);
                         }
                       });
                 }
               }
               homeNanos = System.nanoTime() - startNanos;
-              report(window, differing, isLocked);
+              findings.reportIfMany(isLocked);
             });
     comparison.onCompared(count);
   }
 
-  private void reportAbsent(Comparison.Window window, Set<RowKey> keys)
-      throws SQLException, InterruptedException {
-    Delta absent = new Delta(table);
-    keys.forEach(key -> absent.put(key, null));
-    report(window, absent, /* isLocked= */ false);
+  private Findings newFindings() {
+    return new Findings(copier, intake, comparison, storedTable, isUrgent);
   }
 
-  /** Most of what differs in a table that is followed has only just changed. */
-  private void report(Comparison.Window window, Delta rows, boolean isLocked)
-      throws SQLException, InterruptedException {
-    if (rows.size() > 0) {
-      long startNanos = System.nanoTime();
-      intake.awaitRoomToCopy();
-      copier.awaitSeal(comparison, isUrgent, isLocked);
-      comparison.report(window, rows);
-      sealNanos = System.nanoTime() - startNanos;
-    }
+  private void report(Findings findings) throws SQLException, InterruptedException {
+    findings.report(/* isLocked= */ false);
+    sealNanos = findings.sealNanos();
   }
 
   private void afterSeal(Runnable next) {
@@ -326,10 +358,8 @@ final class TableCheck {
   }
 
   /** Takes a step, and rests before the next. */
-  private void schedule(Copier.Step step, Runnable next) {
-    copier.schedule(
-        comparison,
-        0,
+  private synchronized void schedule(Copier.Step step, Runnable next) {
+    Copier.Step timed =
         link -> {
           homeNanos = 0;
           sealNanos = 0;
@@ -337,7 +367,12 @@ final class TableCheck {
           step.run(link);
           long queryNanos = System.nanoTime() - startNanos - homeNanos - sealNanos;
           copier.later(restNanos(queryNanos, homeNanos), next);
-        });
+        };
+    if (isUrgent && ranges > RANGES_PER_STEP) {
+      copier.scheduleLong(comparison, timed);
+    } else {
+      copier.schedule(comparison, 0, timed);
+    }
   }
 
   private long restNanos(long queryNanos, long atHomeNanos) {

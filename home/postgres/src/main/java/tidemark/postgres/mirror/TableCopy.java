@@ -72,7 +72,7 @@ final class TableCopy {
   }
 
   private void divide(Link link) throws SQLException {
-    List<Selection> all = Selection.pages(link, leaves);
+    List<Selection> all = Selection.pages(link, leaves, Selection.RANGE_BYTES);
     synchronized (this) {
       unread.addAll(all);
       ranges = all.size();

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ final class Tables {
    */
   private static final long JOIN_SPACING_NANOS = 500 * Scheduler.MILLIS;
 
+  private static final long HORIZON_SPACING_NANOS = 100 * Scheduler.MILLIS;
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
   private static final long LAST_RETRY_NANOS = 600 * Scheduler.SECONDS;
 
@@ -68,6 +70,8 @@ final class Tables {
   private final Link link;
   private final Copier copier;
   private final Foreworks foreworks;
+  private final LongSupplier horizonXid;
+  private final String serverRun;
   private final Survey survey;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
@@ -89,6 +93,7 @@ final class Tables {
   private final Set<Long> aheadOfStream = new HashSet<>();
 
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
+  private long raisedNanos = System.nanoTime() - HORIZON_SPACING_NANOS;
   private long bytes;
 
   Tables(
@@ -96,6 +101,8 @@ final class Tables {
       Link link,
       Copier copier,
       Foreworks foreworks,
+      LongSupplier horizonXid,
+      Map<Integer, Horizon> horizons,
       ServerCatalog server,
       long maxBytes,
       Mirror.Counters counters)
@@ -106,6 +113,8 @@ final class Tables {
     this.link = link;
     this.copier = copier;
     this.foreworks = foreworks;
+    this.horizonXid = horizonXid;
+    serverRun = Horizon.serverRun(link);
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
@@ -117,6 +126,7 @@ final class Tables {
       if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept);
         table.describeAs(source, link);
+        table.setHorizon(horizons.get(kept.primaryIndexId()));
         add(table);
         if (!vouched.contains(kept.primaryIndexId())) {
           doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));
@@ -265,6 +275,7 @@ final class Tables {
     changed.forEach(MirroredTable::onSealed);
     changed.removeIf(MirroredTable::isConfirmed);
     countBytes();
+    raiseHorizons();
     if (isRearranged) {
       all.forEach(table -> table.maybeStartUpkeep(copier));
     }
@@ -276,6 +287,31 @@ final class Tables {
     all.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all);
     foreworks.onSealed(byLeaf::get);
+  }
+
+  private void raiseHorizons() {
+    long xid = horizonXid.getAsLong();
+    if (xid == 0 || System.nanoTime() - raisedNanos < HORIZON_SPACING_NANOS) {
+      return;
+    }
+    raisedNanos = System.nanoTime();
+    for (MirroredTable table : all) {
+      if (table.isServed()) {
+        table.setHorizon(new Horizon(xid, table.kept().footing(), serverRun));
+      }
+    }
+  }
+
+  /** By the ids of the tables' primary indexes. */
+  Map<Integer, Horizon> horizons() {
+    Map<Integer, Horizon> horizons = new HashMap<>();
+    for (MirroredTable table : all) {
+      Horizon horizon = table.horizon();
+      if (horizon != null) {
+        horizons.put(table.table().primaryKey().id(), horizon);
+      }
+    }
+    return horizons;
   }
 
   private void settleCopies() {

@@ -3,11 +3,15 @@ package tidemark.postgres.stream;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -28,6 +32,7 @@ public final class ChangeStream implements AutoCloseable {
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int COMMIT_BYTES = 400;
   private static final int HEADER_BYTES = 25;
+  private static final int SENT_AT = 17;
   private static final long REPORT_NANOS = 250 * Scheduler.MILLIS;
 
   /** Small blocks, so that a large transaction is noticed early and holds up others briefly. */
@@ -39,9 +44,15 @@ public final class ChangeStream implements AutoCloseable {
   private final CopyDual wire;
   private final Assembler assembler;
   private final BlockingQueue<StreamedCommit> commits = new LinkedBlockingQueue<>();
+  private final FloodDelay delay = new FloodDelay();
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
       Thread.ofPlatform().name("postgres-stream").daemon().unstarted(this::run);
+
+  /** By places in the WAL, the id below which every transaction had ended by then. */
+  private final NavigableMap<Long, Long> endedBelow = new ConcurrentSkipListMap<>();
+
+  private volatile long horizon;
   private volatile long confirmedPosition;
   private volatile @Nullable SQLException failure;
 
@@ -96,6 +107,9 @@ public final class ChangeStream implements AutoCloseable {
     SQLException failed = failure;
     if (commit != null) {
       room.release(weight(commit));
+      Map<Long, Long> passed = endedBelow.headMap(commit.anchor().position());
+      passed.values().forEach(xid -> horizon = xid);
+      passed.clear();
     } else if (failed != null) {
       throw failed;
     }
@@ -115,6 +129,14 @@ public final class ChangeStream implements AutoCloseable {
   /** Says where the server's WAL ends just now, and what it shows. Any thread may call it. */
   public void onServer(long position, Snapshot snapshot) {
     assembler.onServer(position, snapshot);
+    endedBelow.put(position, snapshot.xmin());
+  }
+
+  /**
+   * Every transaction with an earlier id has ended before the last commit that was polled; or 0.
+   */
+  public long horizon() {
+    return horizon;
   }
 
   private void run() {
@@ -142,10 +164,15 @@ public final class ChangeStream implements AutoCloseable {
 
   private void take(ByteBuffer message) throws InterruptedException {
     StreamedCommit commit = assembler.accept(message);
-    assembler.onRead(message.getLong(1), System.nanoTime());
+    long nowNanos = System.nanoTime();
+    assembler.onRead(message.getLong(1), nowNanos);
     if (commit != null) {
       room.acquire(weight(commit));
       commits.add(commit);
+    }
+    long waitNanos = delay.nanosAfter(message.limit(), message.getLong(SENT_AT), nowNanos);
+    if (waitNanos > 0) {
+      LockSupport.parkNanos(waitNanos);
     }
   }
 

@@ -33,10 +33,13 @@ public final class Preview {
 
   /** Those that have come since the last call. */
   public synchronized List<Change> take() {
+    if (untaken.isEmpty()) {
+      return List.of();
+    }
     List<Change> changes = untaken;
     untaken = new ArrayList<>();
     taken += changes.size();
-    lastTaken = changes.isEmpty() ? lastTaken : changes.getLast();
+    lastTaken = changes.getLast();
     return changes;
   }
 

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.sql.SQLException;
@@ -83,6 +84,69 @@ class RepairTest extends MirrorTest {
     assertStillMirrored(index, "SELECT count(*), sum(id) FROM t WHERE n = 0");
     assertEquals(history, home.history());
     assertEquals(6_001, home.count("postgres_repaired_rows"));
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  /** A repair reads the values only of rows that later transactions have made. */
+  @Test
+  void noChangeHidesAmongTheOldRows() throws Exception {
+    app.run(
+        "CREATE TYPE mood AS ENUM ('sad', 'ok')",
+        "CREATE TABLE moods (id int PRIMARY KEY, m mood)",
+        "INSERT INTO moods VALUES (1, 'sad')",
+        "CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id)",
+        "CREATE TABLE part1 PARTITION OF parts FOR VALUES IN (1)",
+        "CREATE TABLE part2 (id int PRIMARY KEY)",
+        "INSERT INTO part2 VALUES (2)");
+    serveSmallTable();
+    assertMirrored("SELECT count(*) FROM moods, parts");
+    Client early = connect("app");
+    Thread.sleep(200);
+    early.run("BEGIN", "SAVEPOINT s", "UPDATE t SET n = 11 WHERE id = 1");
+    app.run("UPDATE t SET n = 22 WHERE id = 2");
+    Thread.sleep(200);
+    home.prove();
+    Client holder = loseTheSlot();
+    early.run("COMMIT");
+    app.run(
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'",
+        "ALTER TABLE parts ATTACH PARTITION part2 FOR VALUES IN (2)",
+        "UPDATE t SET id = 4 WHERE id = 3",
+        "VACUUM (FULL, FREEZE) t");
+    holder.run("COMMIT");
+    assertMirrored(ALL);
+    assertMirrored("SELECT * FROM moods");
+    assertMirrored("SELECT * FROM parts");
+  }
+
+  @Test
+  void aMostlyChangedTableIsRepairedInBulkWhileWritesGoOn() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, kind int)",
+        "CREATE INDEX ON t (kind)",
+        "INSERT INTO t SELECT g, g, g % 9 FROM generate_series(0, 29999) g");
+    startHome();
+    assertMirrored("SELECT count(*) FROM t");
+    HeldRows held = new HeldRows(home, "t");
+    Client holder = loseTheSlot();
+    app.run("UPDATE t SET n = n + id % 4, kind = id % 7", "DELETE FROM t WHERE id % 5 = 2");
+    AtomicBoolean isOver = new AtomicBoolean();
+    Client writer = connect("app");
+    CompletableFuture<Void> writing =
+        inBackground(
+            () -> {
+              for (int i = 0; !isOver.get(); i++) {
+                writer.run("UPDATE t SET n = n + 1, kind = 8 WHERE id = " + i * 7_919L % 30_000);
+              }
+              return true;
+            });
+    holder.run("COMMIT");
+    home.awaitServed("SELECT count(*) FROM t");
+    isOver.set(true);
+    writing.join();
+    assertMirrored("SELECT count(*), sum(n * (id % 97)), sum(kind) FROM t");
+    held.catchUpAndCompare();
+    assertFalse(held.hasDropped());
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 

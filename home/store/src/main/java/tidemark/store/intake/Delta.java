@@ -43,6 +43,10 @@ public final class Delta {
     bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
   }
 
+  public boolean hasDraft() {
+    return draft != null;
+  }
+
   /** Whether it has no draft yet, and this one was made for the indexes that it maintains. */
   public boolean accepts(Draft offered) {
     return draft == null && idsOf(offered.table()).equals(idsOf(table));
