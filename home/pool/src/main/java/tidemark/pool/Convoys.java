@@ -17,10 +17,10 @@ import tidemark.pool.effects.Statement;
 
 /** Decides which of the waiting reads go along with one that has been lent a connection. */
 final class Convoys {
-  private static final int MAX_SEATS = 64;
+  private static final int MAX_SEATS = 128;
 
   /** How long a convoy should take, so that its first read does not wait long for its last. */
-  private static final long AIM_NANOS = 20 * Scheduler.MILLIS;
+  private static final long AIM_NANOS = 40 * Scheduler.MILLIS;
 
   private static final long BAR_NANOS = 5 * Scheduler.SECONDS;
   private static final int MAX_BARRED = 1_000;
@@ -102,7 +102,7 @@ final class Convoys {
         && reach.settings().isEmpty()
         && reach.localSettings().isEmpty()
         && !statement.needsValues()
-        && !(read.isPrepared() && statement.mayFixTime());
+        && !(read.form() == LoneRead.Form.BIND && statement.mayFixTime());
   }
 
   Statement read(LoneRead read) {

@@ -17,7 +17,6 @@ import tidemark.passthrough.wire.Splitter;
  * @param source the end of its Parse: the text and the types
  * @param resultType what its client has been told of a statement that it prepared earlier, else 0
  * @param requests the Bind, the Execute and any Describes
- * @param isQuery whether its client sent a simple query
  * @param length how many messages and notes the group has
  */
 record LoneRead(
@@ -25,8 +24,15 @@ record LoneRead(
     ByteBuffer source,
     long resultType,
     List<FramedMessage> requests,
-    boolean isQuery,
+    Form form,
     int length) {
+  /** What its client sent. */
+  enum Form {
+    QUERY,
+    PARSE_AND_BIND,
+    BIND
+  }
+
   static final int MAX_BYTES = 16 << 10;
 
   /** Without backslashes and in ASCII, it is read alike under any settings. */
@@ -74,7 +80,7 @@ record LoneRead(
   static LoneRead ofQuery(String sql, int length) {
     ByteBuffer source = FramedMessage.parse("", sql, List.of()).body();
     FramedMessage.string(source);
-    return new LoneRead(sql, source.slice(), 0, AS_QUERY, true, length);
+    return new LoneRead(sql, source.slice(), 0, AS_QUERY, Form.QUERY, length);
   }
 
   private static @Nullable LoneRead ofExtended(
@@ -84,14 +90,13 @@ record LoneRead(
     StringBuilder types = new StringBuilder();
     group.forEach(message -> types.append(isAbout(name, message) ? message.type() : '?'));
     boolean isAsked = prepare.use() == Note.Prepare.Use.ASKED;
-    boolean isDescribed = prepare.use() == Note.Prepare.Use.BOUND && prepare.resultType() != 0;
-    return (isAsked || isDescribed) && EXTENDED.matcher(types).matches()
+    return prepare.use() != Note.Prepare.Use.NAMED && EXTENDED.matcher(types).matches()
         ? new LoneRead(
             FramedMessage.string(source.slice()),
             source.slice(),
             isAsked ? 0 : prepare.resultType(),
             group.subList(0, group.size() - 1),
-            false,
+            isAsked ? Form.PARSE_AND_BIND : Form.BIND,
             length)
         : null;
   }
@@ -146,6 +151,6 @@ record LoneRead(
 
   /** Whether its client gets a reply of this type to its Parse or its requests. */
   boolean expects(char reply) {
-    return !isQuery || "12".indexOf(reply) < 0;
+    return reply == '1' ? form == Form.PARSE_AND_BIND : reply != '2' || form != Form.QUERY;
   }
 }

@@ -50,6 +50,9 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   /** So many overdue reads may exceed the limit, because those within it may be asleep. */
   private static final int OVERDUE_BEYOND_LIMIT = 3;
 
+  /** Reads take turns with writes for one connection in so many, on which they go in convoys. */
+  private static final int RESERVED_PART = 16;
+
   private static final int NEAR_THE_FRONT = 256;
 
   /** Its need stays the same while it waits. */
@@ -140,7 +143,10 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     for (var line : lines.entrySet()) {
       var first = line.getValue().firstEntry();
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
-      Need need = isOverdue || reads() < eighths(1) ? Need.WRITE : line.getKey().need;
+      Need need =
+          isOverdue || reads() < poolSize.getAsInt() / RESERVED_PART
+              ? Need.WRITE
+              : line.getKey().need;
       if ((bestNeed == null || need.compareTo(bestNeed) < 0)
           && mayStart(line.getKey(), isOverdue)) {
         best = first.getKey();

@@ -87,6 +87,8 @@ public final class Statements {
     tables.execute(
         "SELECT a.id, sum(b.n) FROM t a JOIN t b ON b.id = a.id WHERE a.d >= '2000-01-01'"
             + " GROUP BY a.id HAVING count(*) > 0 ORDER BY 2 LIMIT 1");
+    // Long enough that what runs for each item is compiled before a client's list needs it.
+    tables.execute("SELECT n FROM t WHERE id IN (" + "1, ".repeat(500) + "2)");
   }
 
   private static Parsed lifted(StatementScanner scanner) {

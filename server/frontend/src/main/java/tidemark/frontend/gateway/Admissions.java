@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +159,7 @@ final class Admissions {
     volatile @Nullable Profile profile;
     volatile @Nullable SqlException refusal;
     final Set<LoginShare> sessions = ConcurrentHashMap.newKeySet();
-    final AtomicInteger fallingBack = new AtomicInteger();
+    final Occupancy occupancy = new Occupancy();
     private final List<Waiter> waiters = new ArrayList<>();
     private long acceptedNanos;
     private long usedNanos;

@@ -101,7 +101,7 @@ public final class Gateway {
   }
 
   private @Nullable SqlException refusalOf(LoginShare session, Note.Need need) {
-    if (need == Note.Need.FALLBACK && !session.startFallingBack(nowNanos())) {
+    if (!session.goAway(need, nowNanos())) {
       return new SqlException(
           SqlState.OVERLOADED,
           "the statement was not run: most of this login's connections wait for PostgreSQL");

@@ -4,21 +4,24 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
 /** One session's share in a login that PostgreSQL has accepted. It is for that session's loop. */
 public final class LoginShare {
-  /** So few reads that fall back are never refused for their number. */
-  private static final int FEW = 16;
-
   final Runnable onEnd;
   private final Admissions.Known known;
 
   private final SharedToken sharedToken;
 
   private long answeredNanos = -Scheduler.SECONDS;
-  private boolean isFallingBack;
+
+  /** When it last had something passed through, or tried to. */
+  private long leftNanos = 1;
+
+  /** What it waits for PostgreSQL with, if anything. */
+  private Note.@Nullable Need away;
 
   LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd) {
     this.sharedToken = sharedToken;
@@ -47,23 +50,28 @@ public final class LoginShare {
   /** The site has answered the session itself, at about this time. */
   public void onAnswered(long nanos) {
     answeredNanos = nanos;
+    known.occupancy.onAnswered(nanos);
   }
 
   /**
-   * A read that falls back holds its connection for a round trip. So that the application's pool
-   * stays free for the reads that the site can answer, a quarter of it is kept for those, if there
-   * are any.
+   * Counts it as waiting for PostgreSQL, and gives whether it may. A connection on which the site
+   * answers nothing has nobody to be kept free for.
    */
-  boolean startFallingBack(long nowNanos) {
-    isFallingBack = true;
-    return known.fallingBack.incrementAndGet() <= Math.max(FEW, known.sessions.size() * 3 / 4)
-        || nowNanos - answeredNanos > Scheduler.SECONDS;
+  boolean goAway(Note.Need need, long nowNanos) {
+    boolean getsAnswers = leftNanos - answeredNanos <= Scheduler.SECONDS;
+    leftNanos = nowNanos;
+    stopFallingBack();
+    away = need;
+    known.occupancy.count(need == Note.Need.FALLBACK, 1);
+    return need != Note.Need.FALLBACK
+        || !getsAnswers
+        || !known.occupancy.isCrowded(known.sessions.size(), nowNanos);
   }
 
   public void stopFallingBack() {
-    if (isFallingBack) {
-      isFallingBack = false;
-      known.fallingBack.decrementAndGet();
+    if (away != null) {
+      known.occupancy.count(away == Note.Need.FALLBACK, -1);
+      away = null;
     }
   }
 

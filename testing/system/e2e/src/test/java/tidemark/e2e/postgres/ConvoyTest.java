@@ -85,8 +85,9 @@ class ConvoyTest {
     FramedMessage[] bindUnnamed = all(bind("", "", "3"), DESCRIBE, EXECUTE, SYNC);
     FramedMessage[] useUnnamed = all(parse("", sql), bind("", "", "2"), DESCRIBE, EXECUTE, SYNC);
     compare(
-        6,
+        7,
         named(1),
+        new Client(all(parse("s", sql), SYNC), Client.prepared(sql, "6").read),
         Client.prepared(sql, "4"),
         Client.prepared(sql, "0"),
         new Client(NOTHING, useUnnamed, bindUnnamed),
