@@ -20,6 +20,9 @@ public final class Pace {
   static final long FIRST_REST_NANOS = Scheduler.SECONDS;
   private static final long LONGEST_REST_NANOS = 60 * Scheduler.SECONDS;
 
+  /** A whole try that runs out doubles its call's time, so a long one has to be rare at once. */
+  private static final int REST_PER_TRY = 16;
+
   private static final int MAX_SLOW_CALLS = 32;
 
   /** The hashes of the calls that have lately run out. */
@@ -55,9 +58,9 @@ public final class Pace {
     long sinceNanos = nowNanos - restsSinceNanos;
     if (sinceNanos >= restNanos) {
       boolean isStillSlow = sinceNanos < restNanos + LONGEST_REST_NANOS;
-      restNanos = Math.clamp(isStillSlow ? 2 * restNanos : 0, FIRST_REST_NANOS, LONGEST_REST_NANOS);
+      restNanos = isStillSlow ? Math.min(2 * restNanos, LONGEST_REST_NANOS) : 0;
     }
-    restNanos = Math.max(restNanos, FIRST_REST_NANOS);
+    restNanos = Math.max(restNanos, Math.max(FIRST_REST_NANOS, REST_PER_TRY * call.patienceNanos()));
     triedNanos = call.patienceNanos();
     restsSinceNanos = nowNanos;
   }

@@ -71,6 +71,11 @@ final class LocalRun {
     passage = router.passage;
     reporter = router.reporter;
     state = before.copy();
+    PostgresSettings local = passage.isInTransaction() ? passage.transaction.localSettings() : null;
+    if (local != null) {
+      state.outcomes = new State.Outcomes(state.settings, state.settings);
+      state.settings = local;
+    }
     reads = new LocalReads(router, state, impatience);
     session = new SessionStatements(routing, state, router.initial, passage, reads);
     planner = new LocalPlanner(this, router);
@@ -125,6 +130,10 @@ final class LocalRun {
    * @param startNanos when the group's turn came
    */
   void commit(long startNanos) {
+    if (commands.isInPostgres()) {
+      state.settings = state.settingsOutside();
+      state.outcomes = null;
+    }
     queries.tally(startNanos);
     if (!changed.isEmpty()) {
       changed.forEach(namespace::changeHere);

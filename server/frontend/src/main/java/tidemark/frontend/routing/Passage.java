@@ -53,6 +53,10 @@ final class Passage implements Pipe.Listener {
   /** Set once the pipe has failed: whether anything had left by then. */
   private @Nullable Boolean failedOpen;
 
+  /** The session's, when the site last answered the end of PostgreSQL's transaction. */
+  private Map<String, String> settingsAtEnd = Map.of();
+
+  private boolean isLeft;
   private boolean isInGroup;
   private boolean hasTemporaries;
   private boolean owesToken;
@@ -90,6 +94,11 @@ final class Passage implements Pipe.Listener {
 
   boolean isInGroup() {
     return isInGroup;
+  }
+
+  /** Whether PostgreSQL has nothing of the session's, but perhaps a transaction that is ending. */
+  boolean holdsNothing() {
+    return pipe == null || hold == Hold.ENDING;
   }
 
   boolean isPinned() {
@@ -174,6 +183,11 @@ final class Passage implements Pipe.Listener {
               need,
               state.token));
       outbound.handOver(state.cursors);
+    } else if (hold == Hold.ENDING && !isBusy()) {
+      String missed = state.settingsOutside().statementsSince(settingsAtEnd);
+      if (!missed.isEmpty()) {
+        outbound.note(new Note.Replay(FramedMessage.fromText(missed), 'I'));
+      }
     }
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
@@ -223,6 +237,7 @@ final class Passage implements Pipe.Listener {
     Objects.requireNonNull(pipe)
         .write(FramedMessage.query(commits ? "COMMIT" : "ROLLBACK").bytes());
     hold = hold.after(Hold.Event.ENDED_IN_SITE);
+settingsAtEnd = router.state.settings.changed;
     outbound.expectsTransaction = false;
     transaction.onNews(null);
     reckoning.clear();
@@ -257,8 +272,40 @@ final class Passage implements Pipe.Listener {
     }
   }
 
+  /**
+   * Closes it for good. Only the end of a transaction brings the token with which its answers can
+   * be kept, and a client that connects for each page is gone before that.
+   */
+  void leave() {
+    isLeft = true;
+    if (holdsNothing() && !isBusy() && recorder.hasAnswers()) {
+      takeLastReplies();
+    } else {
+      close();
+    }
+  }
+
+  private void takeLastReplies() {
+    for (FramedMessage reply; pipe != null && (reply = replies.next()) != null; ) {
+      if (reply.type() != Note.TYPE) {
+        takeOfEnd(reply);
+      } else if (Note.read(reply) instanceof Note.Settled settled) {
+        record(settled);
+      } else {
+        close();
+      }
+    }
+    if (failedOpen != null) {
+      close();
+    }
+  }
+
+  private void record(Note.Settled settled) {
+    recorder.onSettled(settled.token(), settled.doings().isRepeatable());
+  }
+
   /** Rolls back whatever is open, and frees whatever is held. */
-  void close() {
+  private void close() {
     if (pipe != null) {
       pipe.close();
       router.admission.stopFallingBack();
@@ -275,7 +322,7 @@ final class Passage implements Pipe.Listener {
   @Override
   public void onBytes(byte[] bytes) {
     replies.add(bytes);
-    router.wake.run();
+wake();
   }
 
   @Override
@@ -286,7 +333,15 @@ final class Passage implements Pipe.Listener {
   @Override
   public void onEnd(boolean wasOpen) {
     failedOpen = wasOpen;
-    router.wake.run();
+    wake();
+  }
+
+  private void wake() {
+    if (isLeft) {
+      takeLastReplies();
+    } else {
+      router.wake.run();
+    }
   }
 
   /** Passes on the next reply, if one has come. */
@@ -413,8 +468,7 @@ final class Passage implements Pipe.Listener {
 
   private void heed(Note note, Output out) {
     switch (note) {
-      case Note.Settled settled when hold == Hold.ENDING ->
-          recorder.onSettled(settled.token(), settled.doings().isRepeatable());
+      case Note.Settled settled when hold == Hold.ENDING -> record(settled);
       case Note.SoFar soFar -> {
         router.state.raiseToken(soFar.token());
         news = soFar;
@@ -443,7 +497,7 @@ final class Passage implements Pipe.Listener {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     owesToken &= settled.token() == 0;
-    recorder.onSettled(settled.token(), settled.doings().isRepeatable());
+record(settled);
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     if (last != null && last.remark().text() != null) {

@@ -178,6 +178,18 @@ final class PostgresSettings {
     return fewer.remove(name) == null ? this : new PostgresSettings(profile, Map.copyOf(fewer));
   }
 
+  /** What brings a connection from these earlier changes to its own. */
+  String statementsSince(Map<String, String> earlier) {
+    StringBuilder sql = new StringBuilder();
+    for (String name : earlier.keySet()) {
+      sql.append(changed.containsKey(name) ? "" : "RESET " + Sql.name(name) + ";");
+    }
+    changed.forEach(
+        (name, value) ->
+            sql.append(value.equals(earlier.get(name)) ? "" : Sql.setConfig(name, value, false) + ";"));
+    return sql.toString();
+  }
+
   /** Whether the site knows all that a reset of everything would tell the client. */
   boolean isEasilyReset() {
     return !changed.containsKey("role")

@@ -80,6 +80,11 @@ final class Recorder {
     this.namespace = namespace;
   }
 
+  /** Whether any wait for a token. */
+  boolean hasAnswers() {
+    return !answered.isEmpty();
+  }
+
   long heldBytes() {
     return bytes;
   }

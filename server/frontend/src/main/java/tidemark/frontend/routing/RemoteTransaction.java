@@ -33,6 +33,9 @@ final class RemoteTransaction {
   /** Null until it has begun. */
   private @Nullable String isolation;
 
+  /** With its {@code SET LOCAL}s, if the site answered any before it went. */
+  private @Nullable PostgresSettings localSettings;
+
   private boolean hasOnlyRead;
 
   /** Null unless it came with the last reply. */
@@ -47,7 +50,11 @@ final class RemoteTransaction {
    * @param isWanted false if the site has nothing to gain
    */
   void begin(State state, boolean isWanted) {
-    isFollowed = isWanted && state.status != 'E' && state.outcomes == null;
+    State.Outcomes outcomes = state.outcomes;
+    // A rollback to a savepoint could undo a setting unseen.
+    boolean keepsSettings = outcomes == null || (outcomes.committed().equals(outcomes.rolledBack()) && state.savepoint == null);
+    isFollowed = isWanted && state.status != 'E' && keepsSettings;
+    localSettings = outcomes == null ? null : state.settings;
     isolation = state.status == 'I' ? null : state.isolation;
     hasOnlyRead = true;
   }
@@ -102,6 +109,11 @@ final class RemoteTransaction {
   void onNews(Note.@Nullable SoFar news) {
     soFar = news;
     writtenVersion = 0;
+  }
+
+  /** Null unless the site may answer in it, under settings that are not the session's. */
+  @Nullable PostgresSettings localSettings() {
+    return soFar != null && isFollowed ? localSettings : null;
   }
 
   boolean allowsReads() {

@@ -169,7 +169,7 @@ public final class Router {
     if (!isOver) {
       isOver = true;
       lastWord = error;
-      passage.close();
+      passage.leave();
       timeouts.stop();
       inbox.remove(inbox.requests().size());
       admission.leave();

@@ -174,9 +174,8 @@ final class SessionStatements implements SessionFunctions {
    */
   private void change(String name, @Nullable String value, boolean isLocal, String sql) {
     requireNoTransactionAtHome();
-    if (passage.isOpen()) {
-      throw LocalRun.because(
-          "its session is pinned to a connection, as by LISTEN or a temporary table");
+    if (!passage.holdsNothing()) {
+throw LocalRun.because("its session is pinned to a connection, as by LISTEN or a temporary table");
     }
     if (name.equals("role") && value != null) {
       RoleChanges.requireAllowed(value, isLocal, state, reads);
@@ -261,10 +260,7 @@ final class SessionStatements implements SessionFunctions {
       if (state.status != 'I' && !state.isolation.startsWith("read ")) {
         throw LocalRun.because(Reasons.CHOOSES_SNAPSHOT);
       }
-      String call =
-          "SELECT pg_catalog.set_config(%s, %s, %s)"
-              .formatted(Sql.string(name), Sql.string(value), isLocal);
-      change(name, value, isLocal, call);
+      change(name, value, isLocal, Sql.setConfig(name, value, isLocal));
       state.hasQueried = true;
       return state.settings.show(name);
     }

@@ -11,4 +11,8 @@ final class Sql {
   static String string(String text) {
     return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
+
+  static String setConfig(String name, String value, boolean isLocal) {
+    return "SELECT pg_catalog.set_config(%s, %s, %s)".formatted(string(name), string(value), isLocal);
+  }
 }

@@ -47,6 +47,16 @@ class PaceTest {
     assertEquals(10, wholeTries);
   }
 
+  @Test
+  void aQueryOfSecondsIsNotTriedAtEveryCall() {
+    pace.onTrip(5 * SECONDS);
+    runOut(pace.patienceNanos(0), 5 * SECONDS);
+    for (long now = 10 * SECONDS; now < 60 * SECONDS; now += 5 * SECONDS) {
+      assertEquals(Pace.BRIEF_NANOS, pace.patienceNanos(now));
+    }
+    assertEquals(5 * SECONDS, pace.patienceNanos(90 * SECONDS));
+  }
+
   private void runOut(long patienceNanos, long nowNanos) {
     pace.onTooSlow(new Call(SLOW, new byte[] {1}, "UTC", 0, patienceNanos), nowNanos);
   }

@@ -544,6 +544,36 @@ class SessionDetailsTest {
   }
 
   @Test
+  void aSettingThatFollowsSuchAnEndAtOnceReachesPostgres() throws Exception {
+    String shown = "SELECT at, current_setting('app.who', true) FROM moment WHERE random() < 2";
+    assertSame(
+        (client, lines) -> {
+          for (String change :
+              List.of("SET timezone = 'Asia/Tokyo'", "SET app.who = 'é'", "RESET timezone")) {
+            for (String sql : List.of("BEGIN", MISS, "COMMIT", change, shown, "SHOW timezone")) {
+              lines.addAll(client.run(sql));
+            }
+          }
+        });
+  }
+
+  @Test
+  void anAnswerIsKeptThoughItsClientLeavesAtTheEndOfItsTransaction() throws Exception {
+    Eventually.expect(
+        "the answer to be kept",
+        () -> {
+          try (RawClient client = far()) {
+            client.run("BEGIN");
+            List<String> lines = client.run("SELECT to_tsvector('simple', 'a') FROM moment");
+            assertTrue(lines.get(1).endsWith("'a':1"), lines::toString);
+            boolean isKept = !"postgres".equals(client.parameters.get("tidemark.source"));
+            client.run("COMMIT");
+            return isKept;
+          }
+        });
+  }
+
+  @Test
   void aCallOfSetConfigFixesTheSnapshotOfARepeatableRead() throws Exception {
     try (RawClient client = far();
         RawClient writer = far()) {
