@@ -29,7 +29,7 @@ final class Interim {
       ServerConnection connection,
       Transcript transcript,
       Consumer<Note.@Nullable SoFar> then) {
-    Reach reach = transcript.graphBefore.reachOf(transcript.code);
+    Reach reach = transcript.graphBefore.reachOf(transcript.unknownToSite());
     Set<String> written = reach.written();
     if (written == null
         || UNFOLLOWED.stream().anyMatch(reach::has)

@@ -28,6 +28,9 @@ final class Transcript {
   private final ServerConnection connection;
   private final Map<String, Statement> prepared = new HashMap<>(2);
 
+  /** Null unless the site began the transaction with settings of its own. */
+  private @Nullable Code sinceHandOver;
+
   /** A Query that comes in pieces. */
   private @Nullable StringBuilder longQuery;
 
@@ -49,7 +52,7 @@ final class Transcript {
     } else if (message.isFirst() && message.type() == 'B') {
       addBind(message);
     } else if (message.isFirst() && message.type() == 'F') {
-      code.add(Code.calling(Integer.toUnsignedLong(message.body().getInt())));
+      addCode(Code.calling(Integer.toUnsignedLong(message.body().getInt())));
     }
   }
 
@@ -62,23 +65,46 @@ final class Transcript {
       longQuery = piece.isLast() ? null : new StringBuilder();
     }
     if (longQuery == null) {
-      addQuery(text);
+      addText(text);
       return;
     }
     if (longQuery.length() <= Statement.MAX_CHARS) {
       longQuery.append(text);
     }
     if (piece.isLast()) {
-      addQuery(longQuery.toString());
+      addText(longQuery.toString());
       longQuery = null;
     }
   }
 
+  /** Takes what the site has answered already. */
   void addQuery(String sql) {
+    boolean holdsNothing = !code.has(Effect.HOLDS);
+    addText(sql);
+    if (holdsNothing
+        && sql.startsWith("BEGIN")
+        && (sql.contains("SET LOCAL") || sql.contains("set_config"))) {
+      sinceHandOver = new Code();
+    }
+  }
+
+  /** What may have done something that the site does not know of. */
+  Code unknownToSite() {
+    return sinceHandOver == null ? code : sinceHandOver;
+  }
+
+  private void addCode(Code more) {
+    code.add(more);
+    if (sinceHandOver != null) {
+      sinceHandOver.add(more);
+    }
+  }
+
+  private void addText(String sql) {
     Statement statement = read(sql);
     addRun(statement);
     if (statement.needsValues()) {
-      code.add(statement.unbound());
+      addCode(statement.unbound());
     }
   }
 
@@ -89,22 +115,22 @@ final class Transcript {
     if (statement == null) {
       // No Parse has given the name, so it can only be one of SQL's PREPARE.
       foreseen = null;
-      code.add(Code.of(Effect.RUNS_PREPARED));
+      addCode(Code.of(Effect.RUNS_PREPARED));
       return;
     }
     addRun(statement);
     if (statement.needsValues()) {
-      code.add(statement.boundTo(bind));
+      addCode(statement.boundTo(bind));
     }
   }
 
   private void addRun(Statement statement) {
     foreseen = null;
-    code.add(statement.code());
+    addCode(statement.code());
     if (statement.code().has(Effect.RUNS_PREPARED)) {
       for (Statement named : prepared.values()) {
-        code.add(named.code());
-        code.add(named.unbound());
+        addCode(named.code());
+        addCode(named.unbound());
       }
     }
   }

@@ -60,7 +60,8 @@ public final class Pace {
       boolean isStillSlow = sinceNanos < restNanos + LONGEST_REST_NANOS;
       restNanos = isStillSlow ? Math.min(2 * restNanos, LONGEST_REST_NANOS) : 0;
     }
-    restNanos = Math.max(restNanos, Math.max(FIRST_REST_NANOS, REST_PER_TRY * call.patienceNanos()));
+    restNanos =
+        Math.max(restNanos, Math.max(FIRST_REST_NANOS, REST_PER_TRY * call.patienceNanos()));
     triedNanos = call.patienceNanos();
     restsSinceNanos = nowNanos;
   }

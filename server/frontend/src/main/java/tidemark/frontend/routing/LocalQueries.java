@@ -85,7 +85,18 @@ final class LocalQueries {
     Served served = verdict.served;
     byte[] all =
         served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
-    return run.reads.read(verdict, all, request, index);
+    ResultRows rows = run.reads.read(verdict, all, request, index);
+    if (rows != null) {
+      confirmSnapshotFor(served.tables());
+    }
+    return rows;
+  }
+
+  /** Once they have been read, and the session's token has been raised to that read. */
+  void confirmSnapshotFor(List<Integer> tables) {
+    if (run.commands.isInPostgres()) {
+      passage.transaction.requireSameAsSnapshot(tables, state, routing);
+    }
   }
 
   /** Throws unless the site has a snapshot that the transaction may see these tables in. */

@@ -163,7 +163,8 @@ final class Passage implements Pipe.Listener {
       reckoning.presumptions.clear();
       recorder.begin(state, !isFallback && !hasTemporaries);
       descriptions.begin(state, hasTemporaries);
-      transaction.begin(state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
+      transaction.begin(
+          state, router.routing.leastTripNanos > FAR_NANOS && !hasTemporaries, router.routing);
     }
     sentNanos = isBusy() ? sentNanos : router.routing.nowNanos();
     transaction.onNews(null);
@@ -237,7 +238,7 @@ final class Passage implements Pipe.Listener {
     Objects.requireNonNull(pipe)
         .write(FramedMessage.query(commits ? "COMMIT" : "ROLLBACK").bytes());
     hold = hold.after(Hold.Event.ENDED_IN_SITE);
-settingsAtEnd = router.state.settings.changed;
+    settingsAtEnd = router.state.settings.changed;
     outbound.expectsTransaction = false;
     transaction.onNews(null);
     reckoning.clear();
@@ -322,7 +323,7 @@ settingsAtEnd = router.state.settings.changed;
   @Override
   public void onBytes(byte[] bytes) {
     replies.add(bytes);
-wake();
+    wake();
   }
 
   @Override
@@ -447,6 +448,7 @@ wake();
           return;
         }
         reckoning.onError();
+
         groupHasFailed = true;
       }
       default -> {}
@@ -497,7 +499,7 @@ wake();
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     owesToken &= settled.token() == 0;
-record(settled);
+    record(settled);
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     if (last != null && last.remark().text() != null) {
@@ -510,6 +512,9 @@ record(settled);
     State state = router.state;
     state.status = status;
     state.cursors = Map.of();
+    if (status == 'E') {
+      transaction.onFailed();
+    }
     state.portals = status == 'T' ? state.portals : null;
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     groupHasFailed = false;

@@ -186,7 +186,8 @@ final class PostgresSettings {
     }
     changed.forEach(
         (name, value) ->
-            sql.append(value.equals(earlier.get(name)) ? "" : Sql.setConfig(name, value, false) + ";"));
+            sql.append(
+                value.equals(earlier.get(name)) ? "" : Sql.setConfig(name, value, false) + ";"));
     return sql.toString();
   }
 

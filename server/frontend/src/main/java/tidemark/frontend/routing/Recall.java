@@ -135,6 +135,7 @@ final class Recall {
       }
       state.snapshot = state.pinnedTs != 0 ? state.pinnedTs : closedTs;
       state.raiseToken(state.snapshot);
+      run.queries.confirmSnapshotFor(footprint.tables());
       state.source = "node";
       if (state.sharesSnapshot()) {
         pin(answer, statement == null ? request.text() : statement.text, statement, bind);

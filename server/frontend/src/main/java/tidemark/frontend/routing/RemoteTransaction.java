@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
@@ -19,6 +20,10 @@ import tidemark.sql.syntax.Statement;
  * the transaction has not written may be the site's, if it is no older than PostgreSQL's last
  * reply, which may have waited for a lock. A {@link Note.SoFar} gives both the tables and the
  * token.
+ *
+ * <p>At {@code REPEATABLE READ} PostgreSQL's snapshot has every commit that the site had heard of
+ * before it sent the transaction, and none beyond that token. A table that the log shows untouched
+ * from the one to the other is therefore the same in the snapshot as in the site.
  */
 final class RemoteTransaction {
   /** Besides the steady ones, these leave nothing for a commit to do. */
@@ -36,6 +41,13 @@ final class RemoteTransaction {
   /** With its {@code SET LOCAL}s, if the site answered any before it went. */
   private @Nullable PostgresSettings localSettings;
 
+  /** The log just before it was sent. Null if the node had none. */
+  private @Nullable LogSight before;
+
+  /** Whether a statement has been sent that fixes its snapshot, unless it fails. */
+  private boolean hasQueried;
+
+  private boolean hasSnapshot;
   private boolean hasOnlyRead;
 
   /** Null unless it came with the last reply. */
@@ -49,10 +61,15 @@ final class RemoteTransaction {
    *
    * @param isWanted false if the site has nothing to gain
    */
-  void begin(State state, boolean isWanted) {
+  void begin(State state, boolean isWanted, Routing routing) {
+    before = isWanted ? routing.backend.sight(0, state.stalenessNanos()) : null;
+    hasQueried = false;
+    hasSnapshot = false;
     State.Outcomes outcomes = state.outcomes;
     // A rollback to a savepoint could undo a setting unseen.
-    boolean keepsSettings = outcomes == null || (outcomes.committed().equals(outcomes.rolledBack()) && state.savepoint == null);
+    boolean keepsSettings =
+        outcomes == null
+            || (outcomes.committed().equals(outcomes.rolledBack()) && state.savepoint == null);
     isFollowed = isWanted && state.status != 'E' && keepsSettings;
     localSettings = outcomes == null ? null : state.settings;
     isolation = state.status == 'I' ? null : state.isolation;
@@ -66,6 +83,7 @@ final class RemoteTransaction {
       return;
     }
     Traits traits = text.traits();
+    hasQueried |= isolation != null && traits.isData;
     hasOnlyRead =
         hasOnlyRead
             && !traits.writes
@@ -101,13 +119,16 @@ final class RemoteTransaction {
 
   /** Whether a {@link Note.SoFar} would be of use after what has been sent. */
   boolean wantsNews() {
-    return isFollowed
-        && isolation != null
-        && (isolation.startsWith("read ") || (hasOnlyRead && isolation.equals("repeatable read")));
+    return isFollowed && isolation != null && !isolation.equals("serializable");
+  }
+
+  void onFailed() {
+    hasQueried = false;
   }
 
   void onNews(Note.@Nullable SoFar news) {
     soFar = news;
+    hasSnapshot |= news != null && hasQueried;
     writtenVersion = 0;
   }
 
@@ -117,7 +138,27 @@ final class RemoteTransaction {
   }
 
   boolean allowsReads() {
-    return soFar != null && isFollowed && isolation != null && isolation.startsWith("read ");
+    return soFar != null && wantsNews() && (hasSnapshot || !hasOneSnapshot());
+  }
+
+  private boolean hasOneSnapshot() {
+    return "repeatable read".equals(isolation);
+  }
+
+  /** Throws unless what the site has just read of these tables is what its snapshot has. */
+  void requireSameAsSnapshot(List<Integer> tables, State state, Routing routing) {
+    if (!hasOneSnapshot()) {
+      return;
+    }
+    LogSight now = routing.backend.sight(0, state.stalenessNanos());
+    if (before == null
+        || now == null
+        || now.closedTs() < state.token
+        || !now.history().equals(before.history())
+        || now.catalog().version() != before.catalog().version()
+        || !now.isUntouchedSince(tables, before.closedTs())) {
+      throw LocalRun.because("its tables may have changed since its transaction took its snapshot");
+    }
   }
 
   /** Throws unless the transaction sees in these tables what everyone else does. */

@@ -175,7 +175,8 @@ final class SessionStatements implements SessionFunctions {
   private void change(String name, @Nullable String value, boolean isLocal, String sql) {
     requireNoTransactionAtHome();
     if (!passage.holdsNothing()) {
-throw LocalRun.because("its session is pinned to a connection, as by LISTEN or a temporary table");
+      throw LocalRun.because(
+          "its session is pinned to a connection, as by LISTEN or a temporary table");
     }
     if (name.equals("role") && value != null) {
       RoleChanges.requireAllowed(value, isLocal, state, reads);

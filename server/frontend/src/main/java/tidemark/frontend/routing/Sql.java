@@ -13,6 +13,7 @@ final class Sql {
   }
 
   static String setConfig(String name, String value, boolean isLocal) {
-    return "SELECT pg_catalog.set_config(%s, %s, %s)".formatted(string(name), string(value), isLocal);
+    return "SELECT pg_catalog.set_config(%s, %s, %s)"
+        .formatted(string(name), string(value), isLocal);
   }
 }

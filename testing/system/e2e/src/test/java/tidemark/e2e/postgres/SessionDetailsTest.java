@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
@@ -510,6 +511,42 @@ class SessionDetailsTest {
   }
 
   @Test
+  void aTransactionInPostgresReadsInTheSiteUnderItsLocalSettings() throws Exception {
+    String moment = "SELECT at FROM moment";
+    for (String end : List.of("COMMIT", "ROLLBACK TO s")) {
+      Story story =
+          (client, lines) -> {
+            for (String sql :
+                List.of(
+                    end.equals("COMMIT") ? "BEGIN" : "BEGIN; SAVEPOINT s",
+                    "SET LOCAL TIME ZONE 'Asia/Tokyo'",
+                    "SELECT set_config('app.who', 'me', true)",
+                    MISS,
+                    moment,
+                    end,
+                    moment,
+                    "SELECT current_setting('app.who')")) {
+              lines.addAll(client.run(sql));
+            }
+          };
+      assertSame(story);
+    }
+    try (RawClient client = far()) {
+      Eventually.expect(
+          "the site to answer after a write",
+          () -> {
+            client.run("BEGIN; SET LOCAL app.who = 'me'; SET LOCAL TIME ZONE 'Asia/Tokyo'");
+            client.run(insertJob());
+            assertTrue(client.run(moment).get(1).endsWith("09:00:00+09"));
+            boolean isLocal = !"postgres".equals(client.parameters.get("tidemark.source"));
+            client.run("ROLLBACK");
+            assertFalse(client.run(moment).get(1).endsWith("+09"));
+            return isLocal;
+          });
+    }
+  }
+
+  @Test
   void aTransactionThatHasChangedItsSettingsStaysInPostgres() throws Exception {
     for (String change :
         List.of(
@@ -585,6 +622,36 @@ class SessionDetailsTest {
         assertTrue(lines.contains("C SELECT 0|"), lines::toString);
         client.run("COMMIT");
       }
+    }
+  }
+
+  @Test
+  void aRepeatableReadInPostgresReadsInTheSiteWhatNobodyHasWritten() throws Exception {
+    try (RawClient client = far();
+        RawClient other = direct()) {
+      String jobs = "SELECT count(*) FROM job";
+      String words = "SELECT to_tsvector('simple', count(*)::text) FROM job";
+      Eventually.expect(
+          "the site to answer for the accounts",
+          () -> {
+            client.run(words);
+            client.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            // Neither a savepoint nor a statement that cannot be parsed takes a snapshot.
+            for (String sql : List.of("SAVEPOINT s", "SELECT FROM FROM", "ROLLBACK TO s")) {
+              client.run(sql);
+            }
+            assertReads(client, balance(2), "20", false);
+            List<String> expected = List.of(other.run(jobs).get(1), other.run(words).get(1));
+            other.run(insertJob());
+            client.run("INSERT INTO reading (id) VALUES (0)");
+            assertEquals(expected, List.of(client.run(jobs).get(1), client.run(words).get(1)));
+            assertEquals(other.run(balance(2)).get(1), client.run(balance(2)).get(1));
+            boolean isLocal = !"postgres".equals(client.parameters.get("tidemark.source"));
+            client.run("UPDATE account SET balance = 21 WHERE id = 2");
+            assertReads(client, balance(2), "21", false);
+            client.run("ROLLBACK");
+            return isLocal;
+          });
     }
   }
 
