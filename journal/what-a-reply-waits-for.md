@@ -21,6 +21,9 @@ off, and a client could carry it to another cache and go back in time.
 A lone read waits for such a look anyway, and the two share it. What it costs is one look for each read in an open
 transaction whose site had not asked for one, as a near site does not. A long result waits once, since its parts' looks overlap.
 
+The first version ended the session if no position could be read. That would have failed every read once home's own password had
+expired, just when all reads are passed through. Such rows now take the token of their transaction's end if that is at hand, and else go without.
+
 ## An old primary
 
 Home asked the standbys every 20 ms whether they had been promoted. A read's rows now also wait until each standby has

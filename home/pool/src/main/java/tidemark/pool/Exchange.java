@@ -111,6 +111,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return !awaited.isEmpty() || errands > 0;
   }
 
+  /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
+  boolean isConcluding() {
+    return groupHasEnded && awaited.isEmpty();
+  }
+
   /** Whether what it has been given since the last transaction is meant to change rows. */
   boolean hasWritten() {
     return transcript != null && transcript.namesWrite();

@@ -57,9 +57,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     this.checks = checks;
     this.site = site;
     this.stream = stream;
-    replies =
-        new Replies(
-            pool, site, stream, () -> exchange != null && exchange.hasWritten(), this::lose);
+    replies = new Replies(pool, site, stream, () -> exchange, this::lose);
   }
 
   @Override

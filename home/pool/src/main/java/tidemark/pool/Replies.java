@@ -3,11 +3,12 @@ package tidemark.pool;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -27,13 +28,17 @@ final class Replies {
   private static final class Part {
     final ByteWriter bytes = new ByteWriter();
     @Nullable Note token;
+    boolean hasRows;
     boolean awaitsStandbys;
+
+    /** Whether home's own connections have failed to give it a token. */
+    boolean isStranded;
   }
 
   private final Pool pool;
   private final String site;
   private final Stream stream;
-  private final BooleanSupplier hasWritten;
+  private final Supplier<@Nullable Exchange> exchange;
   private final Runnable onNoToken;
   private final ByteWriter ready = new ByteWriter();
   private final ArrayDeque<Part> held = new ArrayDeque<>(0);
@@ -47,14 +52,19 @@ final class Replies {
   private boolean followsToken;
 
   /**
-   * @param hasWritten whether the session's transaction is known to be a write
+   * @param exchange the session's, while it has one
    * @param onNoToken run once what was held has been dropped, and has to end the session
    */
-  Replies(Pool pool, String site, Stream stream, BooleanSupplier hasWritten, Runnable onNoToken) {
+  Replies(
+      Pool pool,
+      String site,
+      Stream stream,
+      Supplier<@Nullable Exchange> exchange,
+      Runnable onNoToken) {
     this.pool = pool;
     this.site = site;
     this.stream = stream;
-    this.hasWritten = hasWritten;
+    this.exchange = exchange;
     this.onNoToken = onNoToken;
   }
 
@@ -80,6 +90,14 @@ final class Replies {
       expectRows();
     }
     followsToken = message.type() == Note.TYPE;
+    if (followsToken
+        && !held.isEmpty()
+        && Note.read(message) instanceof Note.Settled settled
+        && settled.token() != 0) {
+      held.stream()
+          .filter(part -> part.hasRows && part.token == null)
+          .forEach(part -> part.token = new Note.Seen(settled.token()));
+    }
     (held.isEmpty() ? ready : held.getLast().bytes).raw(message.bytes());
     writtenBytes += message.bytes().length;
   }
@@ -97,6 +115,7 @@ final class Replies {
   void expectRows() {
     if (gathering == null && source != null && pool.isMirrored(source.login)) {
       gathering = hold();
+      gathering.hasRows = true;
     }
   }
 
@@ -106,7 +125,8 @@ final class Replies {
   }
 
   private void cover(Part rows, ServerConnection connection) {
-    if (pool.dialler.hasStandbys() && !hasWritten.getAsBoolean()) {
+    Exchange current = exchange.get();
+    if (pool.dialler.hasStandbys() && (current == null || !current.hasWritten())) {
       rows.awaitsStandbys = true;
       pool.dialler.confirmPrimary(
           connection,
@@ -134,11 +154,27 @@ final class Replies {
         Objects.requireNonNull(server),
         Reply.of(
             position -> pool.scheduler.execute(() -> release(part, noteOf, position)),
-            error ->
-                pool.scheduler.execute(
-                    () ->
-                        giveUp(
-                            part, "Cannot read the position of the log: " + error.getMessage()))));
+            error -> pool.scheduler.execute(() -> onNoPosition(part, error))));
+  }
+
+  /** Reads must go on when home's own role cannot connect, since all of them then come this way. */
+  private void onNoPosition(Part part, SqlException error) {
+    if (part.hasRows) {
+      part.isStranded = true;
+      flush();
+    } else {
+      giveUp(part, "Cannot read the position of the log: " + error.getMessage());
+    }
+  }
+
+  /**
+   * Stranded rows wait for a {@link Note.Settled} that is on its way, and otherwise go as they are.
+   */
+  private boolean mayLeave(Part part) {
+    Exchange current = exchange.get();
+    return !part.awaitsStandbys
+        && (part.token != null
+            || (part.isStranded && (current == null || !current.isConcluding())));
   }
 
   private void release(Part part, LongFunction<Note> noteOf, long position) {
@@ -161,10 +197,8 @@ final class Replies {
       gathering = null;
       cover(rows, Objects.requireNonNull(source));
     }
-    for (Part first;
-        (first = held.peek()) != null && first.token != null && !first.awaitsStandbys;
-        held.remove()) {
-      byte[] note = first.token.message().bytes();
+    for (Part first; (first = held.peek()) != null && mayLeave(first); held.remove()) {
+      byte[] note = first.token == null ? new byte[0] : first.token.message().bytes();
       writtenBytes += note.length;
       ready.raw(note).raw(first.bytes.toBytes());
     }

@@ -50,7 +50,10 @@ final class SessionPlayer implements AutoCloseable {
     return client.status == 'E';
   }
 
-  /** A session that loses its connection to a full pool is documented to lose {@code currval}. */
+  /**
+   * A session that loses its connection to a full pool is documented to lose {@code currval}. One
+   * that changes the catalog may keep its connection from the others, and so fill the pool too.
+   */
   boolean mayHoldConnection(boolean needsSequences) {
     return (needsSequences && mayHaveUsedSequence)
         || mayBePinned
@@ -65,7 +68,8 @@ final class SessionPlayer implements AutoCloseable {
   List<String> play(SessionStep step) throws IOException {
     seen = new ArrayList<>();
     fetches = step.toString().contains("FETCH");
-    mayHaveUsedSequence |= step.toString().matches(".*(INSERT|nextval|CALL).*");
+    mayHaveUsedSequence |=
+        step.toString().matches(".*(INSERT|nextval|CALL|CREATE|ALTER|GRANT|REVOKE|VACUUM).*");
     mayBePinnedForGood |= step.mayPinForGood();
     List<FramedMessage> unsent = new ArrayList<>();
     for (String message : step.messages()) {

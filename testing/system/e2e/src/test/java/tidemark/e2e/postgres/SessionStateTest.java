@@ -304,6 +304,22 @@ class SessionStateTest {
   }
 
   @Test
+  void readsGoOnWhileHomesOwnRoleCannotConnect() throws Exception {
+    fronted.direct("CREATE ROLE visitor LOGIN");
+    String own = " FROM pg_stat_activity WHERE usename = 'app' AND application_name = 'tidemark'";
+    try (RawClient client = connect("visitor")) {
+      client.run("BEGIN; SET LOCAL work_mem = '5MB'");
+      fronted.direct("ALTER ROLE app CONNECTION LIMIT 0");
+      fronted.direct("SELECT count(pg_terminate_backend(pid, 5000))" + own);
+      assertEquals("1", ask(client, "SELECT 1" + ELSEWHERE));
+      assertEquals("2", ask(client, "ROLLBACK; SELECT 2" + ELSEWHERE));
+    } finally {
+      fronted.direct("ALTER ROLE app CONNECTION LIMIT -1");
+    }
+    fronted.awaitLocal("SELECT n FROM counter");
+  }
+
+  @Test
   void aQueryThatWritesUnexpectedlyRunsOnceAndInItsPlace() throws Exception {
     try (RawClient client = connect("app")) {
       int before = Integer.parseInt(ask(client, "SELECT n FROM counter"));
