@@ -20,7 +20,8 @@ import tidemark.net.Network.Lane;
  * before it, and sending would shrink for as long as the machine was busy.
  *
  * <p>A cold site is busy at both ends and has little to lose from a late log, so while it is in a
- * hurry an unproven queue counts only if it is long.
+ * hurry an unproven queue counts only if it is long. A machine that stalls loses packets too, so
+ * a proof then lasts only a moment at first, and twice as long each time that it comes again.
  */
 public final class SitePath {
   private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
@@ -35,6 +36,8 @@ public final class SitePath {
   private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
 
   private static final long PROOF_MEMORY_NANOS = 60 * Scheduler.SECONDS;
+
+  private static final long FIRST_HURRIED_PROOF_NANOS = Scheduler.SECONDS / 2;
 
   /** Long enough for the cuts that an overflow calls for. */
   private static final long FRESH_PROOF_NANOS = 3 * Scheduler.SECONDS;
@@ -80,6 +83,7 @@ public final class SitePath {
   private long fullUntilNanos;
   private long lastCutNanos;
   private long provenUntilNanos;
+  private long hurriedProofNanos;
   private long overflowedNanos;
   private double provenCapacity;
   private long hurriedUntilNanos;
@@ -133,8 +137,7 @@ public final class SitePath {
       return;
     }
     if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
-      provenUntilNanos = nowNanos + PROOF_MEMORY_NANOS;
-      overflowedNanos = nowNanos;
+      onOverflow(nowNanos);
     }
     // Until then, what is measured was sent before the last cut.
     long cutShowsNanos = lastCutNanos + meter.roundTripNanos() + 2 * PathMeter.INTERVAL_NANOS;
@@ -153,6 +156,16 @@ public final class SitePath {
     pacedBytes = 0;
     redundantBytes = 0;
     pacedLive = false;
+  }
+
+  private void onOverflow(long nowNanos) {
+    if (!isProven(nowNanos)) {
+      boolean isAgain = nowNanos - provenUntilNanos < PROOF_MEMORY_NANOS;
+      hurriedProofNanos =
+          Math.clamp(isAgain ? 2 * hurriedProofNanos : 0, FIRST_HURRIED_PROOF_NANOS, PROOF_MEMORY_NANOS);
+    }
+    provenUntilNanos = nowNanos + (wantsHurry(nowNanos) ? hurriedProofNanos : PROOF_MEMORY_NANOS);
+    overflowedNanos = nowNanos;
   }
 
   private void grow(long nowNanos, PathMeter.Interval interval) {
@@ -196,7 +209,7 @@ public final class SitePath {
     double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
     double delivered = Math.max(interval.deliveryRate(), meter.usualDeliveryRate());
     capacity = Math.max(delivered, rate * DEEPEST_CUT);
-    if (nowNanos - overflowedNanos < FRESH_PROOF_NANOS) {
+    if (wantsHurry(nowNanos) ? overflowedNanos - lastCutNanos > 0 : nowNanos - overflowedNanos < FRESH_PROOF_NANOS) {
       provenCapacity = capacity;
     } else if (proven) {
       capacity = Math.max(capacity, provenCapacity);
@@ -237,7 +250,11 @@ public final class SitePath {
   }
 
   private boolean isHurried(long nowNanos) {
-    return hurriedUntilNanos - nowNanos > 0 && !isProven(nowNanos);
+    return wantsHurry(nowNanos) && !isProven(nowNanos);
+  }
+
+  private boolean wantsHurry(long nowNanos) {
+    return hurriedUntilNanos - nowNanos > 0;
   }
 
   private boolean isProven(long nowNanos) {

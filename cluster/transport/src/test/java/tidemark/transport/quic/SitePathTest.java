@@ -211,6 +211,35 @@ class SitePathTest {
     assertWithin(100, 300, pacedMegabytesPerSecond);
   }
 
+  private void runInAHurry(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      path.hurry(nowNanos);
+      run(1, 1, true);
+    }
+  }
+
+  @Test
+  void aSiteInAHurryIsSoonBackAtSpeedAfterAStallHasLostPackets() {
+    hostDelayNanos = 30 * Scheduler.MILLIS;
+    connect(LinkConditions.of(250, 1).withBandwidth(24));
+    runInAHurry(1);
+    connect(LinkConditions.of(250, 1));
+    runInAHurry(5);
+    assertWithin(20, 300, pacedMegabytesPerSecond);
+  }
+
+  @Test
+  void aSiteInAHurrySoonStopsFloodingASmallLink() {
+    connect(LinkConditions.of(250, 1).withBandwidth(80));
+    runInAHurry(90);
+    int calmSeconds = 0;
+    for (int second = 0; second < 60; second++) {
+      runInAHurry(1);
+      calmSeconds += meanQueueMillis < 10 && pacedMegabytesPerSecond > 4 ? 1 : 0;
+    }
+    assertWithin(50, 60, calmSeconds);
+  }
+
   @Test
   void burstsAreToldFromRandomLoss() {
     connect(LinkConditions.of(250, 1));
