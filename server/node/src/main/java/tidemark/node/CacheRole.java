@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.CacheNode;
+import tidemark.cache.Handover;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.cache.read.Practice;
 import tidemark.core.Keys;
@@ -74,6 +75,9 @@ final class CacheRole implements Role {
 
   @Override
   public void close() {
+    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+    scheduler.execute(() -> cache.handOver(() -> handedOver.complete(true)));
+    handedOver.completeOnTimeout(false, Handover.LONGEST_NANOS, TimeUnit.NANOSECONDS).join();
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
     scheduler.execute(() -> feed.retire(() -> cache.close(() -> closed.complete(true))));
     // What a stuck disk has not saved by then is fetched again after the restart.

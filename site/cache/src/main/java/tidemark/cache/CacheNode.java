@@ -69,6 +69,7 @@ public final class CacheNode implements Backend {
   private final Resolver resolver;
   private final Practice practice;
   private final Entrance entrance;
+  private final Handover handover;
   private final Unreadiness unreadiness;
   private volatile @Nullable Holdings holdings;
 
@@ -100,6 +101,7 @@ public final class CacheNode implements Backend {
     this.resolver = new Resolver(parts, activity, metrics);
     this.practice = new Practice(parts, resolver::newLoopReads);
     this.entrance = new Entrance(feed, metrics);
+    this.handover = new Handover(parts, () -> holdings);
     this.unreadiness = new Unreadiness(scheduler, home, this::isReady);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
     gauge(
@@ -291,6 +293,11 @@ public final class CacheNode implements Backend {
   /** Where it practises before it takes clients from a neighbour. Any thread may say. */
   public void practiseOn(Practice.Stage stage) {
     practice.useStage(stage);
+  }
+
+  /** Call it before stopping. It says when the site no longer needs this node's rows. */
+  public void handOver(Runnable done) {
+    handover.begin(done);
   }
 
   /** Saves what the disk has been given, and closes it. Any thread may ask. */

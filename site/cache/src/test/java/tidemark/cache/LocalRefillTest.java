@@ -10,7 +10,13 @@ import static tidemark.cache.Scene.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.Scheduler;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Keys;
 import tidemark.feed.FeedFault;
@@ -25,6 +31,9 @@ class LocalRefillTest {
 
   /** Too little for one node to hold the nights, and enough for ten to hold them twice. */
   private static final long SHARDED = 128 << 10;
+
+  /** Three nodes hold the nights once between them. */
+  private static final long ONE_COPY = 84 << 10;
 
   private static Scene warm(int nodes, long memoryBytes) {
     return warm(nodes, nodes, memoryBytes);
@@ -140,6 +149,55 @@ class LocalRefillTest {
     for (int city = 0; city < 10; city++) {
       assertLocal(
           "[[%d, %d]]".formatted(city, 200 + 2 * city), scene.read(4, cheapest(city, 30), 0));
+    }
+    assertEquals(before, scene.databaseReads());
+  }
+
+  /** Reads all the while, at nodes that a balancer would use. */
+  private static void readUntil(Scene scene, int from, int to, BooleanSupplier isOver) {
+    for (int turn = 0; !isOver.getAsBoolean(); turn++) {
+      assertTrue(turn < 2_000);
+      int hotel = turn * 7 % 100;
+      assertLocal(
+          "[[%d]]".formatted(100 + hotel), scene.read(from + turn % (to - from), price(hotel, turn % 60), 0));
+      scene.pass(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ROOMY, ONE_COPY})
+  void aSiteGrowsFromThreeNodesToSixAndBackWithoutHome(long memoryBytes) {
+    Scene scene = warm(3, 6, memoryBytes);
+    long before = scene.databaseReads();
+    IntStream.range(3, 6).forEach(scene::start);
+    readUntil(
+        scene,
+        0, 3,
+        () -> IntStream.range(3, 6).mapToObj(scene::cache).allMatch(it -> it.isReady() && !it.isCold()));
+    for (int node = 0; node < 3; node++) {
+      long dueNanos = scene.world.nowNanos() + 2 * Scheduler.SECONDS;
+      readUntil(scene, node, 6, () -> scene.world.nowNanos() > dueNanos);
+      AtomicBoolean handedOver = new AtomicBoolean();
+      scene.cache(node).handOver(() -> handedOver.set(true));
+      readUntil(scene, node + 1, 6, handedOver::get);
+      scene.process(node).kill();
+    }
+    scene.pass(2_000);
+    assertEveryPriceAndCityIsLocal(scene, 5);
+    assertEquals(before, scene.databaseReads());
+  }
+
+  @Test
+  void aNodeThatStopsHandsOverTheOnlyCopyOfItsShare() {
+    Scene scene = warm(6, 48 << 10);
+    long before = scene.databaseReads();
+    AtomicBoolean handedOver = new AtomicBoolean();
+    scene.cache(5).handOver(() -> handedOver.set(true));
+    readUntil(scene, 0, 5, handedOver::get);
+    scene.process(5).kill();
+    scene.pass(50);
+    for (int hotel = 0; hotel < 100; hotel++) {
+      assertLocal("[[%d]]".formatted(100 + hotel), scene.read(0, price(hotel, 50), 0));
     }
     assertEquals(before, scene.databaseReads());
   }

@@ -216,16 +216,23 @@ final class FetchAhead {
     // In a cold site nobody has anything, and waiting to hear so would hold up every block.
     boolean owned = parts.placement().owner(hash) == null;
     Odds odds = owned ? index.backedUp : index.atOwners;
-    Peer neighbour = parts.placement().bestNeighbour(hash);
+    Peer neighbour = parts.placement().source(hash);
     // A copy only saves a hop, and must not hold up a block that the whole site lacks.
     boolean mayAsk = mayAskNeighbour() && (owned || !isBringing(index));
-    if (neighbour != null && mayAsk && odds.isWorthTrying()) {
+    boolean isMoving = !Objects.equals(neighbour, parts.placement().bestNeighbour(hash));
+    if (neighbour != null && mayAsk && (isMoving || odds.isWorthTrying())) {
       underWay.add(end(gap));
-      askNeighbour(neighbour, gap, owned, odds);
+      askNeighbour(neighbour, gap, hash, odds);
     } else if (owned) {
       underWay.add(end(gap));
       forHome.addLast(gap);
-    } else if (homeRequests > 0 && awaited.size() < MAX_AWAITED) {
+    } else if (homeRequests > 0) {
+      await(gap, hash);
+    }
+  }
+
+  private void await(KeyRange gap, long hash) {
+    if (awaited.size() < MAX_AWAITED) {
       underWay.add(end(gap));
       awaited.addLast(new Awaited(gap, hash, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
     }
@@ -237,11 +244,11 @@ final class FetchAhead {
       underWay.remove(end(block.gap));
     } else {
       // This says nothing of the odds for a block that is asked for at once.
-      askNeighbour(owner, block.gap, /* owned= */ false, new Odds());
+      askNeighbour(owner, block.gap, block.hash, new Odds());
     }
   }
 
-  private void askNeighbour(Peer neighbour, KeyRange gap, boolean owned, Odds odds) {
+  private void askNeighbour(Peer neighbour, KeyRange gap, long hash, Odds odds) {
     neighbourRequests++;
     copiesLeft -= NEIGHBOUR_COPY_COST;
     fetcher.fromNeighbour(
@@ -252,11 +259,7 @@ final class FetchAhead {
           neighbourRequests--;
           odds.record(!installed.isEmpty());
           if (installed.isEmpty()) {
-            if (owned) {
-              forHome.addLast(gap);
-            } else {
-              underWay.remove(end(gap));
-            }
+            onRefusal(neighbour, gap, hash);
             return;
           }
           wake();
@@ -264,9 +267,21 @@ final class FetchAhead {
           if (rest == null) {
             underWay.remove(end(gap));
           } else {
-            askNeighbour(neighbour, rest, owned, odds);
+            askNeighbour(neighbour, rest, hash, odds);
           }
         });
+  }
+
+  private void onRefusal(Peer neighbour, KeyRange gap, long hash) {
+    Peer owner = parts.placement().owner(hash);
+    if (owner == null) {
+      forHome.addLast(gap);
+      return;
+    }
+    underWay.remove(end(gap));
+    if (!owner.equals(neighbour)) {
+      await(gap, hash);
+    }
   }
 
   private void sendHome(boolean evenIfFew) {

@@ -175,6 +175,11 @@ public final class HoldingPlan {
     return measuredPart;
   }
 
+  /** Whether some of its rows are planned on fewer than all of the site's nodes. */
+  public boolean isDivided() {
+    return planned.stream().anyMatch(index -> index.share.copies() < placement.size());
+  }
+
   boolean fitsInMemory() {
     return fitsInMemory;
   }
@@ -203,7 +208,7 @@ public final class HoldingPlan {
 
   /** The node that runs a query which starts from a range, or null if it is this one. */
   public @Nullable Peer runner(KeyRange first) {
-    return placement.owner(placementHash(first));
+    return placement.server(placementHash(first));
   }
 
   /** The neighbours that should hold a block, the one to ask first at the front. */
@@ -211,8 +216,9 @@ public final class HoldingPlan {
     if (!index.share.hasRoomFor(blockHash)) {
       return List.of();
     }
-    Peer second = index.share.copies() > 1 ? placement.second(blockHash) : null;
-    return Stream.of(placement.owner(blockHash), second).filter(Objects::nonNull).toList();
+    boolean hasTwo = index.share.copies() > 1 || placement.isChanging();
+    Peer second = hasTwo ? placement.serving().second(blockHash) : null;
+    return Stream.of(placement.server(blockHash), second).filter(Objects::nonNull).distinct().toList();
   }
 
   void update() {

@@ -12,10 +12,9 @@ import tidemark.net.Peer;
 /**
  * Decides when a node that has just joined should be given clients: once it has its rows, or at
  * once if no neighbour has. It never takes that back, or a cold site's first warm node would get
- * all of them.
+ * all of them. Its questions also tell the neighbours to pass it no reads yet.
  */
 final class Warmth {
-  private static final int MAX_ASKED = 8;
   private static final long PERIOD_NANOS = 500 * Scheduler.MILLIS;
 
   /** A node that has gained next to no rows for this long is as warm as it will get. */
@@ -35,12 +34,20 @@ final class Warmth {
 
   Warmth(CacheParts parts) {
     this.parts = parts;
-    this.defers = parts.settings().holdRows() && parts.placement().size() > 1;
+    setDefers(parts.settings().holdRows() && parts.placement().size() > 1);
     this.progressNanos = parts.scheduler().nowNanos();
     parts
         .neighbours()
         .handle(
-            Neighbours.Ask.WARMTH, (_, reply) -> reply.succeed(out -> out.bool(warm && !defers)));
+            Neighbours.Ask.WARMTH, (in, reply) -> {
+          parts.placement().onJoining(in.string());
+          reply.succeed(out -> out.bool(isWarm()));
+        });
+  }
+
+  private void setDefers(boolean value) {
+    defers = value;
+    parts.placement().setJoining(value);
   }
 
   boolean isWarm() {
@@ -61,9 +68,9 @@ final class Warmth {
     warm = true;
     progressNanos = parts.scheduler().nowNanos();
     if (defers && warmNeighbour != null) {
-      prepare.accept(warmNeighbour, () -> defers = false);
+      prepare.accept(warmNeighbour, () -> setDefers(false));
     } else {
-      defers = false;
+      setDefers(false);
     }
   }
 
@@ -76,8 +83,8 @@ final class Warmth {
     if (!defers || repliesLeft > 0 || nowNanos < askDueNanos) {
       return;
     }
-    List<Peer> asked = parts.placement().neighbours().stream().limit(MAX_ASKED).toList();
-    defers = !asked.isEmpty() && nowNanos - progressNanos < STALL_NANOS;
+    List<Peer> asked = parts.placement().neighbours();
+    setDefers(!asked.isEmpty() && nowNanos - progressNanos < STALL_NANOS);
     askDueNanos = nowNanos + PERIOD_NANOS;
     repliesLeft = asked.size();
     heardOfWarmth = false;
@@ -87,7 +94,7 @@ final class Warmth {
           .ask(
               neighbour,
               Neighbours.Ask.WARMTH,
-              _ -> {},
+              out -> out.string(parts.placement().self().name()),
               PERIOD_NANOS,
               ByteReader::bool,
               Reply.of(isWarm -> onReply(neighbour, isWarm), _ -> onReply(neighbour, false)));
@@ -98,7 +105,7 @@ final class Warmth {
     warmNeighbour = isWarm ? neighbour : warmNeighbour;
     heardOfWarmth |= isWarm;
     if (--repliesLeft == 0 && !heardOfWarmth) {
-      defers = false;
+      setDefers(false);
     }
   }
 }

@@ -35,7 +35,8 @@ public final class Neighbours implements Network.Receiver {
     PLAN,
     WARMTH,
     LAYOUT,
-    CALLS
+    CALLS,
+    LEAVING
   }
 
   /** Answers one kind of request, at once or later. */

@@ -14,14 +14,22 @@ import tidemark.net.Peer;
  * Which nodes of the site look after a key, by rendezvous hashing, so that a node that comes or
  * goes moves only its own share. Each machine's best node ranks above any machine's second, so
  * copies land on different machines. It is a hint: nodes that disagree lose time, never an answer.
+ *
+ * <p>Rows take time to move, so there are two rankings. This one says who is to hold a key, and
+ * leaves out nodes that are leaving. That of {@link #serving} says who has it now, and leaves out
+ * those that are joining.
  */
 public final class Placement {
   /** How long a neighbour that failed to answer is passed over. */
   private static final long SUSPICION_NANOS = 500 * Scheduler.MILLIS;
 
+  /** A node that is joining or leaving says so more often than this. */
+  private static final long NEWS_NANOS = 1200 * Scheduler.MILLIS;
+
+  private final Placement serving;
   private final Scheduler scheduler;
   private final Peer self;
-  private final Map<String, Long> suspectedUntilNanos = new HashMap<>();
+  private final Map<String, Long> passedOverUntilNanos = new HashMap<>();
   private List<Peer> members = List.of();
 
   /** Machine by machine. This node is first. */
@@ -32,23 +40,75 @@ public final class Placement {
   /** Where each machine's nodes end in {@link #usable}. */
   private int[] machineEnds = new int[0];
 
+  private boolean isJoining;
+
   public Placement(Scheduler scheduler, Peer self) {
+    this(scheduler, self, new Placement(scheduler, self, null));
+  }
+
+  private Placement(Scheduler scheduler, Peer self, @Nullable Placement serving) {
     this.scheduler = scheduler;
     this.self = self;
+    this.serving = serving == null ? this : serving;
     rebuild();
+  }
+
+  public Peer self() {
+    return self;
+  }
+
+  public Placement serving() {
+    return serving;
   }
 
   public void setMembers(List<Peer> live) {
-    members = List.copyOf(live);
-    rebuild();
+    for (Placement ranking : List.of(this, serving)) {
+      ranking.members = List.copyOf(live);
+      ranking.rebuild();
+    }
   }
 
   void suspect(Peer peer) {
-    if (suspectedUntilNanos.putIfAbsent(peer.name(), scheduler.nowNanos() + SUSPICION_NANOS)
-        == null) {
-      rebuild();
-      scheduler.schedule(SUSPICION_NANOS, this::rebuild);
+    for (Placement ranking : List.of(this, serving)) {
+      if (!ranking.passedOverUntilNanos.containsKey(peer.name())) {
+        ranking.passOver(peer.name(), SUSPICION_NANOS);
+      }
     }
+  }
+
+  /** Whether this node still lacks the rows that it is to hold. */
+  public void setJoining(boolean value) {
+    isJoining = value;
+  }
+
+  public void onJoining(String neighbour) {
+    serving.passOver(neighbour, NEWS_NANOS);
+  }
+
+  public void onLeaving(String neighbour) {
+    passOver(neighbour, NEWS_NANOS);
+  }
+
+  private void passOver(String name, long nanos) {
+    if (passedOverUntilNanos.put(name, scheduler.nowNanos() + nanos) == null) {
+      rebuild();
+    }
+    scheduler.schedule(nanos, this::rebuild);
+  }
+
+  /** Whether rows are moving between neighbours. */
+  public boolean isChanging() {
+    return !usable.equals(serving.usable);
+  }
+
+  /** The node that answers for a hash now, or null if it is this one. */
+  public @Nullable Peer server(long hash) {
+    return isJoining ? serving.bestNeighbour(hash) : serving.owner(hash);
+  }
+
+  /** The neighbour that is likeliest to have a hash's rows, or null if this node is alone. */
+  public @Nullable Peer source(long hash) {
+    return (serving.size() > 1 ? serving : this).bestNeighbour(hash);
   }
 
   public int size() {
@@ -134,11 +194,11 @@ public final class Placement {
   }
 
   private void rebuild() {
-    suspectedUntilNanos.values().removeIf(until -> until <= scheduler.nowNanos());
+    passedOverUntilNanos.values().removeIf(until -> until <= scheduler.nowNanos());
     Map<String, List<Peer>> machines = new LinkedHashMap<>();
     machines.put(self.host(), new ArrayList<>(List.of(self)));
     for (Peer member : members) {
-      if (!member.name().equals(self.name()) && !suspectedUntilNanos.containsKey(member.name())) {
+      if (!member.name().equals(self.name()) && !passedOverUntilNanos.containsKey(member.name())) {
         machines.computeIfAbsent(member.host(), _ -> new ArrayList<>()).add(member);
       }
     }
