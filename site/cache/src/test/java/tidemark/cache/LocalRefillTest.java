@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.core.Scheduler;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Keys;
+import tidemark.core.Scheduler;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
 import tidemark.net.Network.Service;
@@ -159,7 +159,8 @@ class LocalRefillTest {
       assertTrue(turn < 2_000);
       int hotel = turn * 7 % 100;
       assertLocal(
-          "[[%d]]".formatted(100 + hotel), scene.read(from + turn % (to - from), price(hotel, turn % 60), 0));
+          "[[%d]]".formatted(100 + hotel),
+          scene.read(from + turn % (to - from), price(hotel, turn % 60), 0));
       scene.pass(10);
     }
   }
@@ -172,8 +173,12 @@ class LocalRefillTest {
     IntStream.range(3, 6).forEach(scene::start);
     readUntil(
         scene,
-        0, 3,
-        () -> IntStream.range(3, 6).mapToObj(scene::cache).allMatch(it -> it.isReady() && !it.isCold()));
+        0,
+        3,
+        () ->
+            IntStream.range(3, 6)
+                .mapToObj(scene::cache)
+                .allMatch(it -> it.isReady() && !it.isCold()));
     for (int node = 0; node < 3; node++) {
       long dueNanos = scene.world.nowNanos() + 2 * Scheduler.SECONDS;
       readUntil(scene, node, 6, () -> scene.world.nowNanos() > dueNanos);

@@ -20,8 +20,8 @@ import tidemark.net.Network.Lane;
  * before it, and sending would shrink for as long as the machine was busy.
  *
  * <p>A cold site is busy at both ends and has little to lose from a late log, so while it is in a
- * hurry an unproven queue counts only if it is long. A machine that stalls loses packets too, so
- * a proof then lasts only a moment at first, and twice as long each time that it comes again.
+ * hurry an unproven queue counts only if it is long. A machine that stalls loses packets too, so a
+ * proof then lasts only a moment at first, and twice as long each time that it comes again.
  */
 public final class SitePath {
   private static final long QUEUE_NANOS = PathMeter.QUEUE_NANOS;
@@ -162,7 +162,8 @@ public final class SitePath {
     if (!isProven(nowNanos)) {
       boolean isAgain = nowNanos - provenUntilNanos < PROOF_MEMORY_NANOS;
       hurriedProofNanos =
-          Math.clamp(isAgain ? 2 * hurriedProofNanos : 0, FIRST_HURRIED_PROOF_NANOS, PROOF_MEMORY_NANOS);
+          Math.clamp(
+              isAgain ? 2 * hurriedProofNanos : 0, FIRST_HURRIED_PROOF_NANOS, PROOF_MEMORY_NANOS);
     }
     provenUntilNanos = nowNanos + (wantsHurry(nowNanos) ? hurriedProofNanos : PROOF_MEMORY_NANOS);
     overflowedNanos = nowNanos;
@@ -209,7 +210,9 @@ public final class SitePath {
     double rate = Math.max(meter.usualSendRate(), interval.perSecond(pacedBytes));
     double delivered = Math.max(interval.deliveryRate(), meter.usualDeliveryRate());
     capacity = Math.max(delivered, rate * DEEPEST_CUT);
-    if (wantsHurry(nowNanos) ? overflowedNanos - lastCutNanos > 0 : nowNanos - overflowedNanos < FRESH_PROOF_NANOS) {
+    if (wantsHurry(nowNanos)
+        ? overflowedNanos - lastCutNanos > 0
+        : nowNanos - overflowedNanos < FRESH_PROOF_NANOS) {
       provenCapacity = capacity;
     } else if (proven) {
       capacity = Math.max(capacity, provenCapacity);

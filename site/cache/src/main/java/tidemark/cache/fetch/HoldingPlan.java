@@ -218,7 +218,10 @@ public final class HoldingPlan {
     }
     boolean hasTwo = index.share.copies() > 1 || placement.isChanging();
     Peer second = hasTwo ? placement.serving().second(blockHash) : null;
-    return Stream.of(placement.server(blockHash), second).filter(Objects::nonNull).distinct().toList();
+    return Stream.of(placement.server(blockHash), second)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   void update() {

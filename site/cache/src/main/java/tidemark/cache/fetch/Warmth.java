@@ -39,10 +39,11 @@ final class Warmth {
     parts
         .neighbours()
         .handle(
-            Neighbours.Ask.WARMTH, (in, reply) -> {
-          parts.placement().onJoining(in.string());
-          reply.succeed(out -> out.bool(isWarm()));
-        });
+            Neighbours.Ask.WARMTH,
+            (in, reply) -> {
+              parts.placement().onJoining(in.string());
+              reply.succeed(out -> out.bool(isWarm()));
+            });
   }
 
   private void setDefers(boolean value) {
