@@ -39,28 +39,57 @@ public final class RowEdits {
   private static final int FLAG_BITS = 2;
   private static final byte[] DELETION = {};
 
+  /** One row's edit, with its new values and with its integers' growth. */
+  public record Difference(byte[] plain, byte[] grown) {
+    /** Null if it cannot be told in this way. A null row is a deletion. */
+    public static @Nullable Difference of(byte[] oldRow, byte @Nullable [] newRow) {
+      if (newRow == null) {
+        return new Difference(DELETION, DELETION);
+      }
+      byte[] plain = between(oldRow, newRow, /* asGrowth= */ false);
+      byte[] grown = between(oldRow, newRow, /* asGrowth= */ true);
+      return plain == null || grown == null ? null : new Difference(plain, grown);
+    }
+
+    /** For each value that differs, its column, whether it is a growth, and the value or that. */
+    private static byte @Nullable [] between(byte[] oldRow, byte[] newRow, boolean asGrowth) {
+      ByteWriter edit = new ByteWriter(16);
+      int oldAt = 0;
+      for (int column = 0, at = 0; at < newRow.length; column++) {
+        int end = Rows.skip(newRow, at);
+        int oldEnd = oldAt < oldRow.length ? Rows.skip(oldRow, oldAt) : oldAt;
+        if (!Arrays.equals(oldRow, oldAt, oldEnd, newRow, at, end)) {
+          if (asGrowth
+              && oldEnd > oldAt
+              && Rows.isInteger(oldRow, oldAt)
+              && Rows.isInteger(newRow, at)) {
+            edit.varLong((long) column << 1 | 1);
+            Rows.append(edit, Rows.integerAt(newRow, at) - Rows.integerAt(oldRow, oldAt));
+          } else {
+            edit.varLong((long) column << 1).raw(newRow, at, end - at);
+          }
+        }
+        at = end;
+        oldAt = oldEnd;
+      }
+      return oldAt < oldRow.length || edit.size() == 0 ? null : edit.toBytes();
+    }
+  }
+
   /** Takes rows in the order of their primary keys. */
   public static final class Builder {
     private final ByteWriter out = new ByteWriter();
     private final ByteWriter block = new ByteWriter();
-    private final ByteWriter edit = new ByteWriter();
     private byte[] lastKey = {};
     private byte @Nullable [] lastEdit;
     private byte @Nullable [] lastPlain;
     private int rows;
 
-    /** False if it cannot be told in this way. A null row is a deletion. */
-    public boolean add(byte[] key, byte[] oldRow, byte @Nullable [] newRow) {
-      byte[] plain = newRow == null ? DELETION : between(oldRow, newRow, /* asGrowth= */ false);
-      if (plain == null) {
-        return false;
-      }
+    public void add(byte[] key, Difference difference) {
       // Rows are mostly given one value, or moved by one amount. Small amounts also pack better.
       byte[] next =
-          newRow == null || Arrays.equals(plain, lastPlain)
-              ? plain
-              : Objects.requireNonNull(between(oldRow, newRow, /* asGrowth= */ true));
-      lastPlain = plain;
+          Arrays.equals(difference.plain, lastPlain) ? difference.plain : difference.grown;
+      lastPlain = difference.plain;
       boolean isFirst = rows++ % BLOCK_ROWS == 0;
       if (isFirst) {
         endBlock();
@@ -81,31 +110,6 @@ public final class RowEdits {
       }
       lastKey = key;
       lastEdit = next;
-      return true;
-    }
-
-    /** For each value that differs, its column, whether it is a growth, and the value or that. */
-    private byte @Nullable [] between(byte[] oldRow, byte[] newRow, boolean asGrowth) {
-      edit.clear();
-      int oldAt = 0;
-      for (int column = 0, at = 0; at < newRow.length; column++) {
-        int end = Rows.skip(newRow, at);
-        int oldEnd = oldAt < oldRow.length ? Rows.skip(oldRow, oldAt) : oldAt;
-        if (!Arrays.equals(oldRow, oldAt, oldEnd, newRow, at, end)) {
-          if (asGrowth
-              && oldEnd > oldAt
-              && Rows.isInteger(oldRow, oldAt)
-              && Rows.isInteger(newRow, at)) {
-            edit.varLong((long) column << 1 | 1);
-            Rows.append(edit, Rows.integerAt(newRow, at) - Rows.integerAt(oldRow, oldAt));
-          } else {
-            edit.varLong((long) column << 1).raw(newRow, at, end - at);
-          }
-        }
-        at = end;
-        oldAt = oldEnd;
-      }
-      return oldAt < oldRow.length || edit.size() == 0 ? null : edit.toBytes();
     }
 
     private void endBlock() {

@@ -2,7 +2,7 @@ package tidemark.log;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +17,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
+import tidemark.log.RowEdits.Difference;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.MemoryTables;
@@ -48,7 +49,7 @@ class RowEditsTest {
         Edit edit = edit(i, random, /* isChanged= */ i == 250 || random.nextInt(spacing) == 0);
         all.add(edit);
         if (!Arrays.equals(edit.before, edit.after)) {
-          assertTrue(builder.add(edit.key, edit.before, edit.after));
+          builder.add(edit.key, Difference.of(edit.before, edit.after));
           changed.add(edit.key);
         }
       }
@@ -96,8 +97,9 @@ class RowEditsTest {
       long price = random.nextInt(100_000);
       builder.add(
           Keys.of(i / 100, i % 100),
-          Rows.encode(new Object[] {i / 100, i % 100, price}),
-          Rows.encode(new Object[] {i / 100, i % 100, price + 1}));
+          Difference.of(
+              Rows.encode(new Object[] {i / 100, i % 100, price}),
+              Rows.encode(new Object[] {i / 100, i % 100, price + 1})));
     }
     assertTrue(builder.size() < 40_000, builder.size() + " bytes");
   }
@@ -106,8 +108,8 @@ class RowEditsTest {
   void whatCannotBeToldOrHasBeenForgottenIsRefused() {
     byte[] row = Rows.encode(new Object[] {1L, 1L, 1L});
     RowEdits.Builder builder = new RowEdits.Builder();
-    assertFalse(builder.add(Keys.of(1L, 1L), row, Rows.encode(new Object[] {1L, 1L})));
-    builder.add(Keys.of(1L, 1L), row, null);
+    assertNull(Difference.of(row, Rows.encode(new Object[] {1L, 1L})));
+    builder.add(Keys.of(1L, 1L), Difference.of(row, null));
     RowEdits edits = new RowEdits(table, RowEdits.pack(List.of(builder)));
     edits.forget();
     assertTrue(edits.newRewrite().maySelect(KeyRange.prefix(table.primaryKey().id(), Keys.of(2L))));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -163,25 +164,31 @@ final class Arrivals {
     bytes = 0;
   }
 
-  /** Decodes by a form that is not being altered. It gives null for a change in another layout. */
-  static Function<Change, Change.@Nullable Images> unalteredDecoder(TableForm form) {
+  /**
+   * Decodes by a form that is not being altered, on any thread. It throws {@code SqlException} for
+   * a change in another layout.
+   */
+  static Function<Change, Change.Images> unalteredDecoder(TableForm form) {
     Footing footing = form.kept().footing();
     List<Decoder> decoders = form.decoders();
     Parts parts = form.parts();
-    IdentityHashMap<ColumnLayout, @Nullable StreamedColumns> placed = new IdentityHashMap<>();
+    Map<Long, Known> placed = new ConcurrentHashMap<>();
     return change -> {
-      Heap heap =
-          placed.containsKey(change.layout()) ? null : footing.heap(change.layout().table());
-      if (heap != null) {
-        placed.put(change.layout(), StreamedColumns.of(change.layout(), heap, heap, footing.key()));
+      ColumnLayout layout = change.layout();
+      Known known = placed.get(layout.table());
+      if (known == null || !known.layout.equals(layout)) {
+        Heap heap = footing.heap(layout.table());
+        StreamedColumns columns =
+            heap == null ? null : StreamedColumns.of(layout, heap, heap, footing.key());
+        if (columns == null || !columns.isExact()) {
+          throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns are changing");
+        }
+        known = new Known(layout, columns);
+        placed.put(layout.table(), known);
       }
-      StreamedColumns columns = placed.get(change.layout());
-      if (columns == null || !columns.isExact()) {
-        return null;
-      }
-      Change.Images images = change.decode(columns.slots(), decoders);
+      Change.Images images = change.decode(known.columns.slots(), decoders);
       if (images.after() != null) {
-        parts.mark(images.after(), change.layout().table());
+        parts.mark(images.after(), layout.table());
       }
       return images;
     };

@@ -30,7 +30,10 @@ import tidemark.store.intake.Intake;
  * to the back of the queue after it, so a small table never waits for a large one.
  */
 final class Copier implements AutoCloseable {
+  /** So many of PostgreSQL's processes read one table at most. */
   static final int WORKERS = 4;
+
+  static final int HAULERS = Math.clamp(Runtime.getRuntime().availableProcessors(), WORKERS, 8);
 
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
@@ -46,10 +49,10 @@ final class Copier implements AutoCloseable {
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;
-  private final ScheduledThreadPoolExecutor workers = threads("postgres-copier-");
+  private final ScheduledThreadPoolExecutor workers = threads("postgres-copier-", WORKERS);
 
   /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
-  private final ScheduledThreadPoolExecutor haulers = threads("postgres-hauler-");
+  private final ScheduledThreadPoolExecutor haulers = threads("postgres-hauler-", HAULERS);
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -67,9 +70,9 @@ final class Copier implements AutoCloseable {
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
   }
 
-  private static ScheduledThreadPoolExecutor threads(String name) {
+  private static ScheduledThreadPoolExecutor threads(String name, int count) {
     return new ScheduledThreadPoolExecutor(
-        WORKERS,
+        count,
         Thread.ofPlatform().name(name, 1).daemon().factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }

@@ -33,9 +33,12 @@ final class Forework implements AutoCloseable {
   /** The draft, and the changes that are to be applied after it. */
   record Done(Draft draft, List<Change> deferred) {}
 
+  private record Step(
+      Change change, RowKey oldKey, RowKey newKey, byte @Nullable [] row, boolean isPartial) {}
+
   private final Kept form;
   private final Table table;
-  private final Function<Change, Change.@Nullable Images> decoder;
+  private final Function<Change, Change.Images> decoder;
   private final Executor executor;
   private final long maxBytes;
   private final Preview preview;
@@ -98,17 +101,21 @@ final class Forework implements AutoCloseable {
   private void draft(List<Change> changes) throws InterruptedException {
     Delta rows = new Delta(table);
     rows.expect(changes.size());
-    for (Change change : changes) {
-      Change.Images images = decoder.apply(change);
-      if (images == null) {
-        isGivenUp = true;
-        return;
+    for (Step step : changes.parallelStream().map(this::decode).toList()) {
+      // A row that lacks values needs the one before it, so it waits with all that follow it.
+      if (step.isPartial
+          || (!deferredKeys.isEmpty()
+              && (deferredKeys.contains(step.oldKey) || deferredKeys.contains(step.newKey)))) {
+        deferredKeys.add(step.oldKey);
+        deferredKeys.add(step.newKey);
+        deferred.add(step.change);
+        continue;
       }
-      if (put(images, rows)) {
-        draftedChanges++;
-      } else {
-        deferred.add(change);
+      if (!step.oldKey.equals(step.newKey)) {
+        rows.put(step.oldKey, null);
       }
+      rows.put(step.newKey, step.row);
+      draftedChanges++;
     }
     draft.add(rows);
     if (draft.bytes() > maxBytes) {
@@ -116,8 +123,8 @@ final class Forework implements AutoCloseable {
     }
   }
 
-  /** A row that lacks values needs the one before it, so it waits with all that follow it. */
-  private boolean put(Change.Images images, Delta rows) {
+  private Step decode(Change change) {
+    Change.Images images = decoder.apply(change);
     @Nullable Object[] before = images.before();
     @Nullable Object[] after = images.after();
     RowKey oldKey = key(Objects.requireNonNull(before == null ? after : before));
@@ -125,20 +132,9 @@ final class Forework implements AutoCloseable {
       MirroredTable.fill(after, before, true);
     }
     RowKey newKey = before == null || after == null ? oldKey : key(after);
-    if ((after != null && !RowWriter.isComplete(after))
-        || (!deferredKeys.isEmpty()
-            && (deferredKeys.contains(oldKey) || deferredKeys.contains(newKey)))) {
-      deferredKeys.add(oldKey);
-      deferredKeys.add(newKey);
-      return false;
-    }
-    if (before != null) {
-      rows.put(oldKey, null);
-    }
-    if (after != null) {
-      rows.put(newKey, MirroredTable.encode(after));
-    }
-    return true;
+    boolean isPartial = after != null && !RowWriter.isComplete(after);
+    byte[] row = after == null || isPartial ? null : MirroredTable.encode(after);
+    return new Step(change, oldKey, newKey, row, isPartial);
   }
 
   private RowKey key(@Nullable Object[] values) {

@@ -8,15 +8,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.Preview;
 import tidemark.postgres.stream.StreamLimits;
 import tidemark.postgres.stream.StreamedCommit;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.DraftRehearsal;
 import tidemark.store.intake.Intake;
 
 /**
@@ -26,6 +30,8 @@ import tidemark.store.intake.Intake;
 final class Foreworks implements AutoCloseable {
   /** A table of which a transaction has changed fewer rows may yet be listed for the sites. */
   private static final int MIN_ROWS = 10_000;
+
+  private static final AtomicBoolean IS_REHEARSED = new AtomicBoolean();
 
   private static final Executor THREADS =
       Executors.newCachedThreadPool(
@@ -116,6 +122,29 @@ final class Foreworks implements AutoCloseable {
         advance(each, tables);
         start(each);
       }
+    }
+  }
+
+  /** Does so once in this process, when a large table is first served. */
+  void maybeRehearse(List<MirroredTable> tables) {
+    if (IS_REHEARSED.get()) {
+      return;
+    }
+    for (MirroredTable table : tables) {
+      if (table.stored().source().table().isLarge()
+          && table.canBeDrafted()
+          && !IS_REHEARSED.getAndSet(true)) {
+        Table stored = table.storedTable();
+        THREADS.execute(() -> rehearse(stored));
+      }
+    }
+  }
+
+  private void rehearse(Table table) {
+    try {
+      DraftRehearsal.run(intake, table);
+    } catch (SqlException | InterruptedException _) {
+      // The tenure is over.
     }
   }
 

@@ -15,6 +15,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Followable.IndexKey;
 import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.Snapshot;
@@ -69,17 +70,20 @@ final class MirroredTable {
     delta = new Delta(form.stored().table());
   }
 
-  static MirroredTable served(Intake intake, Followable source, Kept kept) {
+  static MirroredTable served(Intake intake, Followable source, Kept kept, Set<IndexKey> unread) {
     Table table = Objects.requireNonNull(intake.catalog().tableOfIndex(kept.primaryIndexId()));
-    return new MirroredTable(intake, new TableForm(source, table, kept.footing(), kept.parts()));
+    return new MirroredTable(
+        intake, new TableForm(source, table, kept.footing(), kept.parts(), unread));
   }
 
-  static MirroredTable toCopy(Intake intake, Followable source, long maxBytes) {
+  static MirroredTable toCopy(
+      Intake intake, Followable source, Set<IndexKey> unread, long maxBytes) {
     Table empty =
-        Translation.table(source, TableForm.newIndexes(source, intake), _ -> null, List.of());
+        Translation.table(
+            source, TableForm.newIndexes(source, unread, intake), _ -> null, List.of());
     Parts parts = Parts.NONE.next(source, _ -> false);
     MirroredTable table =
-        new MirroredTable(intake, new TableForm(source, empty, source.footing(), parts));
+        new MirroredTable(intake, new TableForm(source, empty, source.footing(), parts, unread));
     table.merge = new Merge(intake, maxBytes);
     table.postponed = source.isKeyless() ? new Postponed(maxBytes / 4) : null;
     return table;
@@ -227,7 +231,7 @@ final class MirroredTable {
         && kept().footing().equals(stored().source().footing());
   }
 
-  Function<Change, Change.@Nullable Images> unalteredDecoder() {
+  Function<Change, Change.Images> unalteredDecoder() {
     return Arrivals.unalteredDecoder(form);
   }
 
@@ -335,6 +339,15 @@ final class MirroredTable {
   /** Whether the next seal has to settle it although the catalog has not been read again. */
   boolean isAboutToChange() {
     return arrivals.hasTruncation() || upkeep.hasEnded();
+  }
+
+  boolean hasUnreadIndexes() {
+    return form.hasUnreadIndexes();
+  }
+
+  /** Gives whether there is now an index to build. */
+  boolean keepUnread(UnreadIndexes latest) {
+    return form.keepUnread(latest.of(stored().source()));
   }
 
   boolean hasRowsToPurge() {

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
@@ -36,7 +37,11 @@ final class TableForm {
   private @Nullable Footing missingFor;
   private boolean isSettled;
 
-  TableForm(Followable source, Table table, Footing footing, Parts parts) {
+  /** Those of PostgreSQL's indexes that are not built until they have been read. */
+  private Set<IndexKey> unread;
+
+  TableForm(Followable source, Table table, Footing footing, Parts parts, Set<IndexKey> unread) {
+    this.unread = unread;
     this.footing = footing;
     this.parts = parts;
     stored = new Stored(source, table);
@@ -118,7 +123,7 @@ final class TableForm {
   /** Only once it is settled. It then has no rows, and every index that it should. */
   void empty(Intake intake) {
     parts = parts.without(parts.gone());
-    take(newIndexes(stored.source(), intake));
+    take(newIndexes(stored.source(), unread, intake));
   }
 
   /** Only once it is settled, and no row of those partitions is left. */
@@ -127,10 +132,12 @@ final class TableForm {
     take(stored.table().indexes());
   }
 
-  static List<Index> newIndexes(Followable source, Intake intake) {
+  static List<Index> newIndexes(Followable source, Set<IndexKey> unread, Intake intake) {
     List<Index> indexes = new ArrayList<>();
     for (IndexKey key : source.keys()) {
-      indexes.add(Translation.index(intake.newIndexId(), key, indexes.isEmpty()));
+      if (!unread.contains(key)) {
+        indexes.add(Translation.index(intake.newIndexId(), key, indexes.isEmpty()));
+      }
     }
     return indexes;
   }
@@ -139,6 +146,17 @@ final class TableForm {
   @Nullable IndexKey lackingIndex() {
     List<IndexKey> lacking = lacking(stored.table().indexes());
     return lacking.isEmpty() ? null : lacking.getFirst();
+  }
+
+  boolean hasUnreadIndexes() {
+    return !unread.isEmpty();
+  }
+
+  /** Gives whether one that was unread no longer is. */
+  boolean keepUnread(Set<IndexKey> stillUnread) {
+    int before = unread.size();
+    unread = unread.stream().filter(stillUnread::contains).collect(Collectors.toSet());
+    return unread.size() < before;
   }
 
   boolean wants(Index index) {
@@ -174,7 +192,7 @@ final class TableForm {
 
   private List<IndexKey> lacking(List<Index> indexes) {
     return stored.source().keys().stream()
-        .filter(key -> indexes.stream().noneMatch(key::isThatOf))
+        .filter(key -> !unread.contains(key) && indexes.stream().noneMatch(key::isThatOf))
         .toList();
   }
 

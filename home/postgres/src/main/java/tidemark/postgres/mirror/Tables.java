@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -57,6 +58,7 @@ final class Tables {
   private static final long JOIN_SPACING_NANOS = 500 * Scheduler.MILLIS;
 
   private static final long HORIZON_SPACING_NANOS = 100 * Scheduler.MILLIS;
+  private static final long SCANS_PERIOD_NANOS = 3 * Scheduler.SECONDS;
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
   private static final long LAST_RETRY_NANOS = 600 * Scheduler.SECONDS;
 
@@ -94,6 +96,7 @@ final class Tables {
 
   private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
   private long raisedNanos = System.nanoTime() - HORIZON_SPACING_NANOS;
+  private long scansReadNanos = System.nanoTime();
   private long bytes;
 
   Tables(
@@ -120,11 +123,12 @@ final class Tables {
     this.maxBytes = maxBytes;
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
+    UnreadIndexes unread = new UnreadIndexes(link, sources.values());
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.footing().table());
       if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
-        MirroredTable table = MirroredTable.served(intake, source, kept);
+        MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
         table.setHorizon(horizons.get(kept.primaryIndexId()));
         add(table);
@@ -276,8 +280,10 @@ final class Tables {
     changed.removeIf(MirroredTable::isConfirmed);
     countBytes();
     raiseHorizons();
+    noticeReadIndexes();
     if (isRearranged) {
       all.forEach(table -> table.maybeStartUpkeep(copier));
+      foreworks.maybeRehearse(all);
     }
     if (isRearranged || !setbacks.isEmpty()) {
       startCopies();
@@ -287,6 +293,17 @@ final class Tables {
     all.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all);
     foreworks.onSealed(byLeaf::get);
+  }
+
+  private void noticeReadIndexes() {
+    if (System.nanoTime() - scansReadNanos < SCANS_PERIOD_NANOS) {
+      return;
+    }
+    scansReadNanos = System.nanoTime();
+    List<MirroredTable> tables = all.stream().filter(MirroredTable::hasUnreadIndexes).toList();
+    UnreadIndexes latest =
+        new UnreadIndexes(link, tables.stream().map(table -> table.stored().source()).toList());
+    tables.forEach(table -> isRearranged |= table.keepUnread(latest));
   }
 
   private void raiseHorizons() {
@@ -404,15 +421,20 @@ final class Tables {
         setbacks.remove(table.oid());
       }
     }
+    List<Followable> due = new ArrayList<>();
     wanted.forEach(
         (oid, source) -> {
           Setback setback = setbacks.get(oid);
           if (source.shape() != null && (setback == null || nowNanos - setback.untilNanos >= 0)) {
-            MirroredTable table = MirroredTable.toCopy(intake, source, maxBytes);
-            add(table);
-            copier.copy(table);
+            due.add(source);
           }
         });
+    UnreadIndexes unread = new UnreadIndexes(link, due);
+    for (Followable source : due) {
+      MirroredTable table = MirroredTable.toCopy(intake, source, unread.of(source), maxBytes);
+      add(table);
+      copier.copy(table);
+    }
   }
 
   private Map<Long, Followable> followable() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
 import tidemark.log.RowChange;
@@ -32,7 +33,23 @@ public final class Draft implements AutoCloseable {
 
   private static final int MAX_LOOSE_INSERT_BYTES = 256 << 10;
 
+  private static final int KEYS_PER_SLICE = 1_500;
+
+  private record Step(
+      RowKey key,
+      byte @Nullable [] oldRow,
+      byte @Nullable [] newRow,
+      @Nullable RowChange change,
+      byte[] pair,
+      boolean wasDrafted) {}
+
+  /** Sends a run to the replicas, and gives its id. */
+  interface Stager {
+    long stage(SortedChunks run) throws InterruptedException;
+  }
+
   private final Intake intake;
+  private final Stager stager;
   private final Table table;
   private final int chunkBytes;
   private final Delta loose;
@@ -55,6 +72,11 @@ public final class Draft implements AutoCloseable {
   private boolean isLaid;
 
   Draft(Intake intake, Table table, int chunkBytes) {
+    this(intake, table, chunkBytes, intake::stageAhead);
+  }
+
+  Draft(Intake intake, Table table, int chunkBytes, Stager stager) {
+    this.stager = stager;
     this.intake = intake;
     this.table = table;
     this.chunkBytes = chunkBytes;
@@ -67,9 +89,16 @@ public final class Draft implements AutoCloseable {
     catchUp();
     RowWrites writes = new RowWrites();
     Packer packer = new Packer(RowPairs.CHUNK_BYTES);
+    List<RowKey> keys = OrderedLookup.sorted(rows.keys());
     try (Intake.Head head = intake.head()) {
-      head.forEachRow(
-          table, rows.keys(), (key, oldRow) -> add(key, oldRow, rows.row(key), writes, packer));
+      IntStream.range(0, Math.ceilDiv(keys.size(), KEYS_PER_SLICE))
+          .parallel()
+          .mapToObj(
+              i ->
+                  keys.subList(i * KEYS_PER_SLICE, Math.min(keys.size(), (i + 1) * KEYS_PER_SLICE)))
+          .map(slice -> lookUp(slice, rows, head))
+          .toList()
+          .forEach(slice -> slice.forEach(step -> add(step, writes, packer)));
     }
     pairs.add(packer.finish());
     unstaged.add(writes.pack(chunkBytes));
@@ -78,12 +107,24 @@ public final class Draft implements AutoCloseable {
     }
   }
 
-  private void add(
-      RowKey key,
-      byte @Nullable [] oldRow,
-      byte @Nullable [] newRow,
-      RowWrites writes,
-      Packer packer) {
+  private List<Step> lookUp(List<RowKey> keys, Delta rows, Intake.Head head) {
+    List<Step> steps = new ArrayList<>(keys.size());
+    head.forEachRow(
+        table,
+        keys,
+        (key, oldRow) -> {
+          byte[] newRow = rows.row(key);
+          RowChange change = RowWrites.change(0, table, key, oldRow, newRow);
+          steps.add(
+              new Step(key, oldRow, newRow, change, RowPairs.pair(oldRow, newRow), isDrafted(key)));
+        });
+    return steps;
+  }
+
+  private void add(Step step, RowWrites writes, Packer packer) {
+    RowKey key = step.key;
+    byte[] oldRow = step.oldRow;
+    byte[] newRow = step.newRow;
     if (loose.covers(key) || isLong(oldRow) || isLong(newRow)) {
       loose.put(key, newRow);
       return;
@@ -93,8 +134,8 @@ public final class Draft implements AutoCloseable {
       loose.put(key, newRow);
       return;
     }
-    boolean wasDrafted = takeBack(key, writes);
-    RowChange change = RowWrites.change(0, table, key, oldRow, newRow);
+    boolean wasDrafted = step.wasDrafted && takeBack(key, writes);
+    RowChange change = step.change;
     if (change != null) {
       writes.add(change, newRow);
       extent.add(change);
@@ -102,7 +143,7 @@ public final class Draft implements AutoCloseable {
       writes.addEverywhere(table, key, newRow, newRow);
     }
     // A row that is no different is kept too, in case another seal changes it.
-    packer.add(key.bytes(), RowPairs.pair(oldRow, newRow));
+    packer.add(key.bytes(), step.pair);
     long hash = hash(key);
     filter.set((int) hash & (FILTER_BITS - 1));
     filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BITS - 1));
@@ -131,7 +172,7 @@ public final class Draft implements AutoCloseable {
     unstaged.clear();
     extent.cover(run);
     stagedBytes += run.bytes();
-    runIds.add(intake.stageAhead(run));
+    runIds.add(stager.stage(run));
   }
 
   /** Loosens the rows that other seals have changed. It keeps their deltas until then. */

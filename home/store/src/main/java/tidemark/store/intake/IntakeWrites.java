@@ -65,6 +65,7 @@ final class IntakeWrites {
   private final RowWrites writes = new RowWrites();
   private final List<Draft> drafts = new ArrayList<>();
   private final List<LogRecord> records = new ArrayList<>();
+  private final List<Outline.Extent> extents = new ArrayList<>();
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
   private CompletableFuture<List<LogRecord>> outlined =
       CompletableFuture.completedFuture(List.of());
@@ -154,8 +155,9 @@ final class IntakeWrites {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {
-      outlines.add(
-          () -> new Outline(delta.table(), changes, draft, overruled, editBudget, nowNanos));
+      Outline.Extent extent = draft == null ? new Outline.Extent(delta.table()) : draft.extent();
+      extents.add(extent);
+      outlines.add(() -> new Outline(extent, changes, draft, overruled, editBudget, nowNanos));
     }
   }
 
@@ -202,9 +204,9 @@ final class IntakeWrites {
     drafts.forEach(draft -> runs.addAll(draft.unstaged()));
     runs.add(writes.pack(chunkBytes));
     SortedChunks run = Runs.merge(runs, chunkBytes);
+    extents.forEach(extent -> extent.cover(run));
     outlined =
-        drawn.thenApplyAsync(
-            all -> all.stream().flatMap(each -> each.records(commitTs, run)).toList());
+        drawn.thenApply(all -> all.stream().flatMap(each -> each.records(commitTs)).toList());
     return run;
   }
 

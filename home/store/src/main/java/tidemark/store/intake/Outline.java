@@ -69,13 +69,13 @@ final class Outline {
 
   /** The changes come on top of the draft, and what it has for the overruled keys is void. */
   Outline(
-      Table table,
+      Extent extent,
       List<RowChange> changes,
       @Nullable Draft draft,
       List<RowKey> overruled,
       Allowance budget,
       long nowNanos) {
-    extent = draft == null ? new Extent(table) : draft.extent();
+    this.extent = extent;
     List<RowChange> inPlace = new ArrayList<>();
     List<RowChange> moved = new ArrayList<>();
     for (RowChange change : changes) {
@@ -110,9 +110,10 @@ final class Outline {
       @Nullable Draft draft, List<RowKey> overruled, List<RowChange> changes) {
     RowWrites latest = new RowWrites();
     overruled.forEach(key -> latest.add(new Write(key.bytes(), RowPairs.pair(null, null))));
-    for (RowChange change : changes) {
-      latest.add(new Write(oldKey(change), RowPairs.pair(change.oldRow(), change.newRow())));
-    }
+    changes.parallelStream()
+        .map(change -> new Write(oldKey(change), RowPairs.pair(change.oldRow(), change.newRow())))
+        .toList()
+        .forEach(latest::add);
     List<SortedChunks> runs = new ArrayList<>(draft == null ? List.of() : draft.pairs());
     runs.add(latest.pack(RowPairs.CHUNK_BYTES));
     return runs;
@@ -122,9 +123,8 @@ final class Outline {
     return Objects.requireNonNull(change.keys().getFirst().oldKey());
   }
 
-  /** The run has every key that was written, but for those that a draft has staged. */
-  Stream<LogRecord> records(long commitTs, SortedChunks written) {
-    extent.cover(written);
+  /** Its extent must have covered every key that was written. */
+  Stream<LogRecord> records(long commitTs) {
     List<KeyRange> ranges = new ArrayList<>();
     extent.coverings.forEach(covering -> covering.addTo(ranges));
     BulkChange bulk =

@@ -1,20 +1,18 @@
 package tidemark.store.intake;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.log.RowEdits;
+import tidemark.log.RowEdits.Difference;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.SortedChunks;
-import tidemark.store.rows.StorageKeys;
 
-/** Runs in which each primary key has its row before and after a change. */
+/** Runs in which each primary key has a pair: how its row has changed, and what that is now. */
 final class RowPairs {
   /** Small, since the chunks are also where the work on edits is divided. */
   static final int CHUNK_BYTES = 128 << 10;
@@ -22,31 +20,39 @@ final class RowPairs {
   /** Each cache keeps them unpacked for a while. */
   private static final int MAX_PLAIN_EDIT_BYTES = 24 << 20;
 
+  private static final int UNCHANGED = 0;
+  private static final int EDITED = 1;
+
+  /** The row is new, or its change cannot be told as an edit. */
+  private static final int REPLACED = 2;
+
   private RowPairs() {}
 
   static byte[] pair(byte @Nullable [] oldRow, byte @Nullable [] newRow) {
-    byte[] before = Objects.requireNonNullElse(oldRow, Layer.DELETED);
     byte[] after = Objects.requireNonNullElse(newRow, Layer.DELETED);
-    return new ByteWriter(before.length + after.length + 4).bytes(before).raw(after).toBytes();
+    ByteWriter out = new ByteWriter(after.length + 24).bytes(after);
+    if (Arrays.equals(oldRow, newRow)) {
+      return out.int8(UNCHANGED).toBytes();
+    }
+    Difference difference = oldRow == null ? null : Difference.of(oldRow, newRow);
+    if (difference == null) {
+      return out.int8(REPLACED).toBytes();
+    }
+    out.int8(EDITED).bytes(difference.plain());
+    boolean areAlike = Arrays.equals(difference.plain(), difference.grown());
+    return (areAlike ? out : out.raw(difference.grown())).toBytes();
   }
 
   static byte @Nullable [] newRow(byte[] pair) {
-    ByteReader in = new ByteReader(pair);
-    in.skip(in.varInt());
-    return in.remaining() == 0 ? null : in.raw(in.remaining());
+    byte[] row = new ByteReader(pair).bytes();
+    return Layer.isDeleted(row) ? null : row;
   }
 
   /** Null if they cannot be told as {@link RowEdits}. No seal closes meanwhile, hence the cores. */
   static byte @Nullable [] edits(List<SortedChunks> runs) {
-    List<byte[]> cuts = new ArrayList<>(List.of(StorageKeys.FIRST, StorageKeys.LAST));
-    runs.forEach(run -> run.chunks().forEach(chunk -> cuts.add(chunk.key(0))));
-    cuts.sort(StorageKeys.ORDER);
     AtomicLong room = new AtomicLong(MAX_PLAIN_EDIT_BYTES);
     List<RowEdits.Builder> parts =
-        IntStream.range(1, cuts.size())
-            .parallel()
-            .mapToObj(i -> edits(runs, cuts.get(i - 1), cuts.get(i), room))
-            .toList();
+        Runs.onEveryCore(runs, (low, high) -> edits(runs, low, high, room));
     return room.get() < 0 || room.get() == MAX_PLAIN_EDIT_BYTES ? null : RowEdits.pack(parts);
   }
 
@@ -54,19 +60,19 @@ final class RowPairs {
       List<SortedChunks> runs, byte[] low, byte[] high, AtomicLong room) {
     RowEdits.Builder builder = new RowEdits.Builder();
     boolean isTold =
-        room.get() >= 0
-            && Runs.forEach(
-                runs,
-                low,
-                high,
-                (key, pair) -> {
-                  byte[] oldRow = new ByteReader(pair).bytes();
-                  byte[] newRow = newRow(pair);
-                  return Layer.isDeleted(oldRow)
-                      ? newRow == null
-                      : Arrays.equals(oldRow, newRow) || builder.add(key, oldRow, newRow);
-                });
+        room.get() >= 0 && Runs.forEach(runs, low, high, (key, pair) -> add(builder, key, pair));
     room.addAndGet(isTold ? -builder.size() : -MAX_PLAIN_EDIT_BYTES - 1);
     return builder;
+  }
+
+  private static boolean add(RowEdits.Builder builder, byte[] key, byte[] pair) {
+    ByteReader in = new ByteReader(pair);
+    in.skip(in.varInt());
+    int kind = in.int8();
+    if (kind == EDITED) {
+      byte[] plain = in.bytes();
+      builder.add(key, new Difference(plain, in.remaining() == 0 ? plain : in.raw(in.remaining())));
+    }
+    return kind != REPLACED;
   }
 }

@@ -1,11 +1,15 @@
 package tidemark.store.intake;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
@@ -13,6 +17,8 @@ import tidemark.store.rows.StorageKeys;
 
 /** Reads several runs as one. They are listed oldest first, and the newest with a key counts. */
 final class Runs {
+  private static final int CHUNKS_PER_RANGE = 2;
+
   private static final class Head {
     final Cursor rest;
     final int age;
@@ -77,15 +83,40 @@ final class Runs {
     if (runs.size() == 1) {
       return runs.getFirst();
     }
-    Packer packer = new Packer(chunkBytes);
-    forEach(
-        runs,
-        StorageKeys.FIRST,
-        StorageKeys.LAST,
-        (key, value) -> {
-          packer.add(key, value);
-          return true;
-        });
-    return packer.finish();
+    List<List<Chunk>> parts =
+        onEveryCore(
+            runs,
+            (low, high) -> {
+              Packer packer = new Packer(chunkBytes);
+              forEach(
+                  runs,
+                  low,
+                  high,
+                  (key, value) -> {
+                    packer.add(key, value);
+                    return true;
+                  });
+              return packer.finish().chunks();
+            });
+    return new SortedChunks(parts.stream().flatMap(List::stream).toList());
+  }
+
+  /** Cuts all keys into ranges of a few chunks, and gives what the work makes of each, in order. */
+  static <T> List<T> onEveryCore(List<SortedChunks> runs, BiFunction<byte[], byte[], T> work) {
+    List<byte[]> starts =
+        runs.stream()
+            .flatMap(run -> run.chunks().stream())
+            .map(chunk -> chunk.key(0))
+            .sorted(StorageKeys.ORDER)
+            .toList();
+    List<byte[]> cuts = new ArrayList<>(List.of(StorageKeys.FIRST));
+    for (int i = CHUNKS_PER_RANGE; i < starts.size(); i += CHUNKS_PER_RANGE) {
+      cuts.add(starts.get(i));
+    }
+    cuts.add(StorageKeys.LAST);
+    return IntStream.range(1, cuts.size())
+        .parallel()
+        .mapToObj(i -> work.apply(cuts.get(i - 1), cuts.get(i)))
+        .toList();
   }
 }
