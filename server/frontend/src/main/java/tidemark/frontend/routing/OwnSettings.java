@@ -59,7 +59,7 @@ final class OwnSettings {
 
   /** Takes the next statement, and gives the update that has to run before it, if any. */
   @Nullable String before(Traits statement, State state) {
-    wasHandedAny |= statement.hasTokenComment;
+    wasHandedAny |= statement.givenToken != 0;
     boolean isBehind = !wereSet || hasRead || hasEnded || wasHandedAny;
     String update = statement.showsOurs && isBehind ? update(state) : null;
     wereSet &= !statement.rollsBack;

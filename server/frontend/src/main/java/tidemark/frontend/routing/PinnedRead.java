@@ -29,8 +29,7 @@ record PinnedRead(
 
   /** One of the statements of a Query. */
   static String partOf(Text text, int index) {
-    List<Integer> ends = text.traits().statementEnds;
-    return text.sql.substring(index == 0 ? 0 : ends.get(index - 1), ends.get(index));
+    return text.traits().statement(text.sql, index);
   }
 
   /** The size of a list with one more read. Throws if that is too much. */

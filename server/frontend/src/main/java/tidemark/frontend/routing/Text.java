@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -15,7 +16,6 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Statements;
-import tidemark.sql.syntax.Lexer;
 import tidemark.sql.syntax.Redaction;
 
 /** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */
@@ -117,16 +117,18 @@ final class Text {
     if (text.length() > Shape.LONG_WEIGHT) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
     }
-    if (traits().onlyReads) {
+    if (traits().onlyReads || traits().isMalformed) {
       return parse(text);
     }
-    List<String> parts = split(text);
+    List<String> parts =
+        IntStream.range(0, traits().statementEnds.size())
+            .mapToObj(i -> FramedMessage.toText(traits().statement(sql, i)))
+            .toList();
     List<@Nullable Phrase> found = new ArrayList<>();
     parts.forEach(part -> found.add(Phrase.of(part)));
     if (found.stream().allMatch(Objects::isNull) || (declaredTypes != null && parts.size() > 1)) {
       return parse(text);
     }
-    long token = Statements.tokenOf(text);
     List<Parsed> all = new ArrayList<>();
     for (int i = 0; i < parts.size(); i++) {
       String part = parts.get(i);
@@ -136,28 +138,10 @@ final class Text {
             case Phrase.Declare declare -> parse(declare.query()).getFirst();
             default -> parse("").getFirst();
           };
-      all.add(new Parsed(parsed.statement(), parsed.literals(), token));
+      all.add(new Parsed(parsed.statement(), parsed.literals(), traits().givenToken));
     }
     phrases = found;
     return all;
-  }
-
-  /** Its statements that are not empty, without their semicolons. */
-  private static List<String> split(String text) {
-    List<String> parts = new ArrayList<>(1);
-    Lexer lexer = new Lexer(text);
-    int start = -1;
-    Lexer.Kind kind;
-    do {
-      kind = lexer.next();
-      if (kind != Lexer.Kind.END && !lexer.isSymbol(';')) {
-        start = start < 0 ? lexer.start() : start;
-      } else if (start >= 0) {
-        parts.add(text.substring(start, lexer.start()));
-        start = -1;
-      }
-    } while (kind != Lexer.Kind.END);
-    return parts;
   }
 
   private List<Parsed> parse(String text) {

@@ -81,10 +81,16 @@ public final class Traits {
   /** Whether it has a query that does more than ask for them. */
   boolean reads;
 
-  boolean hasTokenComment;
+  /** The highest in its comments, or 0. */
+  long givenToken;
+
+  /** Whether a part of it could not be read as words. */
+  boolean isMalformed;
 
   /** Where each statement ends. Empty if it defines a routine or rule, which holds statements. */
   final List<Integer> statementEnds = new ArrayList<>(1);
+
+  private final List<Integer> statementStarts = new ArrayList<>(1);
 
   /** Whether it has words for transactions that a site does not follow. */
   boolean defers;
@@ -127,6 +133,12 @@ public final class Traits {
     }
     new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
     return traits;
+  }
+
+  /** One of the statements of the text that was read, without its semicolon. */
+  String statement(String sql, int index) {
+    int end = statementEnds.get(index);
+    return sql.substring(statementStarts.get(index), sql.charAt(end - 1) == ';' ? end - 1 : end);
   }
 
   public boolean copies() {
@@ -191,6 +203,7 @@ public final class Traits {
           kind = lexer.next();
         } catch (SqlException _) {
           // The lexer has moved on, and PostgreSQL is the judge of what it passed.
+          traits.isMalformed = true;
           continue;
         }
         if (lexer.isSymbol(';')) {
@@ -200,7 +213,7 @@ public final class Traits {
         }
       }
       endStatement(sql.length());
-      traits.hasTokenComment = lexer.takeToken() != 0;
+      traits.givenToken = lexer.takeToken();
       if (nestsStatements) {
         traits.statementEnds.clear();
       }
@@ -291,6 +304,7 @@ public final class Traits {
         boolean shows = namesOurs && (asksForSetting || word(0).equals("show"));
         traits.showsOurs |= shows;
         traits.reads |= QUERIES.contains(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
+        traits.statementStarts.add(statementStart);
         traits.statementEnds.add(end);
         if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
           traits.setsStaleness |= STALENESS.matcher(sql).region(statementStart, end).find();
