@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import tidemark.origin.PendingWrites;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +50,14 @@ final class Entrance {
   /** The read with its floor, or null if it has been failed at once. */
   @Nullable Demand admit(
       @Nullable Holdings held, Read read, long arrivalNanos, long waitedNanos, Demand.Sink sink) {
-    return admit(held, read, arrivalNanos, waitedNanos, sink, feed);
+    Demand demand = admit(held, read, arrivalNanos, waitedNanos, sink, feed);
+    PendingWrites pending = read.pending();
+    if (demand != null && pending != null && read.pinnedTs() == 0) {
+      long token = read.withoutPending().token();
+      Floor lower = floor(held, token, read.maxStalenessNanos(), arrivalNanos);
+      demand.mayPass(pending, lower.atLeast(read.schemaTs()));
+    }
+    return demand;
   }
 
   @Nullable Demand admit(

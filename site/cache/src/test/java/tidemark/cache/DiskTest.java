@@ -7,6 +7,12 @@ import static tidemark.cache.Scene.cheapest;
 import static tidemark.cache.Scene.price;
 import static tidemark.cache.Scene.text;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.origin.PendingWrites;
+import tidemark.origin.Read;
+import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Imprints;
+import tidemark.sql.imprint.Targets.Target;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,6 +124,41 @@ class DiskTest {
 
     assertEquals("[[177]]", text(scene.read(0, price(77, 11), 0)));
     assertEquals(diskReads, metric("tidemark_disk_reads_total"));
+  }
+
+  @Test
+  void hotBlocksAreReadWhileTheDiskHangs() {
+    warm(1, SCANT);
+    readAll(0, 40, 100);
+    hangs = true;
+    long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11");
+
+    assertEquals(0, readAll(0, 41, 100));
+    assertEquals("[[1]]", text(scene.read(0, price(77, 11), token)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"76, [[176]], false", "77, [[1]], true"})
+  void aReadFromTheDiskWaitsOnlyForAPendingWriteThatCanChangeIt(
+      int hotel, String rows, boolean waits) {
+    warm(1, SCANT);
+    scene.pass(20_000);
+    crash(0);
+    scene.start(0);
+    scene.pass(3_000);
+    String sql = "UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11";
+    Target nights = new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3));
+    Imprint imprint = Imprints.of(Scene.call(sql).shape(), List.of(), nights, 0).getFirst();
+    long ts = scene.write(sql);
+    PendingWrites writes = new PendingWrites(0, List.of(new PendingWrites.Pending(ts, imprint)));
+    Read read = new Read(Scene.call(price(hotel, 11)), 0, Read.MAX_STALENESS_NANOS, 0);
+    double diskReads = metric("tidemark_disk_reads_total");
+
+    ReadResult result = scene.await(scene.ask(0, read.after(writes)));
+
+    assertEquals(rows, text(result));
+    assertEquals(waits, result.label() >= ts);
+    assertTrue(metric("tidemark_disk_reads_total") > diskReads);
   }
 
   @Test

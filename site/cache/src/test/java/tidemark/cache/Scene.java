@@ -235,8 +235,11 @@ final class Scene {
   }
 
   Pending<ReadResult> ask(int node, String sql, long token, long pinnedTs) {
+    return ask(node, new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs));
+  }
+
+  Pending<ReadResult> ask(int node, Read read) {
     Pending<ReadResult> result = new Pending<>();
-    Read read = new Read(call(sql), token, Read.MAX_STALENESS_NANOS, pinnedTs);
     if (!loops.get(node).tryRead(read, result)) {
       cache(node).read(read, 0, result);
     }

@@ -1,5 +1,8 @@
 package tidemark.cache.read;
 
+import java.util.List;
+import tidemark.origin.PendingWrites;
+import tidemark.results.Fill;
 import java.util.function.LongPredicate;
 import tidemark.core.Interest;
 import tidemark.core.Scheduler;
@@ -59,13 +62,19 @@ final class WorkerAttempts {
               if (current == null) {
                 return new Attempt.TooLong();
               }
-              return current.settles(demand)
-                  ? new Attempt.Answered(current.keptFill(demand))
-                  : orTooSlow(
-                      runs.run(
-                          current, demand, () -> wantsGaps, patience(demand, interest), stored),
-                      demand,
-                      interest);
+              Attempt attempt =
+                  current.settles(demand)
+                      ? new Attempt.Answered(current.keptFill(demand))
+                      : runs.run(
+                          current, demand, () -> wantsGaps, patience(demand, interest), stored);
+              PendingWrites pending = demand.pending;
+              if (pending == null) {
+                return orTooSlow(attempt, demand, interest);
+              }
+              return attempt instanceof Attempt.Answered(Fill fill)
+                      && !new PendingCheck(current).mayAffect(pending, demand.call, fill)
+                  ? attempt
+                  : new Attempt.Lacking(List.of());
             });
   }
 

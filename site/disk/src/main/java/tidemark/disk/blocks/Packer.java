@@ -14,7 +14,7 @@ final class Packer {
   /** A search reads a plain group from its start. */
   static final int PLAIN_GROUP_BYTES = 768;
 
-  /** A first column with so many rows gets groups of its own, in which it takes no bits. */
+  /** So many rows with one first column, or of one length, get groups of their own. */
   private static final int LONG_RUN = 32;
 
   private static final int MIN_BIT_ROWS = 8;
@@ -75,19 +75,44 @@ final class Packer {
   }
 
   private void endGroup() {
-    byte[] bits = count < MIN_BIT_ROWS ? null : BitRows.encode(entries, starts, count);
-    if (bits != null) {
-      addGroup(0, count, ImageCursor.BITS, bits, 0, bits.length);
-    } else {
-      for (int from = 0, to = 1; to <= count; to++) {
-        if (to == count || starts[to] - starts[from] >= PLAIN_GROUP_BYTES) {
-          addGroup(from, to - from, ImageCursor.PLAIN, entries, starts[from], starts[to]);
-          from = to;
+    // One row of another length would shift its bytes into the columns of all the others.
+    int from = 0;
+    int runFrom = 0;
+    for (int row = 1; row <= count; row++) {
+      if (row == count || lengthOf(row) != lengthOf(runFrom)) {
+        if (row - runFrom >= LONG_RUN) {
+          addAlike(from, runFrom);
+          addAlike(runFrom, row);
+          from = row;
         }
+        runFrom = row;
       }
     }
+    addAlike(from, count);
     starts[0] = starts[count];
     count = 0;
+  }
+
+  private int lengthOf(int row) {
+    return starts[row + 1] - starts[row];
+  }
+
+  private void addAlike(int first, int end) {
+    int rows = end - first;
+    byte[] bits =
+        rows < MIN_BIT_ROWS
+            ? null
+            : BitRows.encode(entries, Arrays.copyOfRange(starts, first, end + 1), rows);
+    if (bits != null) {
+      addGroup(first, rows, ImageCursor.BITS, bits, 0, bits.length);
+      return;
+    }
+    for (int from = first, to = first + 1; to <= end; to++) {
+      if (to == end || starts[to] - starts[from] >= PLAIN_GROUP_BYTES) {
+        addGroup(from, to - from, ImageCursor.PLAIN, entries, starts[from], starts[to]);
+        from = to;
+      }
+    }
   }
 
   private void addGroup(int firstRow, int rows, int kind, byte[] body, int from, int to) {
