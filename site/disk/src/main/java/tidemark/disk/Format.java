@@ -9,7 +9,7 @@ import tidemark.sql.catalog.Catalog;
 /** The label that is saved with a cache's rows. */
 final class Format {
   /** Raise it when this, the blocks, or the encoding of keys, rows or the catalog changes. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   /** Which rows a store holds, and as of when. */
   record Contents(UUID history, long ts, Catalog catalog, Spans coverage) {}

@@ -69,9 +69,9 @@ class FileDiskTest {
     assertEquals(TS, restart(HISTORY, TS + 50).ts());
 
     assertArrayEquals(rows.entries(), read(HISTORY, rows.range(), false, 1 << 30).entries());
-    Slice last = read(HISTORY, sample.range(0, 9), true, 1);
-    assertArrayEquals(sample.slice(0, 9, TS).entries(), last.entries());
-    assertEquals(sample.range(0, 9), last.range());
+    Slice last = read(HISTORY, sample.range(4, 9), true, 1);
+    assertArrayEquals(sample.slice(4, 9, TS).entries(), last.entries());
+    assertEquals(sample.range(4, 9), last.range());
   }
 
   @Test

@@ -26,7 +26,7 @@ final class BitRows {
 
   final int count;
 
-  /** The last entry that was loaded, and its padding. */
+  /** The last entry that was loaded, and some padding. */
   final byte[] entry;
 
   private final byte[] data;
@@ -34,6 +34,7 @@ final class BitRows {
   private final int columnsAt;
   private final int bitsAt;
   private final int bitsPerEntry;
+  private final int keyColumnsEnd;
 
   BitRows(byte[] data, int from) {
     this.data = data;
@@ -41,17 +42,31 @@ final class BitRows {
     basesAt = from + HEADER_BYTES;
     columnsAt = basesAt + data[from + 1];
     bitsAt = columnsAt + BYTES_PER_COLUMN * data[from + 2];
-    entry = Arrays.copyOfRange(data, basesAt, columnsAt);
+    entry = Arrays.copyOfRange(data, basesAt, columnsAt + Long.BYTES);
+    // An entry's first byte is the length of its key, and the row's length follows the key.
+    int lastOfKey = bitsAt > columnsAt && data[columnsAt] == 0 ? MAX_WIDTH : entry[0] + 1;
+    int keyEnd = columnsAt;
     int bits = 0;
     for (int at = columnsAt; at < bitsAt; at += BYTES_PER_COLUMN) {
       bits += data[at + 2] & 15;
+      keyEnd = data[at] <= lastOfKey ? at + BYTES_PER_COLUMN : keyEnd;
     }
+    keyColumnsEnd = keyEnd;
     bitsPerEntry = bits;
   }
 
   void load(int index) {
+    load(index, bitsAt);
+  }
+
+  /** Leaves the row as it was. */
+  void loadKey(int index) {
+    load(index, keyColumnsEnd);
+  }
+
+  private void load(int index, int columnsEnd) {
     int bit = index * bitsPerEntry;
-    for (int at = columnsAt; at < bitsAt; at += BYTES_PER_COLUMN) {
+    for (int at = columnsAt; at < columnsEnd; at += BYTES_PER_COLUMN) {
       int place = data[at];
       int bits = data[at + 2] & 15;
       int first = bitsAt + (bit >>> 3);

@@ -34,9 +34,9 @@ final class Changes {
    */
   static byte @Nullable [] copyRows(
       byte[] image, byte[] changes, KeyRange range, int maxBytes, ByteWriter out) {
+    Entries change = Entries.of(changes, 0, changes.length);
     ImageCursor rows = new ImageCursor(image);
     boolean hasRow = rows.seek(range.low());
-    Entries change = Entries.of(changes, 0, changes.length);
     for (boolean more = skipBelow(change, range.low()); ; more = change.next()) {
       boolean isLast = !more || change.compareKeyTo(range.high()) >= 0;
       byte[] limit = isLast ? range.high() : change.key();

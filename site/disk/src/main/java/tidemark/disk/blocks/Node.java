@@ -1,5 +1,6 @@
 package tidemark.disk.blocks;
 
+import tidemark.rows.Entries;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Node<T> {
   final byte[] low;
+  final long prefix;
 
   /** How many a block has. */
   final int rows;
@@ -35,17 +37,20 @@ final class Node<T> {
   Node(byte[] low, @Nullable Extent extent, int rows) {
     this.rows = rows;
     this.low = low;
+    this.prefix = Entries.prefixOf(low);
     this.extent = extent;
   }
 
   /** The position of the node that has a key, or if {@code below} the keys just below it. */
   static int find(List<? extends Node<?>> nodes, byte[] key, boolean below) {
+    long prefix = Entries.prefixOf(key);
     int most = below ? -1 : 0;
     int low = 1;
     int high = nodes.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(nodes.get(middle).low, key) <= most) {
+      Node<?> node = nodes.get(middle);
+      if (node.prefix < prefix || (node.prefix == prefix && Arrays.compareUnsigned(node.low, key) <= most)) {
         low = middle + 1;
       } else {
         high = middle;

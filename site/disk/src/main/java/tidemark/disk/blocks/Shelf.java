@@ -11,7 +11,7 @@ import tidemark.rows.Entries;
 /** Some neighbouring blocks of an index, and for each its {@link Changes}. It never changes. */
 final class Shelf {
   /** A node, its extent, the header of its key, and its places in the lists. */
-  private static final int BYTES_PER_BLOCK = 128;
+  private static final int BYTES_PER_BLOCK = 136;
 
   private final List<Node<byte[]>> blocks;
   private final byte[][] changes;
@@ -25,7 +25,7 @@ final class Shelf {
   Shelf(List<Node<byte[]>> blocks, List<byte[]> changes) {
     this.blocks = new ArrayList<>(blocks);
     this.changes = changes.toArray(byte[][]::new);
-    this.prefixes = blocks.stream().mapToLong(block -> Entries.prefixOf(block.low)).toArray();
+    this.prefixes = blocks.stream().mapToLong(block -> block.prefix).toArray();
     this.listedBytes = blocks.stream().mapToInt(block -> BYTES_PER_BLOCK + block.low.length).sum();
     this.changeBytes = changes.stream().mapToInt(own -> own.length).sum();
   }

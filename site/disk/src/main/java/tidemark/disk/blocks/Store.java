@@ -124,7 +124,7 @@ public final class Store {
 
   /** Whether so much space waits for a save that one should not wait for its time. */
   public boolean isWasteful() {
-    return slots.retiredBytes() > MIN_RECLAIMED_BYTES + slots.liveBytes() / 8;
+    return slots.retiredBytes() > MIN_RECLAIMED_BYTES + slots.liveBytes() / 16;
   }
 
   /** Leaves the waiting for the device to another thread. An earlier save is finished first. */

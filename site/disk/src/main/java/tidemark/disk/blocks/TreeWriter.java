@@ -129,10 +129,25 @@ public final class TreeWriter {
     KeyRange all = KeyRange.all(range.indexId());
     int first = shelf.find(range.low(), false);
     int last = shelf.find(range.high(), true);
+    if (first == last && isFullAndBelow(shelf, first, range)) {
+      return rewrite(shelf, first + 1, first + 1, rows.raw(entries));
+    }
     copyRows(shelf, first, new KeyRange(all.indexId(), all.low(), range.low()), rows);
     rows.raw(entries);
     copyRows(shelf, last, new KeyRange(all.indexId(), range.high(), all.high()), rows);
     return rewrite(shelf, first, last + 1, rows);
+  }
+
+  /** Most slices fill a gap, and packing their neighbour again would double the work. */
+  private boolean isFullAndBelow(Shelf shelf, int block, KeyRange range) {
+    Node<byte[]> node = shelf.blocks().get(block);
+    return extentOf(node).length() > DiskFile.SLOT_BYTES / 2
+        && shelf.changesOf(block).length == 0
+        && !new ImageCursor(imageOf(node)).seek(range.low());
+  }
+
+  private byte[] imageOf(Node<byte[]> block) {
+    return Objects.requireNonNull(nodes.image(block, Reach.PASSING));
   }
 
   private Shelf fold(int indexId, Shelf shelf, int block) {
@@ -148,7 +163,7 @@ public final class TreeWriter {
   }
 
   private void copyRows(Shelf shelf, int block, KeyRange range, ByteWriter out) {
-    byte[] image = Objects.requireNonNull(nodes.image(shelf.blocks().get(block), Reach.PASSING));
+    byte[] image = imageOf(shelf.blocks().get(block));
     Changes.copyRows(image, shelf.changesOf(block), range, Integer.MAX_VALUE, out);
   }
 

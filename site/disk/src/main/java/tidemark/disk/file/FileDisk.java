@@ -18,6 +18,9 @@ public final class FileDisk implements Disk {
   /** Stands for a budget of half the space that the rows could have. */
   public static final long HALF_OF_FREE = -1;
 
+  /** Slots have 32-bit numbers, and the list of shelves takes a 2,000th of this in memory. */
+  private static final long MAX_BYTES = 1L << 40;
+
   private static final String LOCK = "lock";
 
   private final Path folder;
@@ -71,9 +74,8 @@ public final class FileDisk implements Disk {
   @Override
   public long roomBytes(long usedBytes) {
     long availableBytes = usedBytes + folder.toFile().getUsableSpace();
-    return budgetBytes == HALF_OF_FREE
-        ? availableBytes / 2
-        : Math.min(budgetBytes, availableBytes / 10 * 9);
+    long allowedBytes = budgetBytes == HALF_OF_FREE ? availableBytes / 2 : Math.min(budgetBytes, availableBytes / 10 * 9);
+    return Math.min(allowedBytes, MAX_BYTES);
   }
 
   /** The lock is held until the process ends, so that no other can erase the files. */
