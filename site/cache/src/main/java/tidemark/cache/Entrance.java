@@ -1,6 +1,5 @@
 package tidemark.cache;
 
-import tidemark.origin.PendingWrites;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +12,7 @@ import tidemark.cache.read.Demand;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;

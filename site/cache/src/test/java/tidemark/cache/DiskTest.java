@@ -7,12 +7,6 @@ import static tidemark.cache.Scene.cheapest;
 import static tidemark.cache.Scene.price;
 import static tidemark.cache.Scene.text;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.origin.PendingWrites;
-import tidemark.origin.Read;
-import tidemark.sql.imprint.Imprint;
-import tidemark.sql.imprint.Imprints;
-import tidemark.sql.imprint.Targets.Target;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Scheduler;
@@ -29,8 +24,13 @@ import tidemark.disk.DiskSettings;
 import tidemark.disk.memory.MemoryDisk;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
+import tidemark.origin.PendingWrites;
+import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
+import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Imprints;
+import tidemark.sql.imprint.Targets.Target;
 import tidemark.testkit.SimNode;
 
 /** Caches with disks. The hotels' nights take about 130 KB. */
@@ -86,6 +86,14 @@ class DiskTest {
     disks.get("ap-" + node).crash(scene.world.newRandom());
   }
 
+  private void restartWithNoBlockInMemory() {
+    warm(1, SCANT);
+    scene.pass(20_000);
+    crash(0);
+    scene.start(0);
+    scene.pass(3_000);
+  }
+
   /** Reads one night of every hotel, and gives how many of the reads went home. */
   private int readAll(int node, int night, int priceOfFirst) {
     int wentHome = 0;
@@ -127,6 +135,25 @@ class DiskTest {
   }
 
   @Test
+  void aFewRowsThatAreLookedUpOnTheDiskGetAPageAndAJoinsDoNot() {
+    restartWithNoBlockInMemory();
+    double heldBytes = metric("tidemark_held_bytes");
+
+    scene.read(0, cheapest(3, 50), 0);
+    assertTrue(metric("tidemark_disk_reads_total") > 0);
+    assertEquals(heldBytes, metric("tidemark_held_bytes"));
+    crash(0);
+    scene.start(0);
+    scene.pass(3_000);
+    scene.read(0, price(77, 11), 0);
+    scene.pass(10);
+    assertTrue(metric("tidemark_held_bytes") > heldBytes);
+
+    long token = scene.write("UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11");
+    assertEquals("[[1]]", text(scene.read(0, price(77, 11), token)));
+  }
+
+  @Test
   void hotBlocksAreReadWhileTheDiskHangs() {
     warm(1, SCANT);
     readAll(0, 40, 100);
@@ -141,11 +168,7 @@ class DiskTest {
   @CsvSource({"76, [[176]], false", "77, [[1]], true"})
   void aReadFromTheDiskWaitsOnlyForAPendingWriteThatCanChangeIt(
       int hotel, String rows, boolean waits) {
-    warm(1, SCANT);
-    scene.pass(20_000);
-    crash(0);
-    scene.start(0);
-    scene.pass(3_000);
+    restartWithNoBlockInMemory();
     String sql = "UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11";
     Target nights = new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3));
     Imprint imprint = Imprints.of(Scene.call(sql).shape(), List.of(), nights, 0).getFirst();
@@ -315,11 +338,7 @@ class DiskTest {
 
   @Test
   void aDamagedDiskIsEmptiedAndFilledAgain() {
-    warm(1, SCANT);
-    scene.pass(20_000);
-    crash(0);
-    scene.start(0);
-    scene.pass(3_000);
+    restartWithNoBlockInMemory();
     disk().damage(scene.world.newRandom(), 1);
 
     assertEquals("[[6000]]", text(scene.read(0, "SELECT count(*) FROM nights", 0)));

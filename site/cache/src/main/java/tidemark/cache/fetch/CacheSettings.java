@@ -28,14 +28,17 @@ public record CacheSettings(
     return memoryBytes / 16;
   }
 
-  /** The disk's hot blocks have what held rows leave of their part. */
+  /** The disk's hot blocks have what held rows leave of the most that they may take. */
   long blockBytes(long rowBytes) {
-    return Math.max(leastBlockBytes(), settledRowBytes() - rowBytes);
+    return Math.max(leastBlockBytes(), overgrownRowBytes() - rowBytes);
   }
 
   /** Blocks hold more for their memory, so rows that were not planned keep out of their way. */
   long rowBytesBeside(long blockBytes) {
-    return Math.max(settledRowBytes() / 4, settledRowBytes() - blockBytes - leastBlockBytes());
+    return Math.clamp(
+        overgrownRowBytes() - blockBytes - leastBlockBytes(),
+        settledRowBytes() / 4,
+        settledRowBytes());
   }
 
   /** Above this nothing more is fetched ahead. */

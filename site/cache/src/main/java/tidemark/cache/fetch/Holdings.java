@@ -1,6 +1,7 @@
 package tidemark.cache.fetch;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
@@ -57,6 +58,7 @@ public final class Holdings {
   private final ArrayDeque<Long> recentWatermarks = new ArrayDeque<>();
 
   private final CacheParts parts;
+  private final Stock stock;
   private final FetchAhead fetchAhead;
   private final StoredRows hotBlocks;
   private final HoleRefresh holeRefresh;
@@ -83,7 +85,7 @@ public final class Holdings {
     this.results = new ResultStore(settings.resultBytes(0));
     this.rows = new HeldRows(log.changes());
     this.plan = new HoldingPlan(parts, log, rows);
-    Stock stock = new Stock(parts, history, log, rows, plan);
+    this.stock = new Stock(parts, history, log, rows, plan);
     RowFetcher fetcher = new RowFetcher(parts, history, log, stock, this::dropEverything);
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
     this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher);
@@ -114,7 +116,19 @@ public final class Holdings {
    */
   public <T> T withDisk(Function<StoredRows, T> work) {
     try (ReadAhead reader = Objects.requireNonNull(parts.disk()).openForQuery(history.id())) {
-      return work.apply(reader);
+      LookedUpRows watched = new LookedUpRows(reader);
+      T outcome = work.apply(watched);
+      List<Slice> slices = watched.worthKeeping();
+      if (!slices.isEmpty()) {
+        parts.scheduler().execute(() -> keep(slices));
+      }
+      return outcome;
+    }
+  }
+
+  private void keep(List<Slice> slices) {
+    if (!retired && !plan.fitsInMemory()) {
+      slices.forEach(slice -> stock.putInMemory(slice, HeldRows.UNPLANNED));
     }
   }
 

@@ -1,10 +1,10 @@
 package tidemark.cache.read;
 
-import tidemark.origin.PendingWrites;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.origin.PendingWrites;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRead;
 import tidemark.results.Fill;

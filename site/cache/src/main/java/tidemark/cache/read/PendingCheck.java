@@ -40,7 +40,11 @@ record PendingCheck(Lookup lookup) implements Reach.RowFinder {
   public @Nullable Object @Nullable [] find(Table table, KeyRange key) {
     Frontier frontier = lookup.frontier();
     HeldSnapshot rows =
-        lookup.held().rows.snapshot(frontier.point(), frontier.ts(), () -> false, _ -> true).backedBy(lookup.held().hotBlocks());
+        lookup
+            .held()
+            .rows
+            .snapshot(frontier.point(), frontier.ts(), () -> false, _ -> true)
+            .backedBy(lookup.held().hotBlocks());
     try (RowCursor row = rows.lookUp(key)) {
       return row.next() && rows.isComplete()
           ? table.decode(row.array(), row.offset(), row.length())

@@ -1,11 +1,11 @@
 package tidemark.cache.read;
 
 import java.util.List;
-import tidemark.origin.PendingWrites;
-import tidemark.results.Fill;
 import java.util.function.LongPredicate;
 import tidemark.core.Interest;
 import tidemark.core.Scheduler;
+import tidemark.origin.PendingWrites;
+import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.sql.Call;
 

@@ -1,9 +1,9 @@
 package tidemark.disk.blocks;
 
-import tidemark.rows.Entries;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.rows.Entries;
 
 /**
  * A block or a shelf, which may or may not be in memory. Its contents never change. It has the keys
@@ -50,7 +50,8 @@ final class Node<T> {
     while (low < high) {
       int middle = (low + high) >>> 1;
       Node<?> node = nodes.get(middle);
-      if (node.prefix < prefix || (node.prefix == prefix && Arrays.compareUnsigned(node.low, key) <= most)) {
+      if (node.prefix < prefix
+          || (node.prefix == prefix && Arrays.compareUnsigned(node.low, key) <= most)) {
         low = middle + 1;
       } else {
         high = middle;

@@ -142,7 +142,10 @@ final class Packer {
     int size = to - from;
     boolean isOneGroup = group.position() == to;
     boolean isWhole = isOneGroup || size <= MAX_IMAGE_BYTES;
-    byte[] image = isWhole ? ImageCursor.imageOf(all, from, to) : Arrays.copyOfRange(all, from, from + SAMPLED_BYTES);
+    byte[] image =
+        isWhole
+            ? ImageCursor.imageOf(all, from, to)
+            : Arrays.copyOfRange(all, from, from + SAMPLED_BYTES);
     byte[] stored = Slots.compress(image);
     if (isOneGroup || (isWhole && stored.length <= DiskFile.SLOT_BYTES)) {
       blocks.add(new Block(group.key(), rowsBetween(from, to), image, stored));

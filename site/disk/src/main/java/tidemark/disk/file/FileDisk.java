@@ -74,7 +74,10 @@ public final class FileDisk implements Disk {
   @Override
   public long roomBytes(long usedBytes) {
     long availableBytes = usedBytes + folder.toFile().getUsableSpace();
-    long allowedBytes = budgetBytes == HALF_OF_FREE ? availableBytes / 2 : Math.min(budgetBytes, availableBytes / 10 * 9);
+    long allowedBytes =
+        budgetBytes == HALF_OF_FREE
+            ? availableBytes / 2
+            : Math.min(budgetBytes, availableBytes / 10 * 9);
     return Math.min(allowedBytes, MAX_BYTES);
   }
 
