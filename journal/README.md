@@ -34,6 +34,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [What a reply from PostgreSQL waits for](what-a-reply-waits-for.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
+- [Convoys: many sessions' reads on one connection](convoys.md)
 - [Watching logins](watching-logins.md)
 - [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)

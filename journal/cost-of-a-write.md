@@ -45,6 +45,27 @@ them, so the machines vary more than any change of ours. The looks had grown to 
 serve eight writes or more. That gave 1.79 and 2.07, which settled nothing. So we ran a pause of 4 ms (0833faca) against none on eleven machines, in both orders. With it the median was
 2.01 times (1.69 to 2.38), and without it 1.80 (1.55 to 2.28). The pause makes things no better, and it delays every write's reply. It was dropped.
 
+## The same rate, and fewer connections
+
+Those ratios compare different rates: the direct writes run flat out, at twice the pooled ones'. So we added a third measurement, of direct writes paced to the rate that the pooled ones had just reached,
+and read each process's time from the kernel's scheduler. These are µs a write, in the second round on each of two machines.
+
+| | writes a second | backends | WAL sender | seals | looks | all |
+|---|---|---|---|---|---|---|
+| Direct, flat out | 19,300; 35,100 | 88; 46 | 14; 9 | 1; 1 | | 102; 55 |
+| Through a pool of 50 | 11,300; 21,800 | 115; 52 | 27; 16 | 11; 5 | 7; 4 | 160; 77 |
+| **Direct, at that rate** | 11,200; 21,900 | 121; 64 | 36; 18 | 4; 1 | | 161; 83 |
+| Through a pool of 20 | 10,900; 16,900 | 84; 52 | 31; 22 | 24; 14 | 12; 8 | 151; 96 |
+| Through a pool of 8 | 7,500; 9,800 | 84; 59 | 44; 35 | 50; 37 | 26; 19 | 203; 149 |
+
+Over twelve such rounds with the default pool, a pooled write cost 0.86 to 1.17 times a direct one at the same rate. A server that is flat out simply does each write more cheaply. A profile
+showed the same functions in both, with hash lookups and allocations taking two to three times as long for each write, and as many context switches, 1.2 a write. We take that for cold caches.
+The sender, too, sends more at once when it is behind.
+
+So what the pool loses is peak rate, about half on two cores. A connection idles while its look runs, and the pool's thread is two thirds busy at 10,000 to 15,000 writes a second, with nothing
+in its profile above the kernel's sends. Lending fewer connections does warm the backends, but it makes the batches smaller, and the seals and looks then cost more than was saved. Having the stream's reader
+pause from 3,000 commits a second, and not from 15,000, saved about 3 µs, and would delay every seal. Neither was kept. Against direct writes flat out, the target of 1.3 is still missed.
+
 ## `COPY` with a message for each row
 
 Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have

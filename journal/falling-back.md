@@ -84,7 +84,8 @@ over loopback. Between machines, with the load off, a tenth of its round trips w
 clock showed a sleep of 1 ms overrun by 0.3 ms. So the probe now asks for the latter. With it, a stall on two cores ended after 3 to 4 s, in four runs of four.
 
 That is still only 2 or 3% of what was wanted, and the rest is refused until the comparison ends, which took 86 s for 33M rows in the first run. A read counts against the limit for
-its round trip and its look too, which cost PostgreSQL nothing, and a probe that takes over 10 ms in all still shrinks the limit. We have not tried changing either.
+its round trip and its look too, which cost PostgreSQL nothing, and a probe that takes over 10 ms in all still shrinks the limit. A probe is now overdue only
+against its own round trip, and [convoys](convoys.md) lifted the rest.
 
 ## Long transfers
 
@@ -119,4 +120,11 @@ Eighty idle ones took the whole pool. Now 55 of them got a connection, 25 were r
 
 The thread that applies the log also carried every passed-through byte, served HTTP, and ran the queries of reads that had waited for a
 frame. The tunnel and HTTP now have a thread each, and QUIC's threads hand the tunnel's messages straight to it. A read that has waited goes back to its
-client's loop. Between a cache and a home node of the same site the bytes still cross the node's thread, which owns that socket.
+client's loop. Within a site the tunnel has TCP connections of its own. The dialler names the service before its hello, and the
+listener moves the socket to that service's thread. A second port would have been simpler, but it is one more thing to open in a firewall, and giving all of a site's sockets
+an I/O thread would have added a hop to every Raft message. A test has the tunnel's messages cross while both nodes' threads are blocked.
+
+## Positions and microseconds
+
+In a mirror a timestamp counts bytes of WAL, and three classes took it for a time. They now ask the log's clock. We searched for every other sum or comparison of a timestamp with a duration, and
+found them only in the built-in database's commits and outcomes, where a timestamp is a time. A type of its own for positions was not built.

@@ -18,7 +18,7 @@ be worked out on arrival. Measuring the wait afterwards, as CoDel does, would re
 waited, and would refuse cheap ones with the costly. A class of cost is refused when its delay has been
 over 400 ms for a second, and only from sites that cause more than an equal share of it.
 
-**The thread that takes requests** (`SiteRate`). It spends about as much on a refusal as on a cheap
+**The thread that takes requests** (`FairRate`). It spends about as much on a refusal as on a cheap
 read, so refusing at home cannot help it. While work waits 50 ms for it, the rate that it handles is its
 capacity. Home divides a little less than that between the sites, max-min fairly, and the caches refuse the
 excess themselves through the [grants](home-budget.md) that they already had. The limit creeps up once
@@ -29,6 +29,15 @@ trip. That one signal covers a thin link and a busy home alike.
 
 **Redials** wait a sixteenth of the outage so far, with jitter. Unlike doubling, that adds only a small
 part to any outage.
+
+## One rule for rations
+
+The pool in front of PostgreSQL later got a second class that found a capacity from a standing queue and divided it, and wishes were recorded in two places. `FairRate` and `Wishes` now serve
+both, and each user supplies only its own measure of delay. The first merger stepped the rate whenever the thread's probe came back. Under a long queue that is once in seconds, and
+`SpikeTest` got no useful answer at all. It is now stepped by the reads themselves.
+
+The other limits were left apart, since each guards something different by a different signal: PostgreSQL's cores (`ReadLimit`), the pool (`Queue`), the application's connections (`Occupancy`),
+home's workers (`ReadLoad`), and the link (`FetchWindow`, `LogBudget`, `LongTransfers`).
 
 ## How it is checked
 

@@ -9,7 +9,7 @@ one of Tidemark's home nodes.
 A read **falls back** to PostgreSQL when its site would answer it if the log were keeping up, or if its table had been
 copied. Those reads must not slow the mirror, or still more would fall back. So PostgreSQL's time goes to these, in this order:
 
-1. Writes, which only [the pool's](../../docs/local-reads.md#the-pool) size limits.
+1. Writes, which may hold all but a sixteenth of [the pool](../../docs/local-reads.md#the-pool).
 2. The mirror's stream.
 3. Reads that only PostgreSQL can answer. They may hold three quarters of the pool, and one site's five eighths.
 4. Reads that fall back.
@@ -18,8 +18,8 @@ Home times a trivial statement, and lets as many reads run at once as leave that
 It binds reads that fall back, and the others too while the mirror is 0.3 s behind. If a queue stands, home divides what
 PostgreSQL is getting through among the nodes, and they refuse the rest at once with `53000`.
 
-A node also keeps your own pool free. Reads that fall back may hold three quarters of a login's connections to it, if it is
-answering other reads on them. While home is silent, 32 statements wait for it and further reads get `72000`.
+A node also keeps your own pool free. It refuses a read that falls back once three quarters of a login's connections wait for PostgreSQL, if
+that connection also carries writes or local reads. While home is silent, 32 statements wait for it and further reads get `72000`.
 
 ## Large results
 

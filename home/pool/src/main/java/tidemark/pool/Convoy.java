@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.pool.effects.CatalogGraph;
@@ -26,6 +27,10 @@ final class Convoy implements ServerConnection.Listener {
 
   private static final LoneRead ROLLBACK = LoneRead.ofQuery("ROLLBACK", 1);
   private static final int MAX_REPLY_BYTES = 256 << 10;
+  private static final int MAX_TOTAL_BYTES = 4 << 20;
+
+  /** Many reads that are each a little slow could otherwise keep the last one waiting for long. */
+  private static final long MAX_NANOS = Scheduler.SECONDS;
 
   /** A session that waits with a read. It may leave at any time, and then ignores what follows. */
   interface Rider extends Pool.Borrower {
@@ -39,11 +44,11 @@ final class Convoy implements ServerConnection.Listener {
     void onSetDown(boolean mayRideAgain);
   }
 
-  private static final class Seat {
+  private final class Seat {
     final Rider rider;
     final LoneRead read;
     final List<FramedMessage> replies = new ArrayList<>();
-    int replyBytes;
+    long replyBytes;
     boolean hasFailed;
 
     Seat(Rider rider) {
@@ -53,7 +58,9 @@ final class Convoy implements ServerConnection.Listener {
 
     void take(FramedMessage reply) {
       replyBytes += reply.bytes().length;
-      hasFailed |= replyBytes > MAX_REPLY_BYTES || (reply.isFirst() && reply.type() == 'E');
+      totalBytes += reply.bytes().length;
+      hasFailed |=
+          replyBytes > MAX_REPLY_BYTES || totalBytes > MAX_TOTAL_BYTES || reply.type() == 'E';
       if (hasFailed) {
         replies.clear();
       } else if (read.expects(reply.type())) {
@@ -81,10 +88,8 @@ final class Convoy implements ServerConnection.Listener {
   private final long startNanos;
   private final Awaited<Consumer<FramedMessage>> awaited = new Awaited<>(_ -> {});
 
-  /** The shared statements whose Parse it has sent, and that an error may keep from being made. */
-  private final List<String> parsed = new ArrayList<>();
-
   private long token;
+  private long totalBytes;
 
   /** That the transaction has ended, that its server is still the primary, and the look. */
   private int checksLeft = 3;
@@ -107,7 +112,7 @@ final class Convoy implements ServerConnection.Listener {
     connection.handOver(this);
     OPENING.forEach(statement -> sendWhole(statement, _ -> {}));
     for (Seat seat : seats) {
-      if (seat.read.isPrepared()) {
+      if (seat.read.form() == LoneRead.Form.BIND) {
         sendRequests(seat.read, share(seat), seat::take);
       } else {
         sendWhole(seat.read, seat::take);
@@ -117,6 +122,14 @@ final class Convoy implements ServerConnection.Listener {
     connection.statements.remove("");
     send(FramedMessage.SYNC, _ -> {});
     connection.flush();
+    pool.scheduler.schedule(MAX_NANOS, this::expire);
+  }
+
+  private void expire() {
+    if (!isOver) {
+      convoys.onRun(seats.size(), MAX_NANOS);
+      abandon();
+    }
   }
 
   private void sendWhole(LoneRead read, Consumer<FramedMessage> onReply) {
@@ -140,10 +153,11 @@ final class Convoy implements ServerConnection.Listener {
     String name = key.name();
     if (!connection.statements.useShared(name, key)) {
       connection.statements.addShared(name, key);
-      parsed.add(name);
       send(FramedMessage.about('C', 'S', name), seat::takeUnseen);
       send(read.parseAs(name), seat::takeUnseen);
-      send(FramedMessage.about('D', 'S', name), reply -> requireResultType(seat, reply));
+      if (read.resultType() != 0) {
+        send(FramedMessage.about('D', 'S', name), reply -> requireResultType(seat, reply));
+      }
     }
     return name;
   }
@@ -177,7 +191,8 @@ final class Convoy implements ServerConnection.Listener {
   private void onReady(boolean isAborted) {
     convoys.onRun(seats.size(), pool.scheduler.nowNanos() - startNanos);
     if (!seats.stream().allMatch(Seat::isAnswered)) {
-      parsed.forEach(connection.statements::doubt);
+      // Some may not have been parsed, or no longer give the columns that they did.
+      connection.statements.doubtShared();
     }
     if (isAborted) {
       connection.query("ROLLBACK", outcome -> onChecked(outcome.status() == 'I'));

@@ -119,11 +119,6 @@ record LoneRead(
     return Arrays.equals(one.bytes(), other.bytes());
   }
 
-  /** Whether its statement was prepared in an earlier group. */
-  boolean isPrepared() {
-    return resultType != 0;
-  }
-
   FramedMessage parseAs(String name) {
     return FramedMessage.of(
         'P',

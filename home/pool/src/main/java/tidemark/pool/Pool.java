@@ -128,7 +128,7 @@ final class Pool {
     this.fixedSize = fixedSize;
     watches = new Watches(scheduler, url, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
-    queue = new Queue<>(scheduler, readLimit, () -> size);
+    queue = new Queue<>(scheduler, readLimit, () -> size, this::beyondSize);
     metrics.gauge(
         "tidemark_pool_read_limit",
         "Reads that PostgreSQL has room to run at once",
@@ -300,7 +300,11 @@ final class Pool {
   }
 
   private boolean hasRoom() {
-    return count < size + Math.min(pinned.size(), roomForPinned);
+    return count < size + beyondSize();
+  }
+
+  private int beyondSize() {
+    return Math.min(pinned.size(), roomForPinned);
   }
 
   /** Ends a connection that has something of a session's, and with it that session's locks. */
@@ -379,8 +383,9 @@ final class Pool {
       } else if (canDial()) {
         count++;
         dial(next, Runnable::run);
-      } else if (!(queue.hasWaitedLong(next) && replaceOneFor(next))
-          && !serveOutOfTurn()
+      } else if (!serveOutOfTurn(true)
+          && !(queue.hasWaitedLong(next) && replaceOneFor(next))
+          && !serveOutOfTurn(false)
           && !replaceOneFor(next)) {
         return;
       }
@@ -389,18 +394,25 @@ final class Pool {
 
   /**
    * With more logins than connections, each loan that needs no new one saves PostgreSQL a start.
+   *
+   * @param onlyEarlier whether to serve only those who were waiting when a connection of theirs was
+   *     made. They go before it is replaced, and they are too few to starve anyone.
    */
-  private boolean serveOutOfTurn() {
+  private boolean serveOutOfTurn(boolean onlyEarlier) {
     if (idle.isEmpty()) {
       return false;
     }
-    Set<String> users = idle.stream().map(each -> each.login.user()).collect(Collectors.toSet());
+    Map<String, Long> madeNanos = new HashMap<>();
+    idle.forEach(each -> madeNanos.merge(each.login.user(), each.madeNanos, Math::max));
     Borrower lucky =
         queue.any(
-            each ->
-                users.contains(each.opening().login().user())
-                    && freeFor(each) != null
-                    && !mustStandAside(each));
+            (each, sinceNanos) -> {
+              Long made = madeNanos.get(each.opening().login().user());
+              return made != null
+                  && (!onlyEarlier || sinceNanos < made)
+                  && freeFor(each) != null
+                  && !mustStandAside(each);
+            });
     if (lucky != null) {
       lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import tidemark.passthrough.wire.Rations;
  * Decides who gets to use PostgreSQL, and who is shed. This is the order of priority:
  *
  * <ol>
- *   <li>Writes, which only the pool's size limits.
+ *   <li>Writes, which may have nearly all of the pool.
  *   <li>The mirror's stream, since without it every read comes here.
  *   <li>Reads that only PostgreSQL can answer. They keep to the {@link ReadLimit} while the mirror
  *       lags.
@@ -50,10 +51,11 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   /** So many overdue reads may exceed the limit, because those within it may be asleep. */
   private static final int OVERDUE_BEYOND_LIMIT = 3;
 
-  /** Reads take turns with writes for one connection in so many, on which they go in convoys. */
+  /** Writes leave one connection in so many to reads, since they may all wait for a lock. */
   private static final int RESERVED_PART = 16;
 
   private static final int NEAR_THE_FRONT = 256;
+  private static final int MAX_SEARCHED = 2_048;
 
   /** Its need stays the same while it waits. */
   interface Waiter {
@@ -78,6 +80,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   private final Scheduler scheduler;
   private final ReadLimit limit;
   private final IntSupplier poolSize;
+  private final IntSupplier beyondSize;
 
   /** Each waiter, with when it came. A line that is served goes to the back. */
   private final SequencedMap<Line, SequencedMap<T, Long>> lines = new LinkedHashMap<>();
@@ -86,7 +89,11 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   private final Map<String, Integer> readsBySite = new HashMap<>();
   private int size;
 
-  Queue(Scheduler scheduler, ReadLimit limit, IntSupplier poolSize) {
+  /**
+   * @param beyondSize how many connections are lent that do not count against the pool's size
+   */
+  Queue(Scheduler scheduler, ReadLimit limit, IntSupplier poolSize, IntSupplier beyondSize) {
+    this.beyondSize = beyondSize;
     this.scheduler = scheduler;
     this.limit = limit;
     this.poolSize = poolSize;
@@ -143,10 +150,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     for (var line : lines.entrySet()) {
       var first = line.getValue().firstEntry();
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
-      Need need =
-          isOverdue || reads() < poolSize.getAsInt() / RESERVED_PART
-              ? Need.WRITE
-              : line.getKey().need;
+      Need need = isOverdue ? Need.WRITE : line.getKey().need;
       if ((bestNeed == null || need.compareTo(bestNeed) < 0)
           && mayStart(line.getKey(), isOverdue)) {
         best = first.getKey();
@@ -156,12 +160,13 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     return best;
   }
 
-  /** Anyone near the front who may start and passes a test, whoever's turn it is. */
-  @Nullable T any(Predicate<T> test) {
+  /** Anyone who may start and passes a test, whoever's turn it is. The test is told since when. */
+  @Nullable T any(BiPredicate<T, Long> test) {
     return lines.entrySet().stream()
         .filter(line -> mayStart(line.getKey(), false))
-        .flatMap(line -> line.getValue().keySet().stream().limit(NEAR_THE_FRONT))
-        .filter(test)
+        .flatMap(line -> line.getValue().entrySet().stream().limit(MAX_SEARCHED))
+        .filter(waiter -> test.test(waiter.getKey(), waiter.getValue()))
+        .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
   }
@@ -196,7 +201,8 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   /** Reads leave connections for writes, and one site's reads leave some for the others'. */
   private boolean mayStart(Line line, boolean isOverdue) {
     if (line.need == Need.WRITE) {
-      return true;
+      int size = poolSize.getAsInt();
+      return kind(Need.WRITE).running < size + beyondSize.getAsInt() - size / RESERVED_PART;
     }
     int fallbacks = kind(Need.FALLBACK).running;
     int reads = reads();

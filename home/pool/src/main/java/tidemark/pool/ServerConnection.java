@@ -55,6 +55,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   final Channel channel;
   final PostgresLogin login;
+  final long madeNanos;
   final Map<String, String> reported = new HashMap<>();
 
   final HeldStatements statements = new HeldStatements();
@@ -89,6 +90,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     this.scheduler = scheduler;
     this.channel = channel;
     this.login = login;
+    madeNanos = scheduler.nowNanos();
     this.listener = listener;
     channel.pipeline().addLast(this);
   }

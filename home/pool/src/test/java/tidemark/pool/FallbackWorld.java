@@ -84,7 +84,7 @@ final class FallbackWorld {
     ReadLimit limit =
         new ReadLimit(
             home, feelsDelay ? this::probe : then -> then.accept(0), () -> (long) lagNanos);
-    queue = new Queue<>(home, limit, () -> POOL_SIZE);
+    queue = new Queue<>(home, limit, () -> POOL_SIZE, () -> 0);
     var _ =
         new HomeEnd(
             home,

@@ -94,7 +94,7 @@ public final class Gateway {
     if (refusal == null) {
       return open(loop, patienceNanos, listener);
     }
-    session.stopFallingBack();
+    session.comeBack();
     Pipe pipe = new Pipe(this, loop, listener);
     pipe.refuse(refusal);
     return pipe;

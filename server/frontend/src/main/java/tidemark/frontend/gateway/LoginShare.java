@@ -20,6 +20,8 @@ public final class LoginShare {
   /** When it last had something passed through, or tried to. */
   private long leftNanos = 1;
 
+  private boolean hasWritten;
+
   /** What it waits for PostgreSQL with, if anything. */
   private Note.@Nullable Need away;
 
@@ -54,21 +56,24 @@ public final class LoginShare {
   }
 
   /**
-   * Counts it as waiting for PostgreSQL, and gives whether it may. A connection on which the site
-   * answers nothing has nobody to be kept free for.
+   * Counts it as waiting for PostgreSQL, and gives whether it may. A connection that has carried
+   * nothing lately but reads that fall back, and never a write, has nobody to be kept free for.
    */
   boolean goAway(Note.Need need, long nowNanos) {
-    boolean getsAnswers = leftNanos - answeredNanos <= Scheduler.SECONDS;
+    Occupancy occupancy = known.occupancy;
+    boolean getsAnswers =
+        leftNanos - answeredNanos <= Scheduler.SECONDS && occupancy.hasAnswers(nowNanos);
+    hasWritten |= need == Note.Need.WRITE;
     leftNanos = nowNanos;
-    stopFallingBack();
+    comeBack();
     away = need;
-    known.occupancy.count(need == Note.Need.FALLBACK, 1);
+    occupancy.count(need == Note.Need.FALLBACK, 1);
     return need != Note.Need.FALLBACK
-        || !getsAnswers
-        || !known.occupancy.isCrowded(known.sessions.size(), nowNanos);
+        || !(getsAnswers || hasWritten)
+        || !occupancy.isCrowded(known.sessions.size());
   }
 
-  public void stopFallingBack() {
+  public void comeBack() {
     if (away != null) {
       known.occupancy.count(away == Note.Need.FALLBACK, -1);
       away = null;

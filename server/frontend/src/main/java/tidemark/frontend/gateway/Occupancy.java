@@ -6,7 +6,7 @@ import tidemark.core.Scheduler;
 /**
  * How many of a login's connections to this node wait for PostgreSQL. Each is held for a round
  * trip, so reads that fall back could fill the application's pool. A quarter of it is kept from
- * them, for the reads that the site can answer. Safe for any thread.
+ * them, for writes and for the reads that the site can answer. Safe for any thread.
  */
 final class Occupancy {
   /** So few reads that fall back are never refused for their number. */
@@ -30,10 +30,12 @@ final class Occupancy {
     }
   }
 
-  /** Whether those that it has counted leave too few of so many for the site's answers. */
-  boolean isCrowded(int connections, long nowNanos) {
-    return fallingBack.get() > FEW
-        && away.get() > connections * 3 / 4
-        && nowNanos - answeredNanos <= Scheduler.SECONDS;
+  boolean hasAnswers(long nowNanos) {
+    return nowNanos - answeredNanos <= Scheduler.SECONDS;
+  }
+
+  /** Whether those that it has counted leave too few of so many. */
+  boolean isCrowded(int connections) {
+    return fallingBack.get() > FEW && away.get() > connections * 3 / 4;
   }
 }

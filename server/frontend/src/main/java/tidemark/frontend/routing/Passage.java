@@ -309,7 +309,7 @@ final class Passage implements Pipe.Listener {
   private void close() {
     if (pipe != null) {
       pipe.close();
-      router.admission.stopFallingBack();
+      router.admission.comeBack();
       pipe = null;
       replies = newSplitter();
       reportedBytes = 0;

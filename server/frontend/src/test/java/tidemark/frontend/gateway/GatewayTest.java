@@ -117,8 +117,8 @@ class GatewayTest {
     sessions.forEach(session -> session.onAnswered(node.nowNanos() + 60 * SECONDS));
     assertEquals(Collections.nCopies(25, "53000"), open(sessions, Need.FALLBACK));
     assertEquals(List.of(), open(sessions.subList(75, 100), Need.READ));
-    sessions.subList(75, 100).forEach(LoginShare::stopFallingBack);
-    sessions.subList(0, 10).forEach(LoginShare::stopFallingBack);
+    sessions.subList(75, 100).forEach(LoginShare::comeBack);
+    sessions.subList(0, 10).forEach(LoginShare::comeBack);
     assertEquals(15, open(sessions.subList(75, 100), Need.FALLBACK).size());
   }
 
@@ -129,6 +129,13 @@ class GatewayTest {
     sessions.getFirst().onAnswered(node.nowNanos());
     assertEquals(List.of(), open(sessions.subList(0, 30), Need.WRITE));
     assertEquals(25, open(sessions.subList(30, 100), Need.FALLBACK).size());
+  }
+
+  @Test
+  void theyLeaveRoomForWritesThoughTheSiteAnswersNothing() {
+    open(sessions, Need.WRITE);
+    sessions.forEach(LoginShare::comeBack);
+    assertEquals(25, open(sessions, Need.FALLBACK).size());
   }
 
   @Test

@@ -1,0 +1,67 @@
+# Convoys: many sessions' reads on one connection
+
+## The problem
+
+With the slot lost, 15,700 reads a second had to fall back at one site, 80 ms from home. About 1,500 got through, and at the end 30, while
+PostgreSQL's eight cores were 56% idle. [The limit](falling-back.md) was no longer the cause. The pool's 50 connections were.
+
+## The roofline
+
+Three things bound the reads that get through.
+
+| | bound | here |
+|---|---|---|
+| The application's connections | Each is held for a round trip, and a quarter are kept free. | 860 a second for 100 connections, 5,200 for 600, 20,700 for 2,400 |
+| PostgreSQL's spare cores | A read of this workload cost a standby 175 µs. | About 30,000 a second on the five that the writes leave |
+| The pool | A read held its connection for a Parse, its run and one or two looks, each 3 to 4 ms away. | About 1,500 a second on what the writes left |
+
+Only the last is ours to lift.
+
+## Options
+
+| option | what became of it |
+|---|---|
+| Give the connection back before the look | Not built. The look proves that the catalog did not change under the statement. If it did, the next session has already met whatever the first left behind. |
+| Keep each answer for a second or two, or share one that is in flight | Not built. It is the only way past the first bound, and the 2 s bound allows it. But a session's reads never go back in time, and each answer raises its token, so after one read it can use only answers that were asked for later still. The log could extend them, but it is just what is missing. |
+| Dedicated connections with a standing pipeline | Not built. They need a pool of their own for each login and set of settings, and a slow read holds up a stream that never ends. |
+| **A loan takes along the like reads that wait** | Built. With no queue it changes nothing, and it grows with the queue, as a group commit does. |
+
+A convoy is one read-only transaction that is rolled back, with no `Sync` between its reads, so PostgreSQL reads and writes its socket once for many.
+Nobody hears anything until the look is back. That makes every doubt cheap to settle: a read that fails, is slow, waits 20 ms for a lock or gives over 256 KB
+is run again by itself, and gets its own error that way. If the catalog has moved under any of them, the connection is closed and all are. The lock timeout also keeps a convoy, which
+collects the locks of many reads, out of a deadlock with a migration.
+
+A read may go along only if the catalog's graph shows that it does nothing but read, and cannot tell whose transaction it is in. That rules out users' routines,
+`current_setting` (and so most policies for tenants), volatile functions and PostgreSQL's own views. Reads inside a transaction do not go either. All those still take a connection each.
+
+The limit counts a convoy as one read, since it uses one core. It may have the square of the limit in seats, so a small server gets short ones, and as many as have lately taken 40 ms.
+
+## Measured
+
+Three machines of eight cores, 33M rows, 3,000 writes a second, and one site that wants 24,000 reads a second. Each row is one run, and the home machine had up to 14% of its time stolen.
+
+| event | application's connections | reads a second that got through | of the roofline |
+|---|---|---|---|
+| Lost slot, before | 600 | 1,500, falling to 30 | 29% at best |
+| Lost slot, with the round trip raised to 9 ms by the comparison | 600 | 3,200 | 62% |
+| Lost slot | 100, of which writes held about 14 | 570 | 81% |
+| WAL sender stopped, with no quarter kept free | 600 | 5,300 | 77% |
+| WAL sender stopped | 2,400 | 15,500 | 75% |
+
+In the last, PostgreSQL was 62% busy, home shed nothing, no write failed, and all reads were local 2 s after the sender went on. No answer was wrong in any.
+
+## What was wrong at first
+
+- **No convoy formed.** They took only prepared statements whose columns the client had been told, and our own load generator never asks. An undescribed one cannot be shared
+  on an ordinary loan, where an old plan's error would reach the client. In a convoy it can.
+- **Reads took turns with writes for an eighth of the pool.** Writes that all wait for one lock never give a turn. They now simply may not take the last sixteenth.
+- **Success filled the application's pool.** Once PostgreSQL took all that 600 connections could send, home had no reason to ration. The site kept a quarter free only while it was
+  answering other reads, and in a stall it answers none. So requests queued in the application for 5 s, and 2,500 of its writes were never sent. The quarter is now also kept on any connection that has written.
+  It counts everything that waits for PostgreSQL, and not only the reads that fall back.
+
+## What is left
+
+A comparison at full speed can fill the way between home and PostgreSQL. Here it raised a round trip from 4 to 9 ms, and since a write holds its connection for two and a half of them,
+the pool did only 1,900 writes a second meanwhile.
+
+When the log stops, reads wait for it for up to 1.5 s before they fall back, and for that time they do fill the application's pool. Refusing them sooner would turn every slow seal into errors.
