@@ -63,3 +63,6 @@ steps. It also does so before it returns to an old portal, because one such prog
 - **A NaN's sign.** Rows keep one form of NaN. Keeping its bits would still leave open which of two `max` or `DISTINCT` gives, so any
   result with a NaN in binary now comes from PostgreSQL, and may be kept.
 - **`set_config` as the first query** of a repeatable read fixes its snapshot, so it now takes the transaction to PostgreSQL.
+
+After these, 260 new programs ran on each of 15 and 18. Only seed 9096 differed, on both: a `Describe` of a cursor that had
+moved to PostgreSQL lacks its columns' tables. The comparison excuses that for a `FETCH` only, and it is not mended.
