@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
-import tidemark.frontend.session.Parameters;
+import tidemark.frontend.wire.LabelReporter;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
@@ -16,16 +16,13 @@ import tidemark.passthrough.wire.Profile;
  * Sends what a client has not asked for: a ParameterStatus for each reported parameter whose value
  * it has not been told, and notifications.
  */
-final class ParameterReporter {
+final class ParameterReporter extends LabelReporter {
   /** These follow from the role, which only PostgreSQL changes. */
   private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
 
   private static final int MAX_WITHHELD_BYTES = 256 << 10;
 
   private @Nullable ByteWriter withheld;
-  private long snapshot = Long.MIN_VALUE;
-  private long token = Long.MIN_VALUE;
-  private String source = "";
   private @Nullable PostgresSettings settings;
   private @Nullable LiteralSettings literals;
 
@@ -59,22 +56,6 @@ final class ParameterReporter {
                       : settings == null ? null : settings.get(name));
     }
     return literals;
-  }
-
-  void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
-    if (snapshot != newSnapshot) {
-      snapshot = newSnapshot;
-      out.parameterStatus(
-          Parameters.SNAPSHOT, snapshot == State.NO_SNAPSHOT ? "" : Long.toString(snapshot));
-    }
-    if (token != newToken) {
-      token = newToken;
-      out.parameterStatus(Parameters.TOKEN, Long.toString(token));
-    }
-    if (!source.equals(newSource)) {
-      source = newSource;
-      out.parameterStatus(Parameters.SOURCE, source);
-    }
   }
 
   void reportLabels(State state, Output out) {
