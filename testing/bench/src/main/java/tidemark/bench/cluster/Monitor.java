@@ -122,13 +122,14 @@ public final class Monitor implements AutoCloseable {
             .header("Authorization", authorization)
             .timeout(TIMEOUT)
             .build();
-    long askedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     String text =
         http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
             .thenApply(HttpResponse::body)
             .completeOnTimeout("", TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(_ -> "")
             .join();
+    boolean hasJoined =
+        text.lines().anyMatch(line -> line.startsWith("tidemark_watermark ") && valueOf(line) > 0);
     text.lines()
         .forEach(
             line -> {
@@ -142,11 +143,9 @@ public final class Monitor implements AutoCloseable {
                     values.merge(Measure.Name.DATABASE_READS, valueOf(line), Double::sum);
                   }
                 }
-                case "tidemark_watermark" -> {
-                  // In front of PostgreSQL it is a position, and no time.
-                  if (valueOf(line) > askedMicros / 2.0) {
-                    values.put(
-                        Measure.Name.WATERMARK_LAG_SECONDS, (askedMicros - valueOf(line)) / 1e6);
+                case "tidemark_watermark_lag_seconds" -> {
+                  if (hasJoined) {
+                    values.put(Measure.Name.WATERMARK_LAG_SECONDS, valueOf(line));
                   }
                 }
                 default -> {}
