@@ -238,7 +238,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     NodeContext owner = side == null ? null : node.events().sideFor(side);
     if (side == null) {
       node.events().onAccepted(this);
-    } else if (owner == null) {
+    } else if (owner == null || owner.scheduler().eventLoop().isShuttingDown()) {
       close();
     } else {
       early = new ArrayList<>();
