@@ -332,7 +332,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void replay(Note.Replay replay) {
     noteRun();
-    transcript().addQuery(replay.sql());
+    transcript().addReplay(replay.sql());
     errands++;
     connection.query(
         replay.sql(),

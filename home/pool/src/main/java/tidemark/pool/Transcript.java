@@ -65,22 +65,22 @@ final class Transcript {
       longQuery = piece.isLast() ? null : new StringBuilder();
     }
     if (longQuery == null) {
-      addText(text);
+      addQuery(text);
       return;
     }
     if (longQuery.length() <= Statement.MAX_CHARS) {
       longQuery.append(text);
     }
     if (piece.isLast()) {
-      addText(longQuery.toString());
+      addQuery(longQuery.toString());
       longQuery = null;
     }
   }
 
   /** Takes what the site has answered already. */
-  void addQuery(String sql) {
+  void addReplay(String sql) {
     boolean holdsNothing = !code.has(Effect.HOLDS);
-    addText(sql);
+    addQuery(sql);
     if (holdsNothing
         && sql.startsWith("BEGIN")
         && (sql.contains("SET LOCAL") || sql.contains("set_config"))) {
@@ -100,7 +100,7 @@ final class Transcript {
     }
   }
 
-  private void addText(String sql) {
+  private void addQuery(String sql) {
     Statement statement = read(sql);
     addRun(statement);
     if (statement.needsValues()) {

@@ -201,8 +201,10 @@ final class Vetting {
 
   private static List<Object> declaration(Expr value, Scope scope) {
     ColumnSource source = value instanceof Expr.Slot slot ? scope.sourceOf(slot.index()) : null;
-    return List.of(
-        value.type(), new ResultModifiers(scope).of(value), source != null && source.isDomain());
+    boolean isDomain = source != null && source.isDomain();
+    return value.type().isInteger() && !isDomain
+        ? List.of()
+        : List.of(value.type(), new ResultModifiers(scope).of(value), isDomain);
   }
 
   private boolean mayGainModifier(Expr value, Scope scope) {

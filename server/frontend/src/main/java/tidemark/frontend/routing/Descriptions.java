@@ -30,22 +30,24 @@ final class Descriptions {
     this.routing = routing;
   }
 
-  /** Whether a group is a Parse of a query or a write, its Describe, and nothing else. */
+  /** Whether a group is a Parse of a query or a write, perhaps its Describe, and nothing else. */
   static boolean isAskedBy(List<WaitingMessage> group) {
-    if (group.size() != 3 || group.get(0).type != 'P' || group.get(1).type != 'D') {
+    if (group.size() < 2 || group.size() > 3 || group.getFirst().type != 'P') {
       return false;
     }
-    Traits traits = group.get(0).text().traits();
-    return !group.get(1).isOfPortal
-        && group.get(1).statement.equals(group.get(0).statement)
-        && (group.get(2).type == 'S' || group.get(2).type == 'H')
+    Traits traits = group.getFirst().text().traits();
+    WaitingMessage second = group.get(1);
+    boolean describesIt = second.type == 'D' && !second.isOfPortal && second.statement.equals(group.getFirst().statement);
+    return (group.size() == 2 || describesIt)
+        && (group.getLast().type == 'S' || group.getLast().type == 'H')
         && traits.isData
         && !traits.namesOurs;
   }
 
-  private static KeptAnswers.Question question(Text text, PostgresSettings settings) {
+  private static KeptAnswers.Question question(List<WaitingMessage> group, PostgresSettings settings) {
+Text text = group.getFirst().text();
     return new KeptAnswers.Question(
-        KeptAnswers.Part.PARSE_AND_DESCRIPTION,
+        group.size() == 2 ? KeptAnswers.Part.PARSE_ALONE : KeptAnswers.Part.PARSE_AND_DESCRIPTION,
         settings.bearingOnAnswers(),
         text.sql,
         text.declaredTypes,
@@ -71,7 +73,7 @@ final class Descriptions {
     if (isFirst && known != null && known.readsAsWeDo && isAskedBy(group)) {
       LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
-        asked = new Asked(question(group.getFirst().text(), known), sight, new ByteWriter());
+        asked = new Asked(question(group, known), sight, new ByteWriter());
       }
     }
   }
@@ -96,9 +98,11 @@ final class Descriptions {
     if (current == null) {
       return;
     }
-    asked = reply.type() == '1' || reply.type() == 't' ? current : null;
+    String lastReplies = current.question.part() == KeptAnswers.Part.PARSE_ALONE ? "1" : "Tn";
+    boolean isWhole = lastReplies.indexOf(reply.type()) >= 0;
+    asked = !isWhole && (reply.type() == '1' || reply.type() == 't') ? current : null;
     current.replies.raw(reply.bytes());
-    if (reply.type() == 'T' || reply.type() == 'n') {
+    if (isWhole) {
       LogSight sight = current.sight;
       long sinceTs = sight.closedTs();
       routing.kept.put(
@@ -112,8 +116,9 @@ final class Descriptions {
     }
   }
 
-  /** Answers the first two messages of a group that {@link #isAskedBy} accepts, or throws. */
-  void answer(WaitingMessage parse, LocalRun run, Passage passage) {
+  /** Answers all but the last message of a group that {@link #isAskedBy} accepts, or throws. */
+  void answer(List<WaitingMessage> group, LocalRun run, Passage passage) {
+    WaitingMessage parse = group.getFirst();
     State state = run.state;
     PostgresSettings known = passage.isInTransaction() ? settings : state.settings;
     LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
@@ -125,7 +130,7 @@ final class Descriptions {
         || passage.owesToken()) {
       throw missing();
     }
-    KeptAnswers.Question question = question(parse.text(), known);
+    KeptAnswers.Question question = question(group, known);
     KeptAnswers.Answer answer = routing.kept.get(question, sight);
     if (answer == null) {
       // A transaction may hold a lock for which the other session's Parse waits.

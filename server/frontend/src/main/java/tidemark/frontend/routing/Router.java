@@ -340,8 +340,8 @@ public final class Router {
     LocalRun run = new LocalRun(this, state, impatience());
     try {
       if (wantsDescription) {
-        passage.descriptions.answer(group.getFirst(), run, passage);
-        run.run(group.subList(2, 3));
+        passage.descriptions.answer(group, run, passage);
+        run.run(group.subList(group.size() - 1, group.size()));
       } else {
         run.recalling().run(group);
       }

@@ -595,6 +595,34 @@ class SessionDetailsTest {
   }
 
   @Test
+  void aParseThatIsSentAloneCostsNoTripOnceItIsKnown() throws Exception {
+    FramedMessage parse = RawClient.parse("w", "UPDATE moment SET at = at WHERE id = $1");
+    Story story =
+        (client, lines) -> {
+          lines.addAll(client.exchange(RawClient.parse("bad", "UPDATE nothing SET a = 1"), FramedMessage.SYNC));
+          lines.addAll(client.exchange(parse, FramedMessage.SYNC));
+          lines.addAll(client.exchange(RawClient.bind("", "w", "0"), RawClient.execute("", 0), FramedMessage.SYNC));
+        };
+    assertSame(story);
+    assertSame(story);
+    try (RawClient locker = direct();
+        RawClient client = far()) {
+      // PostgreSQL's own Parse waits for the lock, and fails.
+      client.run("SET lock_timeout = 1");
+      Eventually.expect(
+          "the site to answer the Parse",
+          () -> {
+            FramedMessage unnamed = RawClient.parse("", "DELETE FROM fee WHERE id = $1");
+            client.exchange(unnamed, FramedMessage.SYNC);
+            locker.run("BEGIN; LOCK fee IN SHARE MODE");
+            List<String> lines = client.exchange(unnamed, FramedMessage.SYNC);
+            locker.run("ROLLBACK");
+            return lines.getFirst().startsWith("1");
+          });
+    }
+  }
+
+  @Test
   void anAnswerIsKeptThoughItsClientLeavesAtTheEndOfItsTransaction() throws Exception {
     Eventually.expect(
         "the answer to be kept",
