@@ -84,6 +84,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The parser, and keeping it off the hot path](parser.md)
 - [One executor, for the database and for the caches](executor.md)
 - [Planning by cost, and letting plans race](planning-by-cost.md)
+- [Indexes on expressions](expression-indexes.md)
 - [Widening the executor for applications written for PostgreSQL](wider-sql.md)
 - [How rows, keys and values are encoded](value-encodings.md)
 - [SQL that we do not know, or read in another way](unknown-sql.md)

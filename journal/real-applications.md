@@ -66,3 +66,38 @@ transaction open for a minute, and PostgreSQL makes a new slot wait for every op
 Prisma's native engines are downloaded from its own servers, which were out of reach. Its client needs none. Its
 WebAssembly schema engine fails in `db push` even straight at PostgreSQL, so the schema came from
 `prisma migrate diff` and was applied with psql. `prisma migrate dev` is untried.
+
+## Pages beside PostgreSQL
+
+MediaWiki 1.39 (200 articles, with APCu as Debian recommends) and Tryton 6.0 ran twice on one VM of 8 cores: straight
+at PostgreSQL 18, and through a site 250 ms away. Requests alternated, and the answers were compared. Times are medians of
+the later half of 30 views, or of 6 calls, in one run with no time stolen.
+
+| ms | Beside PostgreSQL | Site, before | Site, after |
+|---|---|---|---|
+| MediaWiki: main page; article; history | 76; 89; 94 | 68; 69; 79 | 74; 84; 72 |
+| recent changes; category; all pages | 155; 105; 220 | 120; 88; 104 | 130; 80; 123 |
+| a search that has been made before | 262 | 395 | 106 |
+| Tryton: list; form; products | 22; 34; 44 | 1,377; 1,362; 1,381 | 563; 568; 587 |
+
+The site wins on MediaWiki because each page opens a connection, and a new process of PostgreSQL's is cold. A search for a
+new word still goes to PostgreSQL three times. `user_newtalk` has no key, so on PostgreSQL 18 it was given `REPLICA IDENTITY
+FULL` by hand. Without that, every page but the API's costs one round trip.
+
+**Tryton has no page that writes nothing.** Each call updates its row of `ir_session`, and first checks it in a
+`REPEATABLE READ` transaction that may write. Those two trips are what is left of five.
+
+| Cause | Who | Mended by |
+|---|---|---|
+| `SET ... TO DEFAULT`, twice for each call | psycopg2's pool | Answering it in the site |
+| A `SET` just after a transaction whose end the site had answered | Tryton | Replaying it if the same connection is used again |
+| A recursive query with two seeds, in every check of rights | Tryton | Planning it |
+| An answer was kept only once its transaction's token had come, and the client was gone by then | MediaWiki's search | Waiting for the token without the client |
+| A `Parse` with no `Describe`, then a wait | PHP's PDO | Keeping that reply too |
+| `ALIAS FOR` in PL/pgSQL was taken for a type; `USING` of `int` and `bigint` | DAViCal | Allowing both |
+
+The search had seemed to be kept already. It was, but only because the read of `user_newtalk` held the client for another
+round trip: mending one cause uncovered the other.
+
+Comments stay outside kept answers, so each Rails process still pays a trip for each model's columns. Hashing the users' rows
+of `pg_description` at each seal would mostly be cheap, but could not see a comment that came and went between two.

@@ -16,8 +16,7 @@ The first column is counted from the old rules. The second was seen at 200 ms.
 MediaWiki 1.39, freshly installed on PostgreSQL 18 and with no object cache, now passes 6 statements through for
 a warm view of its main page, recent changes, a history or a search (7 once in twelve views). One reads
 `user_newtalk`, which has no key and is not mirrored. The others are its own: it takes an advisory lock, deletes
-and inserts a row of `objectcache`, commits and unlocks. The pages were not timed, nor counted before, and Tryton
-has not been run again.
+and inserts a row of `objectcache`, commits and unlocks. [The pages' times](real-applications.md#pages-beside-postgresql) came later.
 
 ## A token without a query on the session's connection
 
@@ -55,8 +54,9 @@ since it would wait longer for the log than for PostgreSQL.
 The end of a transaction that only read is answered at once, and sent on behind the client's back. One that
 may hold a row lock or has called a routine still waits, because the client may count on the lock being free.
 
-A transaction with a `SET LOCAL` still stays in PostgreSQL after its first miss. That is the usual form of
-row-level security, and is the next thing to mend.
+A transaction with a `SET LOCAL`, the usual form of row-level security, at first stayed in PostgreSQL after its first
+miss. The site knows those settings if it answered them itself, so it now reads under them, and the pool leaves the
+site's own replay out of its proof. A savepoint before the hand-over rules that out, as a rollback could undo them unseen.
 
 ## `REPEATABLE READ`
 
@@ -76,8 +76,22 @@ tables untouched.
 
 What is left is a `40001` that PostgreSQL alone would not give: the transaction has read something, that has
 changed, and it then needs PostgreSQL. We found no way round it. So this is kept to transactions that are
-declared read-only, and after one such failure an event loop sends these transactions to PostgreSQL from
-their start for five minutes, which lets the retry succeed.
+declared read-only, and after one such failure an event loop sends these transactions to PostgreSQL from their start for five minutes, which lets the retry succeed.
+
+### One that may write
+
+Tryton begins these even to read, and each read was a round trip.
+
+| Option | Outcome |
+|---|---|
+| Serve it in the site if earlier ones that began alike never wrote | No trip, but the first that does write can get a new `40001`. |
+| Have home export a snapshot at each seal, for the transaction to import | Exact only where the site can prove its rows equal to that snapshot's, and each export holds a connection. |
+| **Take the snapshot in PostgreSQL, and read untouched tables in the site** | One trip, exact, and no new error. Chosen. |
+
+The argument is that of [kept answers](kept-answers.md): the snapshot has all that the site had heard of before, and
+nothing beyond the token that came back. It goes by whole tables. By ranges it would be wrong, because a row that changes
+and changes back within one seal is in no record, and the snapshot can have it. `BEGIN`, a savepoint and a statement
+that fails to parse take no snapshot, so the site waits for a query that has succeeded.
 
 ## The catalog
 

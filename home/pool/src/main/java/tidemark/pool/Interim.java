@@ -32,7 +32,7 @@ final class Interim {
     Reach reach = transcript.graphBefore.reachOf(transcript.unknownToSite());
     Set<String> written = reach.written();
     if (written == null
-|| transcript.code.has(Effect.CHANGES_SETTINGS)
+        || transcript.code.has(Effect.CHANGES_SETTINGS)
         || UNFOLLOWED.stream().anyMatch(reach::has)
         || !reach.settings().isEmpty()
         || !reach.localSettings().isEmpty()) {

@@ -144,7 +144,8 @@ public final class Conversions {
     isInTargets =
         token.keyword().matches("into|for|foreach")
             || (isInTargets && !token.keyword().matches("from|in|;"));
-    boolean declares = isDeclaring && (previous.is("declare") || previous.is(";")) && !token.is("declare");
+    boolean declares =
+        isDeclaring && (previous.is("declare") || previous.is(";")) && !token.is("declare");
     // An alias is only another name for a parameter or a variable.
     if (declares && !(at(i + 1).is("alias") && at(i + 2).is("for"))) {
       add(i + (at(i + 1).is("constant") ? 2 : 1), Operand.UNKNOWN);

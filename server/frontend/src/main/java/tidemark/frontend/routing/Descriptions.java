@@ -37,15 +37,19 @@ final class Descriptions {
     }
     Traits traits = group.getFirst().text().traits();
     WaitingMessage second = group.get(1);
-    boolean describesIt = second.type == 'D' && !second.isOfPortal && second.statement.equals(group.getFirst().statement);
+    boolean describesIt =
+        second.type == 'D'
+            && !second.isOfPortal
+            && second.statement.equals(group.getFirst().statement);
     return (group.size() == 2 || describesIt)
         && (group.getLast().type == 'S' || group.getLast().type == 'H')
         && traits.isData
         && !traits.namesOurs;
   }
 
-  private static KeptAnswers.Question question(List<WaitingMessage> group, PostgresSettings settings) {
-Text text = group.getFirst().text();
+  private static KeptAnswers.Question question(
+      List<WaitingMessage> group, PostgresSettings settings) {
+    Text text = group.getFirst().text();
     return new KeptAnswers.Question(
         group.size() == 2 ? KeptAnswers.Part.PARSE_ALONE : KeptAnswers.Part.PARSE_AND_DESCRIPTION,
         settings.bearingOnAnswers(),

@@ -31,7 +31,7 @@ public final class KeptAnswers {
     STATEMENT_DESCRIPTION,
     /** Of any query or write, for {@link Descriptions}. */
     PARSE_AND_DESCRIPTION,
-PARSE_ALONE,
+    PARSE_ALONE,
     PORTAL_DESCRIPTION,
     EXECUTE;
 

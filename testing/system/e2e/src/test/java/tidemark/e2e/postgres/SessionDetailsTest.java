@@ -599,9 +599,13 @@ class SessionDetailsTest {
     FramedMessage parse = RawClient.parse("w", "UPDATE moment SET at = at WHERE id = $1");
     Story story =
         (client, lines) -> {
-          lines.addAll(client.exchange(RawClient.parse("bad", "UPDATE nothing SET a = 1"), FramedMessage.SYNC));
+          lines.addAll(
+              client.exchange(
+                  RawClient.parse("bad", "UPDATE nothing SET a = 1"), FramedMessage.SYNC));
           lines.addAll(client.exchange(parse, FramedMessage.SYNC));
-          lines.addAll(client.exchange(RawClient.bind("", "w", "0"), RawClient.execute("", 0), FramedMessage.SYNC));
+          lines.addAll(
+              client.exchange(
+                  RawClient.bind("", "w", "0"), RawClient.execute("", 0), FramedMessage.SYNC));
         };
     assertSame(story);
     assertSame(story);
