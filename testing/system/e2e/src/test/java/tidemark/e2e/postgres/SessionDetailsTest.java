@@ -335,6 +335,8 @@ class SessionDetailsTest {
         RawClient writer = direct()) {
       for (int i = 0; i < TRIES; i++) {
         try (RawClient reader = far()) {
+          reader.run(MISS);
+          long before = Long.parseLong(reader.parameters.get("tidemark.token"));
           writer.run(insertJob());
           reader.send(
               pipeline(
@@ -342,6 +344,7 @@ class SessionDetailsTest {
                       + lastJob
                       + "; SELECT pg_terminate_backend(pg_backend_pid())"));
           assertTrue(reader.until("E").contains("C SELECT 1|"));
+          assertTrue(Long.parseLong(reader.parameters.get("tidemark.token")) > before);
           assertFindsJob(carrier, tokenOf(reader));
         }
       }
