@@ -52,6 +52,9 @@ final class LocalRun {
   /** The text that was being looked at last, and so is to blame for a failure. */
   @Nullable Text current;
 
+  /** Whether it has answered with an error. */
+  boolean hasFailed;
+
   private final Routing routing;
   private final RoutedNamespace namespace;
   private final Passage passage;
@@ -143,6 +146,7 @@ final class LocalRun {
 
   private void fail(SqlException error, WaitingMessage request) {
     steps.add(Step.of(out -> out.error(error)));
+    hasFailed = true;
     unexecuted.clear();
     commands.fail();
     if (Awaited.endsGroup(request.type)) {

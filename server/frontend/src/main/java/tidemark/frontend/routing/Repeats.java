@@ -1,6 +1,8 @@
 package tidemark.frontend.routing;
 
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -12,30 +14,45 @@ import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
+import tidemark.sql.catalog.Catalog;
 
 /**
- * Answers the commonest group, one {@linkplain Inbox#lengthOfCall call} of a prepared query and a
+ * Answers the commonest group, {@linkplain Inbox#lengthOfCall calls} of prepared queries and a
  * Sync, with no {@link LocalRun}. It never judges a statement. It only repeats what a run has done
  * under the very same settings and catalog, for a session that has no transaction and nothing in
  * PostgreSQL. Tokens and freshness are left to {@link LocalReads}, as ever.
  *
- * <p>It writes nothing unless it answers, and a run that follows finds its read on the Execute.
+ * <p>It writes nothing unless it answers all, and a run that follows finds its reads on the
+ * Executes.
  */
 final class Repeats {
+  private static final int MAX_CALLS = 64;
   private static final int MAX_BIND_BYTES = 4 << 10;
 
   /** Under what a run has answered a statement. */
   record Precedent(PostgresSettings settings, Verdict verdict) {}
 
-  private Repeats() {}
+  /** One call of the group. */
+  private record Repeat(
+      RoutedStatement statement, WaitingMessage bind, WaitingMessage execute, boolean describes) {}
 
-  /** The statement of the group at the front, if that and the session are plain. */
-  static @Nullable RoutedStatement candidate(Router router, Inbox<WaitingMessage> inbox) {
-    int length = inbox.lengthOfCall(0);
+  private record Bound(Verdict verdict, byte[] arguments, RowFormat format) {}
+
+  private record Answered(Bound bound, ResultRows rows, long snapshot, long token, String source) {}
+
+  private final Router router;
+  private final List<Repeat> calls = new ArrayList<>(1);
+
+  private Repeats(Router router) {
+    this.router = router;
+  }
+
+  /** Null unless the group at the front and the session are plain. */
+  static @Nullable Repeats of(Router router, Inbox<WaitingMessage> inbox) {
     Passage passage = router.passage;
-    if (length == 0
-        || !inbox.has(length, 'S')
+    if (!inbox.has(0, 'B')
         || !router.state.isBetweenTransactions()
         || passage.isOpen()
         || passage.owesToken()
@@ -43,75 +60,126 @@ final class Repeats {
         || router.routing.audits.isOn()) {
       return null;
     }
-    return router.namespace.get(Objects.requireNonNull(inbox.peek(0)).statement);
+    Repeats group = new Repeats(router);
+    for (int index = 0, length; !inbox.has(index, 'S'); index += length) {
+      length = inbox.lengthOfCall(index);
+      if (length == 0 || group.calls.size() == MAX_CALLS) {
+        return null;
+      }
+      WaitingMessage bind = Objects.requireNonNull(inbox.peek(index));
+      RoutedStatement statement = router.namespace.get(bind.statement);
+      if (statement == null) {
+        return null;
+      }
+      WaitingMessage execute = Objects.requireNonNull(inbox.peek(index + length - 1));
+      group.calls.add(new Repeat(statement, bind, execute, length == 3));
+    }
+    return group;
   }
 
-  /** A run has just answered a {@link #candidate} from the site's rows. */
-  static void learn(RoutedStatement statement, PostgresSettings settings) {
+  /** A run has just answered the group from the site's rows, and without an error. */
+  void learn() {
+    PostgresSettings settings = router.state.settings;
+    if (settings.isolation.startsWith("read ")
+        && calls.stream().allMatch(call -> isPlain(call.statement))) {
+      for (Repeat call : calls) {
+        call.statement.precedent =
+            new Precedent(settings, Objects.requireNonNull(call.statement.verdict));
+      }
+    }
+  }
+
+  private static boolean isPlain(RoutedStatement statement) {
     Verdict verdict = statement.verdict;
-    if (verdict != null
+    return verdict != null
         && !verdict.isOwn()
         && verdict.query.readsTables()
         && !verdict.query.isVolatile()
         && !verdict.served.readsSettings()
         && statement.text.phrase(0) == null
-        && statement.text.statements().getFirst().token() == 0
-        && settings.isolation.startsWith("read ")) {
-      statement.precedent = new Precedent(settings, verdict);
-    }
+        && statement.text.statements().getFirst().token() == 0;
   }
 
-  /** Gives whether it has answered the group of a {@link #candidate}. */
-  @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
-  static boolean answer(
-      RoutedStatement statement, Router router, Inbox<WaitingMessage> inbox, Output out) {
-    Precedent precedent = statement.precedent;
-    State state = router.state;
-    WaitingMessage bind = Objects.requireNonNull(inbox.peek(0));
-    if (precedent == null
-        || precedent.settings != state.settings
-        || precedent.verdict != statement.verdict
-        || bind.heldBytes() > MAX_BIND_BYTES) {
-      return false;
-    }
-    Verdict verdict = precedent.verdict;
-    int length = inbox.lengthOfCall(0);
-    RowFormat format;
-    ResultRows rows;
+  /** Gives whether it has answered the group. */
+  boolean answer(Output out) {
+    List<Answered> answers;
     try {
-      LocalReads reads = new LocalReads(router, state, null);
-      if (reads.requireCatalog().version() != verdict.catalogVersion) {
-        return false;
-      }
-      ZoneId zone = Objects.requireNonNull(verdict.view.zone);
-      Fields fields = bind.rest();
-      byte[] arguments = BindValues.read(bind, fields, verdict, zone);
-      Formats formats = BindValues.resultFormats(fields, verdict.query.columns());
-      format = router.routing.formats.of(verdict.query.columns(), formats, zone);
-      rows = reads.read(verdict, arguments, Objects.requireNonNull(inbox.peek(length - 1)), 0);
+      answers = read(new LocalReads(router, router.state, null));
     } catch (SqlException | SessionStatements.Refusal decidedByRun) {
       return false;
     }
-    if (rows == null || !RowFormat.isSmall(rows) || format.hasBinaryNan(rows)) {
+    if (answers == null) {
       return false;
     }
-    out.signal('2');
-    if (length == 3) {
-      format.describe(out);
+    for (int i = 0; i < calls.size(); i++) {
+      Answered answer = answers.get(i);
+      out.signal('2');
+      if (calls.get(i).describes) {
+        answer.bound.format.describe(out);
+      }
+      router.reporter.reportLabels(answer.snapshot, answer.token, answer.source, out);
+      answer.bound.format.writeIfSmall(answer.rows, out);
+      out.commandComplete("SELECT", answer.rows.count());
+      calls.get(i).statement.text.wasPassedThrough = false;
+      count(answer);
     }
-    router.reporter.reportLabels(state, out);
-    format.writeIfSmall(rows, out);
-    out.commandComplete("SELECT", rows.count());
-    router.reporter.ready(state, out);
-    statement.text.wasPassedThrough = false;
-    count(verdict, router);
+    router.reporter.ready(router.state, out);
     return true;
   }
 
-  private static void count(Verdict verdict, Router router) {
+  /** Null unless all are at hand, and small enough to need no back-pressure. */
+  private @Nullable List<Answered> read(LocalReads reads) {
+    State state = router.state;
+    List<Bound> all = new ArrayList<>(calls.size());
+    for (Repeat call : calls) {
+      Bound bound = bind(call, reads.requireCatalog());
+      if (bound == null) {
+        return null;
+      }
+      all.add(bound);
+    }
+    // Announced reads count as having come together, which would shift a bound that starts later.
+    if (all.size() > 2 && state.staleness.sinceNanos() == 0) {
+      router.routing.backend.expect(
+          all.stream()
+              .map(it -> new Call(it.verdict.shape, it.arguments, it.verdict.view.zoneName, 0))
+              .toList());
+    }
+    List<Answered> answers = new ArrayList<>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      Bound bound = all.get(i);
+      ResultRows rows = reads.read(bound.verdict, bound.arguments, calls.get(i).execute, 0);
+      if (rows == null || !RowFormat.isSmall(reads.bytes()) || bound.format.hasBinaryNan(rows)) {
+        return null;
+      }
+      answers.add(new Answered(bound, rows, state.snapshot, state.token, state.source));
+    }
+    return answers;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
+  private @Nullable Bound bind(Repeat call, Catalog catalog) {
+    Precedent precedent = call.statement.precedent;
+    if (precedent == null
+        || precedent.settings != router.state.settings
+        || precedent.verdict != call.statement.verdict
+        || precedent.verdict.catalogVersion != catalog.version()
+        || call.bind.heldBytes() > MAX_BIND_BYTES) {
+      return null;
+    }
+    Verdict verdict = precedent.verdict;
+    ZoneId zone = Objects.requireNonNull(verdict.view.zone);
+    Fields fields = call.bind.rest();
+    byte[] arguments = BindValues.read(call.bind, fields, verdict, zone);
+    Formats formats = BindValues.resultFormats(fields, verdict.query.columns());
+    return new Bound(
+        verdict, arguments, router.routing.formats.of(verdict.query.columns(), formats, zone));
+  }
+
+  private void count(Answered answer) {
     Routing routing = router.routing;
-    Tally tally = routing.tallies.of(verdict.shape.sql(), Kind.READ);
-    Place place = Place.named(router.state.source);
+    Tally tally = routing.tallies.of(answer.bound.verdict.shape.sql(), Kind.READ);
+    Place place = Place.named(answer.source);
     if (place != Place.NODE) {
       tally.add(place, routing.nowNanos() - router.triedNanos);
     } else if (tally.wantsTime()) {

@@ -280,8 +280,8 @@ public final class Router {
     if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
-    RoutedStatement plain = Repeats.candidate(this, inbox);
-    if (plain != null && waitingSinceNanos == 0 && Repeats.answer(plain, this, inbox, out)) {
+    Repeats plain = Repeats.of(this, inbox);
+    if (plain != null && waitingSinceNanos == 0 && plain.answer(out)) {
       admission.onAnswered(startNanos);
       finish(group);
       return true;
@@ -317,8 +317,8 @@ public final class Router {
     run.commit(startNanos);
     admission.onAnswered(startNanos);
     state = run.state;
-    if (plain != null && run.reads.bytes() > 0) {
-      Repeats.learn(plain, state.settings);
+    if (plain != null && !run.hasFailed) {
+      plain.learn();
     }
     steps = run.steps;
     unsentBytes = run.reads.bytes();

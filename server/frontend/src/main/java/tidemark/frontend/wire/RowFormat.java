@@ -86,8 +86,8 @@ public final class RowFormat {
     return false;
   }
 
-  public static boolean isSmall(ResultRows result) {
-    return result.bytes().length <= MAX_REMEMBERED_BYTES;
+  public static boolean isSmall(long rowBytes) {
+    return rowBytes <= MAX_REMEMBERED_BYTES;
   }
 
   /** Writes a whole result, unless it is large enough to need back-pressure. */
@@ -97,7 +97,7 @@ public final class RowFormat {
       out.raw(rendered);
       return true;
     }
-    if (!isSmall(result)) {
+    if (!isSmall(result.bytes().length)) {
       return false;
     }
     int start = out.size();

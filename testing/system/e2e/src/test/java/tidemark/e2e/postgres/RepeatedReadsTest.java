@@ -75,6 +75,9 @@ class RepeatedReadsTest {
   private void assertSameRead(String id) throws IOException {
     assertSame(RawClient.bind("", "s", id), DESCRIBE, EXECUTE, SYNC);
     assertSame(RawClient.bind("", "s", id), EXECUTE, SYNC);
+    FramedMessage first = RawClient.bind("", "s", "1");
+    FramedMessage given = RawClient.bind("", "s", id);
+    assertSame(first, EXECUTE, given, DESCRIBE, EXECUTE, first, EXECUTE, SYNC);
   }
 
   @ParameterizedTest
