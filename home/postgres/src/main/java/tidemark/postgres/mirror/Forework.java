@@ -44,6 +44,7 @@ final class Forework implements AutoCloseable {
   private final Preview preview;
   private final LongAdder usedDrafts;
   private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
+  private final List<Change> waiting = new ArrayList<>();
   private volatile boolean isGivenUp;
 
   // These belong to the work.
@@ -73,10 +74,19 @@ final class Forework implements AutoCloseable {
 
   /** Follows each seal, so that the draft need not keep that seal's deltas. */
   void add(List<Change> changes) {
-    work = work.thenRunAsync(() -> tryToDraft(changes), executor);
+    synchronized (waiting) {
+      waiting.addAll(changes);
+    }
+    work = work.thenRunAsync(this::tryToDraft, executor);
   }
 
-  private void tryToDraft(List<Change> changes) {
+  /** It takes all that has come, so the further it falls behind, the more cores it uses. */
+  private void tryToDraft() {
+    List<Change> changes;
+    synchronized (waiting) {
+      changes = List.copyOf(waiting);
+      waiting.clear();
+    }
     try {
       if (!isGivenUp) {
         draft.catchUp();
