@@ -26,6 +26,11 @@ import tidemark.postgres.catalog.Snapshot;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
 final class Assembler {
+  /** Most bulk changes end within two seconds, and a table that is shed is out for far longer. */
+  private static final int YOUNG_WINDOWS = 13;
+
+  private static final double PATIENCE_WHILE_YOUNG = 1.6;
+
   private final StreamLimits limits;
   private final Consumer<Set<Long>> onShedding;
   private final Map<Long, ColumnLayout> layouts = new HashMap<>();
@@ -87,18 +92,22 @@ final class Assembler {
     if (!backlog.onRead(position, nowNanos)) {
       return;
     }
-    boolean isBehind = backlog.nanos() > limits.backlogNanos();
     // Unpublishing makes the seal wait for a new heartbeat, which doubles a lag that has lasted.
     if (floods.endWindow(
         backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
       reportShedding();
     }
     for (UnfinishedChanges transaction : open.values()) {
-      for (long table : transaction.endWindow()) {
-        if (isBehind && backlog.isRunning(transaction.xid)) {
-          shed(transaction, table);
-        }
-      }
+      transaction
+          .endWindow()
+          .forEach(
+              (table, busyWindows) -> {
+                double patience = busyWindows < YOUNG_WINDOWS ? PATIENCE_WHILE_YOUNG : 1;
+                if (backlog.nanos() > patience * limits.backlogNanos()
+                    && backlog.isRunning(transaction.xid)) {
+                  shed(transaction, table);
+                }
+              });
     }
   }
 

@@ -108,16 +108,16 @@ final class UnfinishedChanges {
     return shed;
   }
 
-  /** Gives the tables that were busy in this window and the one before, so throughout this one. */
-  List<Long> endWindow() {
-    List<Long> busy = new ArrayList<>();
+  /** Gives the tables that were busy throughout this window, with how many that makes in a row. */
+  Map<Long, Integer> endWindow() {
+    Map<Long, Integer> busy = new HashMap<>();
     shares.forEach(
         (table, share) -> {
           share.busyWindows =
               share.rows - share.rowsBeforeWindow >= Backlog.BUSY_ROWS ? share.busyWindows + 1 : 0;
           share.rowsBeforeWindow = share.rows;
           if (share.busyWindows > 1) {
-            busy.add(table);
+            busy.put(table, share.busyWindows);
           }
         });
     return busy;

@@ -35,6 +35,14 @@ class BacklogTest {
   }
 
   @Test
+  void oneThatHasJustBegunMayLeaveTheStreamFurtherBehind() {
+    stream(2, 1_300, true);
+    assertEquals(Set.of(), resting);
+    stream(2, 400, true);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
   void oneSlowMomentRestsNothing() {
     written = 30_000;
     stream(1, 1_000, true);
