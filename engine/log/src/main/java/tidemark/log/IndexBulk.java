@@ -16,6 +16,7 @@ public final class IndexBulk {
   private static final long ALL_COLUMNS = -1;
 
   private final long commitTs;
+  private final int indexId;
   private final long changedColumns;
   private final boolean reordered;
   private final @Nullable Supplier<RowRewrite> rewrites;
@@ -25,6 +26,7 @@ public final class IndexBulk {
 
   IndexBulk(BulkChange change, int indexId, @Nullable Supplier<RowRewrite> rewrites) {
     this.commitTs = change.commitTs();
+    this.indexId = indexId;
     this.changedColumns = change.changedColumns();
     this.reordered = change.reorderedIndexes().contains(indexId);
     this.rewrites = reordered ? null : rewrites;
@@ -45,6 +47,10 @@ public final class IndexBulk {
 
   public long commitTs() {
     return commitTs;
+  }
+
+  public int indexId() {
+    return indexId;
   }
 
   long changedColumns() {

@@ -142,7 +142,29 @@ public final class RowEdits {
     return packed.toByteArray();
   }
 
-  private record Blocks(byte[] bytes, int[] starts) {
+  /**
+   * The heads are the first eight bytes of each block's first key, which mostly decide a search.
+   */
+  private record Blocks(byte[] bytes, int[] starts, long[] heads) {
+    static Blocks of(byte[] bytes, int[] starts) {
+      Blocks blocks = new Blocks(bytes, starts, new long[starts.length]);
+      for (int i = 0; i < starts.length; i++) {
+        ByteReader in = blocks.open(i);
+        in.varInt();
+        int length = in.varInt();
+        blocks.heads[i] = headOf(bytes, in.position(), length);
+      }
+      return blocks;
+    }
+
+    private static long headOf(byte[] key, int offset, int length) {
+      long head = 0;
+      for (int i = 0; i < Long.BYTES; i++) {
+        head = head << Byte.SIZE | (i < length ? key[offset + i] & 0xFF : 0);
+      }
+      return head;
+    }
+
     ByteReader open(int block) {
       ByteReader in = new ByteReader(bytes, starts[block], bytes.length - starts[block]);
       int length = in.varInt();
@@ -151,20 +173,26 @@ public final class RowEdits {
 
     /** The last block whose first key is no greater, or else the first. */
     int find(byte[] key) {
+      long head = headOf(key, 0, key.length);
       int low = 0;
       for (int high = starts.length - 1; low < high; ) {
         int middle = (low + high + 1) >>> 1;
-        ByteReader in = open(middle);
-        in.varInt();
-        int length = in.varInt();
-        int at = in.position();
-        if (Arrays.compareUnsigned(bytes, at, at + length, key, 0, key.length) <= 0) {
+        int order = Long.compareUnsigned(heads[middle], head);
+        if ((order == 0 ? compareFirstKey(middle, key) : order) <= 0) {
           low = middle;
         } else {
           high = middle - 1;
         }
       }
       return low;
+    }
+
+    private int compareFirstKey(int block, byte[] key) {
+      ByteReader in = open(block);
+      in.varInt();
+      int length = in.varInt();
+      int at = in.position();
+      return Arrays.compareUnsigned(bytes, at, at + length, key, 0, key.length);
     }
   }
 
@@ -189,7 +217,7 @@ public final class RowEdits {
     for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; in.skip(in.varInt())) {
       starts.add(in.position());
     }
-    blocks = new Blocks(bytes, starts.stream().mapToInt(Integer::intValue).toArray());
+    blocks = Blocks.of(bytes, starts.stream().mapToInt(Integer::intValue).toArray());
   }
 
   public int size() {
@@ -216,6 +244,10 @@ public final class RowEdits {
     /** The first key at or after the one that was sought; null if there is none. */
     private byte @Nullable [] key;
 
+    /** The row that has just been selected, whose key {@link #rewrite} need not find again. */
+    private byte @Nullable [] selectedRow;
+
+    private int selectedOffset;
     private int editStart;
     private int editLength;
 
@@ -230,8 +262,30 @@ public final class RowEdits {
       }
       Rows.decode(row, offset, length, keyMask, values, 0);
       byte[] wanted = table.key(table.primaryKey(), values);
-      seek(source, wanted);
-      return Arrays.equals(key, wanted);
+      return selects(source, wanted, row, offset);
+    }
+
+    @Override
+    public boolean selects(
+        int indexId, byte[] data, int keyOffset, int keyLength, int rowOffset, int rowLength) {
+      if (source == null || indexId != table.primaryKey().id()) {
+        return selects(data, rowOffset, rowLength);
+      }
+      int keyEnd = keyOffset + keyLength;
+      boolean isInGap =
+          sought != null
+              && (key == null
+                  || Arrays.compareUnsigned(data, keyOffset, keyEnd, key, 0, key.length) < 0)
+              && Arrays.compareUnsigned(data, keyOffset, keyEnd, sought, 0, sought.length) >= 0;
+      return !isInGap
+          && selects(source, Arrays.copyOfRange(data, keyOffset, keyEnd), data, rowOffset);
+    }
+
+    private boolean selects(Blocks all, byte[] wanted, byte[] row, int offset) {
+      seek(all, wanted);
+      selectedRow = Arrays.equals(key, wanted) ? row : null;
+      selectedOffset = offset;
+      return selectedRow != null;
     }
 
     @Override
@@ -246,6 +300,7 @@ public final class RowEdits {
     private void seek(Blocks all, byte[] wanted) {
       boolean isAhead = sought != null && Arrays.compareUnsigned(sought, wanted) <= 0;
       sought = wanted;
+      selectedRow = null;
       while (isAhead && isBefore(wanted) && in.remaining() > 0) {
         step(all);
       }
@@ -286,8 +341,12 @@ public final class RowEdits {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public byte @Nullable [] rewrite(byte[] row, int offset, int length) {
-      if (!selects(row, offset, length)) {
+      boolean isSelected =
+          (row == selectedRow && offset == selectedOffset) || selects(row, offset, length);
+      selectedRow = null;
+      if (!isSelected) {
         return Arrays.copyOfRange(row, offset, offset + length);
       }
       if (editLength == 0) {

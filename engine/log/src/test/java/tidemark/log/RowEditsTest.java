@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
@@ -57,9 +58,18 @@ class RowEditsTest {
         Collections.shuffle(all, random);
       }
       RowRewrite rewrite = new RowEdits(table, RowEdits.pack(List.of(builder))).newRewrite();
+      RowRewrite keyed = new RowEdits(table, RowEdits.pack(List.of(builder))).newRewrite();
       for (Edit edit : all) {
         assertEquals(
             changed.contains(edit.key), rewrite.selects(edit.before, 0, edit.before.length));
+        byte[] entry = new ByteWriter().raw(edit.key).raw(edit.before).toBytes();
+        int at = edit.key.length;
+        boolean isSelected =
+            keyed.selects(table.primaryKey().id(), entry, 0, at, at, edit.before.length);
+        assertEquals(changed.contains(edit.key), isSelected);
+        if (isSelected) {
+          assertArrayEquals(edit.after, keyed.rewrite(entry, at, edit.before.length));
+        }
         assertArrayEquals(edit.after, rewrite.rewrite(edit.before, 0, edit.before.length));
         byte[] high = all.get(random.nextInt(all.size())).key;
         if (random.nextInt(10) == 0 && Arrays.compareUnsigned(edit.key, high) < 0) {

@@ -41,7 +41,7 @@ final class MissedBulks {
         return null;
       }
       try {
-        Page rewritten = current.rewritten(statement, bulk.commitTs());
+        Page rewritten = current.rewritten(bulk.indexId(), statement, bulk.commitTs());
         current = rewritten == null ? current : rewritten;
       } catch (SqlException e) {
         // It succeeded at home on the same rows, so this page cannot be trusted.

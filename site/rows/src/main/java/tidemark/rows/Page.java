@@ -265,10 +265,12 @@ final class Page {
   }
 
   /** These rows after a bulk statement, or null if it selects none. Holes stay holes. */
-  @Nullable Page rewritten(RowRewrite statement, long commitTs) {
+  @Nullable Page rewritten(int indexId, RowRewrite statement, long commitTs) {
     ByteWriter out = null;
     for (Entries entry = Entries.of(data, 0, size); entry.next(); ) {
-      if (!entry.isHole() && statement.selects(data, entry.rowOffset, entry.rowLength)) {
+      if (!entry.isHole()
+          && statement.selects(
+              indexId, data, entry.keyOffset, entry.keyLength, entry.rowOffset, entry.rowLength)) {
         if (out == null) {
           out = new ByteWriter(data.length).raw(data, 0, entry.start);
         }

@@ -13,7 +13,7 @@ import tidemark.store.rows.StoreLimits;
 public final class DraftRehearsal {
   private static final int PIECES = 60;
   private static final int PIECES_PER_DRAFT = 15;
-  private static final int PIECE_BYTES = 512 << 10;
+  private static final int PIECE_BYTES = 1 << 20;
 
   private DraftRehearsal() {}
 
@@ -27,7 +27,15 @@ public final class DraftRehearsal {
           after = head.readDurable(after, PIECE_BYTES, stored);
         }
         Delta changed = new Delta(table);
-        stored.forEach((key, row) -> changed.put(key, raised(table, Objects.requireNonNull(row))));
+        // Runs of rows with gaps of several widths, for each way of finding their old rows.
+        int gap = i % 3 * 10;
+        int run = i % 5 == 0 ? 1 : 30;
+        int place = 0;
+        for (RowKey key : stored.keys()) {
+          if (place++ % (run + gap) < run) {
+            changed.put(key, raised(table, Objects.requireNonNull(stored.row(key))));
+          }
+        }
         draft.add(changed);
       }
       RowPairs.edits(draft.pairs());

@@ -12,6 +12,8 @@ import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.log.RowEdits;
+import tidemark.log.RowEdits.Difference;
 import tidemark.origin.Slice;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
@@ -88,8 +90,8 @@ final class MadeUpRows {
   void applyNextFrame() {
     long afterTs = ts;
     List<LogRecord> records = new ArrayList<>();
-    if (++frames % FRAMES_PER_BULK == 0 && log.catalog().origin() == null) {
-      records.add(raiseAll());
+    if (++frames % FRAMES_PER_BULK == 0) {
+      records.add(log.catalog().origin() == null ? raiseAll() : raiseSome());
     } else {
       for (int i = 0; i < WRITES_PER_FRAME; i++) {
         records.add(changeOne());
@@ -107,6 +109,22 @@ final class MadeUpRows {
     }
     List<KeyRange> all = List.of(KeyRange.all(children.primaryKey().id()));
     return new BulkChange(++ts, Table.bit(AMOUNT), all, List.of(), bulkUpdate);
+  }
+
+  /** As a mirror tells of it, by edits. */
+  private BulkChange raiseSome() {
+    RowEdits.Builder edits = new RowEdits.Builder();
+    for (int parent = 0; parent < PARENTS; parent++) {
+      for (int n = 0; n < (parent % 8 == 0 ? CHILDREN_EACH : parent % 8); n++) {
+        byte[] before = childRow(parent, n);
+        amounts[parent][n] += 1 + n / 40;
+        edits.add(
+            keyOf(parent, n), Objects.requireNonNull(Difference.of(before, childRow(parent, n))));
+      }
+    }
+    List<KeyRange> all = List.of(KeyRange.all(children.primaryKey().id()));
+    return new BulkChange(
+        ++ts, Table.bit(AMOUNT), all, List.of(), null, RowEdits.pack(List.of(edits)));
   }
 
   /** Some amounts grow longer, so that pages are copied as well as overwritten. */
