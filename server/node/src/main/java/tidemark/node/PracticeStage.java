@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.cache.read.Practice;
+import tidemark.cache.rehearsal.MadeUpWrites;
 import tidemark.frontend.DressRehearsal;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.SharedTokens;
@@ -30,6 +31,7 @@ record PracticeStage(Frontend frontend, SharedTokens siteWrites) implements Prac
     Runnable work =
         () -> {
           try {
+            var _ = MadeUpWrites.imprints();
             play(script);
           } catch (IOException e) {
             LOG.warn("Cannot practise, so the first reads will be slow: {}", e.toString());

@@ -8,8 +8,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import tidemark.cache.rehearsal.MadeUpWrites;
 
 class RehearsalTest {
+  @Test
+  void theWritesHaveImprints() {
+    assertTrue(MadeUpWrites.imprints().size() >= 4);
+  }
+
   @Test
   void everyReadIsAnsweredAndNoneFails() {
     int[] counts = new int[Byte.MAX_VALUE];
