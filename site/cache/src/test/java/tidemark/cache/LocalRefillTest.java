@@ -24,6 +24,7 @@ import tidemark.home.HomeLimits;
 import tidemark.net.Network.Service;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
+import tidemark.testkit.Weather;
 
 /** What held rows add: reads that never wait for home. */
 class LocalRefillTest {
@@ -190,6 +191,22 @@ class LocalRefillTest {
     scene.pass(2_000);
     assertEveryPriceAndCityIsLocal(scene, 5);
     assertEquals(before, scene.databaseReads());
+  }
+
+  @Test
+  void aNewNodeIsNotReadyBeforeItHasItsRowsWheneverThePlanReachesIt() {
+    Scene scene = warm(1, 2, ROOMY);
+    scene.world.links().setWeather(new Weather(0, 0, 0, 60 * Scheduler.MILLIS), new Weather(0, 0, 0, 0));
+    double all = scene.metrics(0).value("tidemark_held_bytes");
+    for (int start = 0; start < 20; start++) {
+      scene.start(1);
+      assertTrue(
+          scene.world.runUntil(
+              () -> scene.cache(1).isReady() && !scene.cache(1).isCold(), 20 * Scheduler.SECONDS));
+      assertEquals(all, scene.metrics(1).value("tidemark_held_bytes"), all / 20);
+      scene.process(1).kill();
+      scene.pass(2_000);
+    }
   }
 
   @Test

@@ -114,9 +114,14 @@ final class FetchAhead {
     return gapsSeenInRound < round - 1;
   }
 
+  /** Whether nothing has been found missing of the plan as it is now. */
+  boolean hasAll() {
+    return planVersion == plan.version() && !isBusy() && isSettled();
+  }
+
   /** Whether all that is planned of an index should be in memory, and has been found there. */
   boolean isAllInMemory(int indexId) {
-    return plan.isInMemory(indexId) && planVersion == plan.version() && !isBusy() && isSettled();
+    return plan.isInMemory(indexId) && hasAll();
   }
 
   /** Something has changed that may have left gaps: go once all the way round, quickly. */

@@ -219,7 +219,7 @@ public final class Holdings {
   }
 
   private void watchWarmth() {
-    plan.measure(fetchAhead.isSettled() && !fetchAhead.isBusy());
+    plan.measure(fetchAhead.hasAll());
     isWarming =
         plan.measuredPart() < WARM_PART && (!plan.planned().isEmpty() || plan.awaitsLayouts());
     if (warmth.isWarm()) {
