@@ -101,3 +101,25 @@ reads against 380,000. A rolling restart was no worse for it.
 has no room. A warming node's reads therefore wait 3 s. One run then had no refusal. The other reached 93% and fell
 back to 64% for five seconds, and its link's pace ended at a third of the usual. So a new site on a full machine can still collapse,
 at either window, and the single run at the start cannot say whether it always could. Two cold sites took 14 s, with 207,000 failed reads.
+
+## On separate machines: the collapse, and the roofline
+
+One empty cache got 24,000 reads a second on 33M rows, at 80 ms and 1% loss, from a generator on another machine with 600 connections.
+
+The collapse came again, and this time we had each second's figures. Home's pace for the link fell from 20 MB/s to 1.4 and stayed there for ten seconds, while its copying threads idled.
+The machines were having a fifth of their time stolen. A stall loses a burst of packets, which passes for a full link, and that proof lasted a minute. For its first 3 s every cut measured the
+capacity anew, and a busy machine's delay called for a cut in each round trip, so each cut measured the one before it.
+
+| option | |
+|---|---|
+| Ignore proofs while a site is cold | Reasoned. On a thin link a site is cold for hours, and its log would be lost in the flood all that time. |
+| **A cold site's proof lasts half a second, and doubles each time that it comes again** | A stall costs a second. A thin link is flooded about seven times, and then once a minute as before. |
+| **Only a new overflow lowers a cold site's capacity** | Delay alone then cannot feed on itself. |
+
+| | first answer, s | 95% local, s | reads that waited 5 s for a connection | worst p99, s |
+|---|---|---|---|---|
+| before, on a quiet machine, with RocksDB on the cache's disk | 4 | 16 | 0 | 4.5 |
+| before, with a fifth of the time stolen | 5 | 27 | 133,000 | 5.3 |
+| after, three runs with up to 5% stolen | 4 | 17, 16, 15 | 4,187, 17, 217 | 4.6 to 5.3 |
+
+So the mend is shown only by a modelled link: no run since has had as much time stolen. The cache refused nothing in any of them.

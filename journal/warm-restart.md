@@ -59,3 +59,66 @@ while the first node was starting.
 
 After 1.8M missed writes the disks were current 12.5 s after their nodes had started, which is 144,000 writes a
 second. That is 48 times the standard rate, but under five times the full size's, and we have not measured it there.
+
+## In front of PostgreSQL, on separate machines
+
+The figures from here on have 33M rows, which take 1.2 GB in memory, 3,000 writes a second, no tokens, and a site at 80 ms with 1% loss.
+The machines have eight slow cores.
+
+### What held up a killed site
+
+One cache with four loops was killed under 24,000 reads a second and started again. The generator had its own machine. We had
+suspected the compiler and the claim on the heap, so each was taken away in turn. Times are from the start command, and each line is one run unless it says otherwise.
+
+| | first answer, s | at the full rate, s | backlog gone, s | worst p99, s |
+|---|---|---|---|---|
+| as it was | 4 | 11 | 18 | 3.3 |
+| five compiler threads for two | 4 | 11 | 18 | 3.8 |
+| only the first compiler | 4 | 10 | 18 | 2.3 |
+| no claim on the heap | 3 | 8 | 19 | 3.6 |
+| an AOT cache, without its profiles | 4 | 10 | 17 | 3.6 |
+| an AOT cache with the profiles of this very restart, four runs | 3 to 4 | 5, 9, 10, 11 | 9, 13, 14, over 17 | 1.0, 2.5, 2.5, 3.6 |
+| threads of their own for loading | 4 | 11 | 16 | 3.2 |
+| that, and three threads for queries on the disk instead of 32 | 3 | 8 | 13 | 2.7 |
+| **loading threads, and [the block file](rows-on-disk.md) for RocksDB** | 4 | 6 | 10 | 1.3 |
+| that, with four compiler threads, as eight loops get | 4 | 6 | 9 | 1.2 |
+
+Neither suspect mattered. Each thread's time showed what did: memory filled at 30 MB/s, because each block waited in one queue with hundreds of
+queries that were reading the disk for want of it. A query on RocksDB cost 300 µs or more, so those took three cores and starved the one thread that installs blocks.
+Nearly every answer was local in all of these runs, so the share of local reads had hidden the fault.
+
+**The AOT cache is still not worth having.** Its first run was so good that we began to design the training, and three more runs of the same file
+did not repeat it. The usual gain was about a fifth, all of it from the profiles. And those need real traffic. A node can record its own, but was much slower
+while it did, writes the file only as it exits, and has none after an upgrade or on a new machine.
+
+What is left is code that has not been compiled yet: a read costs three times as much for the first seconds, and the compiler has some 15 s of work. The order of the
+blocks was left alone. A quarter of the reads are spread evenly over the users, and a block holds all the nights of several hotels, so few blocks are much hotter than others.
+
+### A dress rehearsal
+
+For a rolling restart, two caches had three cores each and the generator two, on one machine, since the network between machines had a p99 of 7 ms by itself. With nothing happening,
+each second's p99 was 4 to 7 ms. `bench --balance` follows `/readyz`, and so gives a node its whole share within 200 ms, which is harsher than a real balancer.
+
+The first seconds with clients, which we could not explain before, were compiling after all. The old practice ran only the cache's own code. The sockets, the loops and
+the routing were met for the first time with real clients, and what the rehearsal at the start had compiled was thrown away, since its classes were not the real ones.
+
+| at 24,000 reads a second | p99 of a node's first seconds with clients, ms |
+|---|---|
+| a second of practice (at 32,000, with the old practice, two nodes: 1,010 and 2,500, for 6 and 11 s) | 840, and over 100 for 5 s |
+| the neighbour's reads through real sockets until the compiler rests, five nodes | 10, 56, 83, 93 and 124, for one second or two |
+| **that, and the code for imprints loaded first**, four nodes | 5, 7, 8 and 39 |
+
+- The reads are fetched afresh for each thousand. The same ones over again would all become kept results, and the executor would never run.
+- They enter by a port on the loopback address that takes only the rehearsal's own sockets. A stand-in for a socket is another class, and teaches the compiler the wrong thing.
+- They have a gateway that leads nowhere, so none can reach PostgreSQL. It hears the site's real writes, so that reads pass imprints as real ones do. Sharing the real tokens
+  would have been simpler, and wrong: its tidying would have dropped the tokens of real roles.
+- A log of class loading showed the last stall. The node's first *write* linked some sixty lambdas on a loop.
+
+It costs 11 to 21 s before `/readyz` passes, and ends at once if the neighbour goes. Its reads count in `tidemark_reads_total`. In two of the four stops the surviving node had one
+second of 28 to 52 ms and in a third two, as its load doubled and it became the relay. We did not find out which of those it was.
+
+### Leaving before the balancer knows
+
+The old scenario took a node's clients away and then stopped it. A real balancer learns of a stop from `/readyz`, and the node closed its connections in the same instant
+that this failed: 421 reads were lost at each stop. A fixed wait would be too short for some balancers, and would slow every stop where there is none. So the node times the probes that it gets,
+and serves on for three of their periods. No read failed in twelve stops since.

@@ -196,7 +196,10 @@ class LocalRefillTest {
   @Test
   void aNewNodeIsNotReadyBeforeItHasItsRowsWheneverThePlanReachesIt() {
     Scene scene = warm(1, 2, ROOMY);
-    scene.world.links().setWeather(new Weather(0, 0, 0, 60 * Scheduler.MILLIS), new Weather(0, 0, 0, 0));
+    scene
+        .world
+        .links()
+        .setWeather(new Weather(0, 0, 0, 60 * Scheduler.MILLIS), new Weather(0, 0, 0, 0));
     double all = scene.metrics(0).value("tidemark_held_bytes");
     for (int start = 0; start < 20; start++) {
       scene.start(1);
