@@ -30,7 +30,7 @@ public final class Installation {
    */
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
-    CatalogReader catalog = new CatalogReader(link, filter);
+    CatalogReader catalog = CatalogReader.withoutZones(link, filter);
     Set<Step> tried = new HashSet<>();
     for (int before = -1; tried.size() > before; ) {
       before = tried.size();

@@ -85,7 +85,7 @@ public final class Keeper implements AutoCloseable {
 
   private void keep(Link link) throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
-    CatalogReader catalog = new CatalogReader(link, filter);
+    CatalogReader catalog = CatalogReader.withoutZones(link, filter);
     Tripwires tripwires = new Tripwires(link, () -> {});
     while (true) {
       watch(slot);

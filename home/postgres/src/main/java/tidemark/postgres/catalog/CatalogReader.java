@@ -1,5 +1,6 @@
 package tidemark.postgres.catalog;
 
+import tidemark.core.DifferingZones;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ public final class CatalogReader {
   private final TableFilter filter;
   private final Section names = new Section();
   private final Section code = new Section();
+  private boolean readsZones = true;
   private Known known = new Known(Map.of(), Map.of(), Map.of());
 
   public CatalogReader(Link link, TableFilter filter) {
@@ -96,8 +98,16 @@ public final class CatalogReader {
     this.filter = filter;
   }
 
+  /** As {@link #withoutZones}. */
   public static ServerCatalog read(Link link, TableFilter filter) throws SQLException {
-    return new CatalogReader(link, filter).read();
+    return withoutZones(link, filter).read();
+  }
+
+  /** For readings that no site gets. Comparing the rules of time zones takes a second or two. */
+  public static CatalogReader withoutZones(Link link, TableFilter filter) {
+    CatalogReader reader = new CatalogReader(link, filter);
+    reader.readsZones = false;
+    return reader;
   }
 
   public ServerCatalog read() throws SQLException {
@@ -203,7 +213,7 @@ public final class CatalogReader {
         routines.hasUserCasts(),
         routines.sources(),
         routines.plainTypes(),
-        ZoneReader.read(link, database.get().serverStart()),
+        readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
         new Fingerprint(describedIds, sighting.get().hash()),
         sighting.get().snapshot(),

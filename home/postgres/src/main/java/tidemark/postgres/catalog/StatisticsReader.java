@@ -1,5 +1,8 @@
 package tidemark.postgres.catalog;
 
+import tidemark.postgres.connect.Batch;
+import java.util.stream.LongStream;
+import java.util.Objects;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +24,15 @@ final class StatisticsReader {
       FROM tree JOIN pg_class ON oid = member GROUP BY root
       """;
 
+  /** The view lets no condition of a join in, so a plain join would read all of it for each table. */
   private static final String COLUMNS =
       """
-      SELECT attnum, n_distinct, null_frac
-      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        JOIN pg_attribute a ON attrelid = c.oid
-        JOIN pg_stats s ON (schemaname, tablename, s.attname) = (nspname, relname, a.attname)
-      WHERE c.oid = ?::oid AND inherited = (relkind = 'p')
+      SELECT c.oid, (SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname = s.attname),
+        n_distinct, null_frac
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+        LATERAL (SELECT attname, inherited, n_distinct, null_frac FROM pg_stats
+          WHERE schemaname = n.nspname AND tablename = c.relname OFFSET 0) s
+      WHERE c.oid = ANY (?::oid[]) AND inherited = (relkind = 'p')
       """;
 
   /**
@@ -58,24 +63,26 @@ final class StatisticsReader {
             row -> new Size(row.getLong(1), row.getLong(2), row.getLong(3)),
             (Object) tables);
     Map<Long, Counted> counted = new HashMap<>();
+    LongStream.Builder due = LongStream.builder();
     for (Size size : sizes) {
       Counted known = earlier.get(size.table);
-      Map<Integer, Sampled> columns =
-          known != null && known.analyses == size.analyses
-              ? known.columns
-              : size.rows == 0 ? Map.of() : columns(link, size.table);
+      Map<Integer, Sampled> columns = new HashMap<>();
+      if (known != null && known.analyses == size.analyses) {
+        columns = known.columns;
+      } else if (size.rows > 0) {
+        due.add(size.table);
+      }
       counted.put(size.table, new Counted(size.rows, size.analyses, columns));
     }
+    Batch batch = new Batch();
+    batch.each(
+        COLUMNS,
+        row ->
+            Objects.requireNonNull(counted.get(row.getLong(1)))
+                .columns
+                .put(row.getInt(2), new Sampled(row.getDouble(3), row.getDouble(4))),
+        (Object) due.build().toArray());
+    batch.run(link);
     return counted;
-  }
-
-  private static Map<Integer, Sampled> columns(Link link, long table) throws SQLException {
-    Map<Integer, Sampled> columns = new HashMap<>();
-    link.list(
-            COLUMNS,
-            row -> Map.entry(row.getInt(1), new Sampled(row.getDouble(2), row.getDouble(3))),
-            table)
-        .forEach(each -> columns.put(each.getKey(), each.getValue()));
-    return columns;
   }
 }

@@ -63,6 +63,11 @@ public final class Intake {
   /** Copies leave room, since each seal waits for the batches ahead of it. */
   private static final int MAX_COPIES_IN_FLIGHT = 3;
 
+  /** Those of small tables hold up nothing, and share their syncs. */
+  private static final int MAX_SMALL_COPIES_IN_FLIGHT = 12;
+
+  private static final int SMALL_BYTES = 64 << 10;
+
   private static final int INDEXED_BYTES_PER_BATCH = 512 << 10;
   private static final int STAGED_CHUNKS_PER_BATCH = 4;
   private static final long CLOCK_PERIOD_MICROS = 200_000;
@@ -232,7 +237,14 @@ public final class Intake {
       checkOpen();
       Thread.sleep(10);
     }
-    awaitFewerThan(MAX_COPIES_IN_FLIGHT);
+    synchronized (this) {
+      while (!isOver
+          && inFlight.size()
+              >= (bytesInFlight < SMALL_BYTES ? MAX_SMALL_COPIES_IN_FLIGHT : MAX_COPIES_IN_FLIGHT)) {
+        wait();
+      }
+      awaitFewerThan(MAX_IN_FLIGHT);
+    }
   }
 
   /** Stores rows of a table that is not in the catalog. Each must be new, or equal to the old. */
