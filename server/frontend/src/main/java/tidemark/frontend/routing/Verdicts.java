@@ -147,21 +147,31 @@ final class Verdicts {
       if (question.view.zone == null) {
         throw LocalRun.because("only PostgreSQL knows the session's time zone");
       }
+      Catalog catalog = plans.catalog();
+      if (!question.shape.isLong()) {
+        Drill.offer(() -> prove(question, catalog));
+      }
       return new Answer(verdict(question, served), null);
     } catch (SqlException reason) {
       return new Answer(null, reason);
     }
   }
 
+  /** The costly part of {@link #judge}, with nothing of the loop's. */
+  private static void prove(Question question, Catalog catalog) {
+    var _ = new Plans(catalog, MAX_BYTES).serve(question.shape, question.view.viewer);
+    var _ = tablesOf(question, catalog);
+  }
+
   private Verdict verdict(Question question, Served served) {
     Verdict verdict = verdict(question.view, plans.catalog().version(), served);
-    verdict.tables = tablesOf(question);
+    verdict.tables = tablesOf(question, plans.catalog());
     return verdict;
   }
 
-  private @Nullable List<Integer> tablesOf(Question question) {
+  private static @Nullable List<Integer> tablesOf(Question question, Catalog catalog) {
     try {
-      return Footprint.of(question.shape.sql(), question.view.viewer, plans.catalog()).tables();
+      return Footprint.of(question.shape.sql(), question.view.viewer, catalog).tables();
     } catch (SqlException _) {
       return null;
     }
