@@ -3,6 +3,9 @@ package tidemark.postgres.catalog;
 import static tidemark.core.DifferingZones.END_SECOND;
 import static tidemark.core.DifferingZones.FIRST_SECOND;
 
+import tidemark.postgres.connect.Batch;
+import java.util.stream.Gatherers;
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -32,11 +35,14 @@ final class ZoneReader {
         SELECT seconds, generate_series(greatest(first, %d), least(next - 1, %s), 2419200) FROM span)
       """;
 
+  private static final String USE = "SELECT set_config('timezone', ?, true)";
+  private static final int ZONES_PER_TRIP = 20;
+
   private static final String OFFSET = "date_part('timezone', to_timestamp(%s))::int";
 
   /** Between the year 1910 and 15 years from now. Later changes follow a yearly rule. */
-  private static final String AGREES =
-      "WITH %s SELECT NOT EXISTS (SELECT FROM probe WHERE %s <> seconds)"
+  private static final String DISAGREES =
+      "WITH %s SELECT FROM probe WHERE %s <> seconds LIMIT 1"
           .formatted(
               PROBES.formatted(-1_893_456_000L, "extract(epoch FROM now() + '15 years')::int8"),
               OFFSET.formatted("at"));
@@ -102,36 +108,42 @@ final class ZoneReader {
     Map<String, List<Offset>> theirs = new HashMap<>();
     // The driver prints a warning when a session takes one of these three.
     String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
-    for (String name : link.list(names, row -> row.getString(1))) {
-      if (!unknown.remove(name)) {
-        continue;
-      }
-      use(link, name);
-      Object[] spans = spans(DifferingZones.shipped(name));
-      if (link.one(AGREES, row -> row.getBoolean(1), spans)) {
-        continue;
-      }
+    List<String> shared = link.list(names, row -> row.getString(1));
+    shared.removeIf(name -> !unknown.remove(name));
+    for (String name : disagreeing(link, shared)) {
       if (TimeZones.parse(name) instanceof ZoneOffset) {
         unknown.add(name);
       } else {
-        theirs.put(
-            name, link.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans));
+        Batch batch = new Batch();
+        batch.execute(USE, name);
+        theirs.put(name, batch.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans(name)));
+        batch.run(link);
       }
     }
     link.execute("COMMIT");
     return DifferingZones.of(unknown, theirs);
   }
 
-  private static Object[] spans(List<Offset> offsets) {
+  private static List<String> disagreeing(Link link, List<String> zones) throws SQLException {
+    List<String> found = new ArrayList<>();
+    for (List<String> some : zones.stream().gather(Gatherers.windowFixed(ZONES_PER_TRIP)).toList()) {
+      Batch batch = new Batch();
+      for (String zone : some) {
+        batch.execute(USE, zone);
+        batch.each(DISAGREES, _ -> found.add(zone), spans(zone));
+      }
+      batch.run(link);
+    }
+    return found;
+  }
+
+  private static Object[] spans(String zone) {
+    List<Offset> offsets = DifferingZones.shipped(zone);
     long[] firsts = offsets.stream().mapToLong(Offset::fromSecond).toArray();
     return new Object[] {
       firsts,
       LongStream.concat(LongStream.of(firsts).skip(1), LongStream.of(END_SECOND)).toArray(),
       offsets.stream().mapToLong(Offset::seconds).toArray()
     };
-  }
-
-  private static void use(Link link, String zone) throws SQLException {
-    link.one("SELECT set_config('timezone', ?, true)", row -> row.getString(1), zone);
   }
 }

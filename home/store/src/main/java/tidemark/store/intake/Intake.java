@@ -1,5 +1,6 @@
 package tidemark.store.intake;
 
+import tidemark.core.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,9 +64,7 @@ public final class Intake {
   /** Copies leave room, since each seal waits for the batches ahead of it. */
   private static final int MAX_COPIES_IN_FLIGHT = 3;
 
-  /** Those of small tables hold up nothing, and share their syncs. */
-  private static final int MAX_SMALL_COPIES_IN_FLIGHT = 12;
-
+  /** Copies hold up nothing while they are this small together, and share a batch. */
   private static final int SMALL_BYTES = 64 << 10;
 
   private static final int INDEXED_BYTES_PER_BATCH = 512 << 10;
@@ -100,6 +99,10 @@ public final class Intake {
 
   private final List<Long> abandonedRuns = new ArrayList<>();
 
+  /** They go ahead of the next batch, or as soon as one has been applied. */
+  private final List<Delta> unsentCopies = new ArrayList<>();
+
+  private ByteWriter unsentWrites = new ByteWriter();
   private View view;
   private Catalog catalog;
   private byte[] position;
@@ -238,9 +241,7 @@ public final class Intake {
       Thread.sleep(10);
     }
     synchronized (this) {
-      while (!isOver
-          && inFlight.size()
-              >= (bytesInFlight < SMALL_BYTES ? MAX_SMALL_COPIES_IN_FLIGHT : MAX_COPIES_IN_FLIGHT)) {
+      while (!isOver && bytesInFlight >= SMALL_BYTES && inFlight.size() >= MAX_COPIES_IN_FLIGHT) {
         wait();
       }
       awaitFewerThan(MAX_IN_FLIGHT);
@@ -252,7 +253,22 @@ public final class Intake {
     byte[] writes = IntakeWrites.ofCopied(rows);
     synchronized (this) {
       noteStored(rows);
-      send(unsealed(List.of(), writes), List.of(rows), _ -> {});
+      checkOpen();
+      unsentCopies.add(rows);
+      unsentWrites.raw(writes);
+      if (inFlight.isEmpty() || unsentWrites.size() >= SMALL_BYTES) {
+        sendCopies();
+      }
+    }
+  }
+
+  private synchronized void sendCopies() {
+    if (!unsentCopies.isEmpty() && !isOver) {
+      List<Delta> copies = List.copyOf(unsentCopies);
+      Batch batch = unsealed(List.of(), unsentWrites.toBytes());
+      unsentCopies.clear();
+      unsentWrites = new ByteWriter();
+      send(batch, copies, _ -> {});
     }
   }
 
@@ -456,6 +472,7 @@ public final class Intake {
 
   private synchronized void send(Batch batch, List<Delta> deltas, LongConsumer onApplied) {
     checkOpen();
+    sendCopies();
     byte[] entry = batch.encode();
     inFlight.add(new Sent(deltas, entry.length, environment.nanos().getAsLong(), onApplied));
     watchers.keySet().forEach(later -> later.addAll(deltas));
@@ -515,6 +532,7 @@ public final class Intake {
     bytesInFlight -= done.bytes;
     view.release();
     view = newest.retain();
+    sendCopies();
     notifyAll();
     return done;
   }
@@ -533,6 +551,7 @@ public final class Intake {
     Head() {
       synchronized (Intake.this) {
         checkOpen();
+        newestFirst.addAll(unsentCopies.reversed());
         inFlight.reversed().forEach(sent -> newestFirst.addAll(sent.deltas));
         durable = view.retain();
       }

@@ -61,13 +61,15 @@ final class Verdicts {
     }
   }
 
+  /** One for all loops, since a login's sessions share their settings, and so their view. */
+  private static final Cache<Viewer, View> VIEWS =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
+
   private record Question(View view, Shape shape) {}
 
   private record Answer(@Nullable Verdict verdict, @Nullable SqlException reason) {}
 
   private final RowFormat.Recent formats;
-  private final Cache<Viewer, View> views =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
   private final Cache<Question, Answer> answers =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -95,7 +97,7 @@ final class Verdicts {
     String user = String.valueOf(all.remove("session_authorization"));
     String role = all.remove("role");
     Viewer viewer = new Viewer(role == null || role.equals("none") ? user : role, Map.copyOf(all));
-    return views.get(viewer, View::new);
+    return VIEWS.get(viewer, View::new);
   }
 
   /** Throws the reason if the site may not answer. */
@@ -110,7 +112,7 @@ final class Verdicts {
     }
     Verdict verdict = Objects.requireNonNull(answer.verdict);
     if (verdict.catalogVersion != catalog.version()) {
-      verdict = verdict(question, verdict.served);
+      verdict = verdict(view, verdict.served, verdict.tables);
       answers.put(question, new Answer(verdict, null));
     }
     return verdict;
@@ -151,7 +153,7 @@ final class Verdicts {
       if (!question.shape.isLong()) {
         Drill.offer(() -> prove(question, catalog));
       }
-      return new Answer(verdict(question, served), null);
+      return new Answer(verdict(question.view, served, tablesOf(question, catalog)), null);
     } catch (SqlException reason) {
       return new Answer(null, reason);
     }
@@ -163,9 +165,9 @@ final class Verdicts {
     var _ = tablesOf(question, catalog);
   }
 
-  private Verdict verdict(Question question, Served served) {
-    Verdict verdict = verdict(question.view, plans.catalog().version(), served);
-    verdict.tables = tablesOf(question, plans.catalog());
+  private Verdict verdict(View view, Served served, @Nullable List<Integer> tables) {
+    Verdict verdict = verdict(view, plans.catalog().version(), served);
+    verdict.tables = tables;
     return verdict;
   }
 
