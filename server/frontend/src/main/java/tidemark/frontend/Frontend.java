@@ -154,6 +154,7 @@ public final class Frontend {
                     audits,
                     kept,
                     new SplittableRandom(new SecureRandom().nextLong()))));
+    Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
   }
 

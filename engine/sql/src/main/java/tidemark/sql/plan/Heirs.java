@@ -41,7 +41,7 @@ final class Heirs {
     return plan != null && uses(shape, earlier).equals(uses(shape, catalog)) ? plan : null;
   }
 
-  /** For each scan its index, the definitions of its columns, and the indexes that have any. */
+  /** For each scan its index, and the definitions of its columns. */
   private static List<Object> uses(Shape shape, Catalog catalog) {
     Compilation compilation = new Compilation(catalog, shape.unsigned());
     List<Object> uses = new ArrayList<>();
@@ -63,9 +63,6 @@ final class Heirs {
           uses.add(mirrored.columns().get(column));
         }
       }
-      table.indexes().stream()
-          .filter(other -> !Collections.disjoint(other.columns(), columns))
-          .forEach(other -> uses.add(other.id()));
     }
     return uses;
   }

@@ -1,5 +1,7 @@
 package tidemark.frontend.routing;
 
+import tidemark.frontend.wire.Formats;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
@@ -39,7 +41,7 @@ final class Verdict {
 
   boolean hasSoughtPace;
 
-  Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat format) {
+  Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat.Recent formats) {
     this.view = view;
     this.catalogVersion = catalogVersion;
     this.served = served;
@@ -48,8 +50,21 @@ final class Verdict {
     parameterOids = served.parameterOids();
     parameterTypes = List.copyOf(query.parameterTypes().subList(0, parameterOids.size()));
     Output description = new Output(256);
-    format.describe(description);
+    formats.of(query.columns(), Formats.TEXT, ZoneOffset.UTC).describe(description);
     resultType = new FramedMessage('T', description.since(0), true, true).resultType();
+  }
+
+  /** A copy that has met nothing yet. */
+  Verdict(Verdict other, long catalogVersion) {
+    view = other.view;
+    this.catalogVersion = catalogVersion;
+    served = other.served;
+    shape = other.shape;
+    query = other.query;
+    parameterOids = other.parameterOids;
+    parameterTypes = other.parameterTypes;
+    resultType = other.resultType;
+    tables = other.tables;
   }
 
   /** Whether the query is about Tidemark or the session, and not about the database. */

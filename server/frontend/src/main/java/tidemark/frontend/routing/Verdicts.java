@@ -1,5 +1,6 @@
 package tidemark.frontend.routing;
 
+import tidemark.frontend.routing.Proofs.Question;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
@@ -23,13 +24,8 @@ import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Viewer;
 
-/** Remembers, for one loop, which queries the site may answer for whom. */
+/** One loop's copies of the verdicts that {@link Proofs} gives. */
 final class Verdicts {
-  /** Each loop has its own plans and verdicts, which are mostly on the same shapes. */
-  private static final long MAX_BYTES =
-      Math.min(Plans.CACHED_BYTES, Runtime.getRuntime().maxMemory() / 48);
-
-  private static final int ENTRY_BYTES = 2 << 10;
   private static final int MAX_VIEWS = 1_000;
 
   /** Settings that change no answer. */
@@ -65,29 +61,18 @@ final class Verdicts {
   private static final Cache<Viewer, View> VIEWS =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
 
-  private record Question(View view, Shape shape) {}
-
-  private record Answer(@Nullable Verdict verdict, @Nullable SqlException reason) {}
-
   private final RowFormat.Recent formats;
-  private final Cache<Question, Answer> answers =
+  private final Cache<Question, Verdict> verdicts =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(MAX_BYTES)
-          .<Question, Answer>weigher(Verdicts::bytesOf)
+          .maximumWeight(Proofs.MAX_BYTES)
+          .<Question, Verdict>weigher(Proofs::bytesOf)
           .build();
-  private final Plans tableless = new Plans(Catalog.EMPTY, MAX_BYTES);
-  private Plans plans = tableless;
+  private final Plans tableless = new Plans(Catalog.EMPTY, Proofs.MAX_BYTES);
+  private Proofs proofs = new Proofs(Catalog.EMPTY);
 
   Verdicts(RowFormat.Recent formats) {
     this.formats = formats;
-  }
-
-  private static int bytesOf(Question question, Answer answer) {
-    return ENTRY_BYTES
-        + (answer.verdict == null
-            ? question.shape.weight()
-            : Plans.bytesOf(question.shape, answer.verdict.query));
   }
 
   View viewOf(PostgresSettings settings) {
@@ -102,35 +87,11 @@ final class Verdicts {
 
   /** Throws the reason if the site may not answer. */
   Verdict on(Shape shape, View view, Catalog catalog) {
-    if (plans.catalog().version() != catalog.version()) {
-      adopt(catalog);
+    if (proofs.catalogVersion() != catalog.version()) {
+      proofs = proofs.under(catalog);
+      verdicts.invalidateAll();
     }
-    Question question = new Question(view, shape);
-    Answer answer = answers.get(question, this::judge);
-    if (answer.reason != null) {
-      throw answer.reason;
-    }
-    Verdict verdict = Objects.requireNonNull(answer.verdict);
-    if (verdict.catalogVersion != catalog.version()) {
-      verdict = verdict(view, verdict.served, verdict.tables);
-      answers.put(question, new Answer(verdict, null));
-    }
-    return verdict;
-  }
-
-  /** A query that was proved stays so, unless the change may affect it. */
-  private void adopt(Catalog catalog) {
-    CatalogChange change = CatalogChange.between(plans.catalog(), catalog);
-    plans = new Plans(catalog, MAX_BYTES);
-    answers
-        .asMap()
-        .entrySet()
-        .removeIf(
-            each -> {
-              Viewer viewer = each.getKey().view.viewer;
-              return each.getValue().reason != null
-                  || change.affects(each.getKey().shape.sql(), viewer.searchPath(), viewer.role());
-            });
+    return verdicts.get(new Question(view, shape), question -> proofs.on(question, formats));
   }
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */
@@ -139,48 +100,6 @@ final class Verdicts {
   }
 
   Verdict onOwn(Shape shape, Query plan, View view) {
-    return verdict(view, Verdict.NO_CATALOG, Served.ofSession(shape, plan));
-  }
-
-  private Answer judge(Question question) {
-    try {
-      Served served = plans.serve(question.shape, question.view.viewer);
-
-      if (question.view.zone == null) {
-        throw LocalRun.because("only PostgreSQL knows the session's time zone");
-      }
-      Catalog catalog = plans.catalog();
-      if (!question.shape.isLong()) {
-        Drill.offer(() -> prove(question, catalog));
-      }
-      return new Answer(verdict(question.view, served, tablesOf(question, catalog)), null);
-    } catch (SqlException reason) {
-      return new Answer(null, reason);
-    }
-  }
-
-  /** The costly part of {@link #judge}, with nothing of the loop's. */
-  private static void prove(Question question, Catalog catalog) {
-    var _ = new Plans(catalog, MAX_BYTES).serve(question.shape, question.view.viewer);
-    var _ = tablesOf(question, catalog);
-  }
-
-  private Verdict verdict(View view, Served served, @Nullable List<Integer> tables) {
-    Verdict verdict = verdict(view, plans.catalog().version(), served);
-    verdict.tables = tables;
-    return verdict;
-  }
-
-  private static @Nullable List<Integer> tablesOf(Question question, Catalog catalog) {
-    try {
-      return Footprint.of(question.shape.sql(), question.view.viewer, catalog).tables();
-    } catch (SqlException _) {
-      return null;
-    }
-  }
-
-  private Verdict verdict(View view, long catalogVersion, Served served) {
-    RowFormat format = formats.of(served.plan().columns(), Formats.TEXT, ZoneOffset.UTC);
-    return new Verdict(view, catalogVersion, served, format);
+    return new Verdict(view, Verdict.NO_CATALOG, Served.ofSession(shape, plan), formats);
   }
 }
