@@ -34,9 +34,9 @@ final class DefinitionsBuilder {
     this.server = server;
   }
 
-  static Definitions build(ServerCatalog server, List<Stored> served) {
+  static Definitions build(ServerCatalog server, List<TableVerdict> verdicts, List<Stored> served) {
     DefinitionsBuilder builder = new DefinitionsBuilder(server);
-    builder.addRelations(served);
+    builder.addRelations(verdicts, served);
     return new Definitions(
         server.database().serverVersion(),
         server.roles().values().stream()
@@ -54,18 +54,16 @@ final class DefinitionsBuilder {
         server.database().serverStart());
   }
 
-  private void addRelations(List<Stored> served) {
+  private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {
     Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
     server.relations().forEach(name -> put(name, other));
     server.indexes().forEach(name -> put(name, PassedThrough.INDEX));
     Set<Long> servedIds =
         served.stream().map(stored -> stored.source().table().oid()).collect(Collectors.toSet());
-    Judge judge = new Judge(server, /* isSetUp= */ false);
-    for (Relation unserved : server.tables().values()) {
-      if (unserved.parent() != 0 || servedIds.contains(unserved.oid())) {
+    for (TableVerdict verdict : verdicts) {
+      if (servedIds.contains(verdict.table().oid())) {
         continue;
       }
-      TableVerdict verdict = judge.judge(unserved);
       put(
           verdict.table().name(),
           new PassedThrough(

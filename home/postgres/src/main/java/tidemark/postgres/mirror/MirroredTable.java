@@ -350,6 +350,11 @@ final class MirroredTable {
     return form.keepUnread(latest.of(stored().source()));
   }
 
+  /** Whether a seal may have work to do on it with no change from the stream or the catalog. */
+  boolean isRestless() {
+    return !isServed() || comparison != null || upkeep.isUnderWay() || hasUnpublishedHeap();
+  }
+
   boolean hasRowsToPurge() {
     return upkeep.hasKeysToPurge();
   }

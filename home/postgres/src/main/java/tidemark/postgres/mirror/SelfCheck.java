@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +47,10 @@ final class SelfCheck {
     return verification;
   }
 
-  void onSealed(List<MirroredTable> all) {
+  /**
+   * @param onTurn hears of each table whose comparison begins
+   */
+  void onSealed(List<MirroredTable> all, Consumer<MirroredTable> onTurn) {
     if (awaited == null && asked.get() != null) {
       awaited = asked.get();
       endTurn();
@@ -62,7 +66,7 @@ final class SelfCheck {
       endTurn();
     }
     while (turn == null && !due.isEmpty()) {
-      begin(due.remove(), all);
+      begin(due.remove(), all, onTurn);
     }
     if (turn == null && awaited != null) {
       asked.set(null);
@@ -71,8 +75,9 @@ final class SelfCheck {
     }
   }
 
-  private void begin(MirroredTable table, List<MirroredTable> all) {
+  private void begin(MirroredTable table, List<MirroredTable> all, Consumer<MirroredTable> onTurn) {
     if (table.isServed() && all.contains(table)) {
+      onTurn.accept(table);
       turn = new Turn(table, comparisons.check(table, awaited != null), table.wrongRows());
     } else {
       report(new Finding(table.name(), 0, 0, "it is not served just now"));

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.util.stream.Stream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,9 @@ final class Tables {
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
   private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
   private final Set<MirroredTable> changed = new LinkedHashSet<>();
+
+  /** Those that may need something of a seal although the stream has left them alone. */
+  private final Set<MirroredTable> restless = new LinkedHashSet<>();
 
   /** By table. One that has been altered is tried again at once. */
   private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
@@ -252,10 +256,17 @@ final class Tables {
     return new Batch(deltas, schemaIfChanged(walOffset), kept);
   }
 
+  /** Most seals concern few tables, and must not cost more where there are thousands. */
+  private List<MirroredTable> concerned() {
+    return isRearranged
+        ? all
+        : Stream.concat(restless.stream(), changed.stream()).distinct().toList();
+  }
+
   private void settleChanges() {
-    isRearranged |= all.stream().anyMatch(MirroredTable::isAboutToChange);
+    isRearranged |= concerned().stream().anyMatch(MirroredTable::isAboutToChange);
     long roomBytes = maxBytes;
-    for (MirroredTable table : all) {
+    for (MirroredTable table : concerned()) {
       if (table.hasRowsToPurge()) {
         changed.add(table);
       }
@@ -284,14 +295,16 @@ final class Tables {
     if (isRearranged) {
       all.forEach(table -> table.maybeStartUpkeep(copier));
       foreworks.maybeRehearse(all);
+      all.stream().filter(MirroredTable::isRestless).forEach(restless::add);
     }
     if (isRearranged || !setbacks.isEmpty()) {
       startCopies();
     }
     isRearranged = !aheadOfStream.isEmpty();
     aheadOfStream.clear();
-    all.forEach(comparisons::maybeRepair);
-    selfCheck.onSealed(all);
+    restless.removeIf(table -> !table.isRestless());
+    restless.forEach(comparisons::maybeRepair);
+    selfCheck.onSealed(all, restless::add);
     foreworks.onSealed(byLeaf::get);
   }
 
@@ -334,7 +347,7 @@ final class Tables {
   private void settleCopies() {
     long nowNanos = System.nanoTime();
     boolean mayJoin = nowNanos - joinedNanos >= JOIN_SPACING_NANOS;
-    for (MirroredTable table : all) {
+    for (MirroredTable table : concerned()) {
       SqlException failure = table.isCopied() ? null : table.failure();
       if (failure != null) {
         setBack(table, failure);
@@ -399,6 +412,7 @@ final class Tables {
         survey.informed(
             Translation.catalog(
                 server,
+                verdicts,
                 copied.stream().map(MirroredTable::stored).toList(),
                 copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
                 walOffset,
@@ -449,6 +463,7 @@ final class Tables {
 
   private void add(MirroredTable table) {
     all.add(table);
+    restless.add(table);
     listen(table);
   }
 
@@ -481,6 +496,7 @@ final class Tables {
     }
     table.abandon();
     all.remove(table);
+    restless.remove(table);
     table.stored().source().leaves().forEach(leaf -> byLeaf.remove(leaf.table().oid(), table));
     changed.remove(table);
     countBytes();

@@ -35,6 +35,10 @@ final class Upkeep {
     }
   }
 
+  boolean isUnderWay() {
+    return build != null || purge != null;
+  }
+
   boolean hasEnded() {
     return hasEnded(build) || hasEnded(purge);
   }
