@@ -66,8 +66,8 @@ public final class CatalogReader {
 
   private static final String NAMES_VERSION =
       """
-      SELECT hash_array_extended(ARRAY(SELECT hashnameextended(relname,
-        hashnameextended(nspname, ascii(relkind::text))) %s), 0)::text
+      SELECT concat(bit_xor(
+        hashnameextended(relname, hashnameextended(nspname, ascii(relkind::text))))) %s
       """
           .formatted(USER_RELATIONS);
 

@@ -54,7 +54,7 @@ public final class Sealer {
   /** The last seal gave up on confirming the catalog, so trying again would hold up every table. */
   private boolean isChangingSteadily;
 
-  /** When the catalog was last read. An earlier heartbeat cannot show that it is not too new. */
+  /** No earlier than the last reading of the catalog, which only a later heartbeat can confirm. */
   private long readNanos;
 
   /** When the time spent on the catalog will have been matched by as much spent otherwise. */
@@ -94,6 +94,11 @@ public final class Sealer {
   }
 
   public void sealOnce() throws SQLException, InterruptedException {
+    if (isChangingSteadily) {
+      // This seal will be slow too, so it should meet every demand that the last one kept waiting.
+      readNanos = source.nanos();
+      demands.hurry();
+    }
     Beat beat = awaitBeat();
     long firstNanos = source.nanos();
     for (int attempt = 1; ; attempt++) {
