@@ -39,6 +39,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)
 - [Who waits for a write](imprints.md)
+- [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
 
 ## The cache

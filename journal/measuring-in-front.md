@@ -51,7 +51,7 @@ we sampled after each run and not during it. A p99 of 5 ms needs cores that are 
 No read leaves the site for a new column, but that second's p99 is about 200 ms, at 80 ms and at 250 ms alike. So it is no round trip. By reading, it is
 the seal: it has to read the catalog again, in some thirty queries at 3 ms each, and then start over. Meanwhile a write's imprint cannot be trusted, since the
 write ran under a catalog that the site lacks. So whole tables wait for that seal, and their readers soon hold all of the application's connections, which is why reads
-of other tables are slow too. We did not profile it. Sending the catalog's queries as one pipeline is the next thing to try.
+of other tables are slow too. We did not profile it. [The profile](a-migrations-second.md) showed that this was a part of it.
 
 ## Starting cold under full load
 

@@ -57,3 +57,43 @@ measured at a large site, so they stay 2 ms apart.
 A lone node stepped down after a pause of 1.5 s, because Ratis takes any pause longer than its wait after stepping down
 as a sign that another may lead. The new stream then decoded the WAL again from the oldest open transaction. With
 one member that limit is now endless.
+
+## On separate machines
+
+There the round trip to PostgreSQL is most of a seal, and the read waited for up to four of them: the rest of the seal before, its own heartbeat, and two more
+whenever a streamed commit was not yet visible. That happened to over a tenth of seals at 3,000 writes a second, as a group commit wakes its members later than its leader. The
+sealer then also rested for as long as that look had taken, and every 250 ms it asked after the slot.
+
+| change | |
+|---|---|
+| Heartbeats take turns on two connections | None waits for the one before. Each connection has its own tripwires, so a change costs one more hash. |
+| The heartbeat leaves with the look that gives the write's token | It reaches PostgreSQL just after that look, and so nearly always covers the token. If not, another follows. |
+| An invisible commit waits for the next heartbeat's snapshot | That is already on its way. |
+| Rest only after 300 ms spent on the catalog, and ask after the slot only while no seal closes | |
+
+The first change alone did not show, at 14.4 / 34 ms against 13.1 / 45, in runs between which the round trip itself grew from 3.2 to 4.7 ms. Together, with one home node, 24,000 reads and 1,500 writes a second,
+a site 80 ms away with 1% loss, and runs of 20 s in turn:
+
+| build | read after its own write, p50 / p99 in ms | all reads over 5 ms |
+|---|---|---|
+| Before | 6.6 / 16.3 | 0.26% |
+| **After** | **3.8 / 9.4** | **0.09%** |
+
+| step, in µs | p50 | p99 |
+|---|---|---|
+| The heartbeat and its glance, of which the write's own look hides one round trip | 3,441 | 6,742 |
+| Waiting for the stream | 11 | 1,153 |
+| Waiting for commits to be visible | 0 | 3,172 |
+| Making the batch | 302 | 901 |
+| Raft, until it is applied | 1,283 | 2,845 |
+
+The heartbeat's sync took PostgreSQL about 1.5 ms there, and the glance 0.9. The target of 3 ms at p99 is missed, and those two and Raft leave no room for it. These were considered and not built:
+
+| option | why not |
+|---|---|
+| No heartbeat where another commit has passed the token | It saves the sync, but the glance must then wait for that commit to arrive, which costs a round trip. |
+| One connection, pipelined | The driver cannot send before it has read the last reply. |
+| Send the frame before Raft has it | It saves about 1.3 ms with one node. A new leader would seal the same commits differently, so a site that is ahead would have to drop its rows at every failover. |
+
+Two heartbeats can enter the WAL in either order, and one can predate a reading of the catalog. Both are planted bugs now. The simulator missed the second until
+its store also judged that a seal's catalog is not newer than its rows.

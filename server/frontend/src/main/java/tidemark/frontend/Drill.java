@@ -6,8 +6,8 @@ import tidemark.frontend.routing.Proofs;
 
 /**
  * Proves the application's queries over and over, once in a process's life, so that the JVM
- * compiles the planner. Otherwise that runs only a few times, and a migration stops every loop while
- * it is interpreted for each query on the table. See journal/a-migrations-second.md.
+ * compiles the planner. Otherwise that runs only a few times, and a migration stops every loop
+ * while it is interpreted for each query on the table. See journal/a-migrations-second.md.
  */
 final class Drill {
   private static final int PROOFS = 3_000;

@@ -1,6 +1,5 @@
 package tidemark.postgres.catalog;
 
-import tidemark.core.DifferingZones;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.DifferingZones;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.DataType;

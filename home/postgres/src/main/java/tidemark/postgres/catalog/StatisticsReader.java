@@ -1,12 +1,12 @@
 package tidemark.postgres.catalog;
 
-import tidemark.postgres.connect.Batch;
-import java.util.stream.LongStream;
-import java.util.Objects;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.TableStatistics.Spread;
 
@@ -24,7 +24,9 @@ final class StatisticsReader {
       FROM tree JOIN pg_class ON oid = member GROUP BY root
       """;
 
-  /** The view lets no condition of a join in, so a plain join would read all of it for each table. */
+  /**
+   * The view lets no condition of a join in, so a plain join would read all of it for each table.
+   */
   private static final String COLUMNS =
       """
       SELECT c.oid, (SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname = s.attname),

@@ -30,9 +30,17 @@ public final class Translation {
    * @param served those of them to which names lead
    */
   public static Catalog catalog(
-      ServerCatalog server, List<TableVerdict> verdicts, List<Stored> stored, List<Stored> served, long walOffset, int nextId) {
+      ServerCatalog server,
+      List<TableVerdict> verdicts,
+      List<Stored> stored,
+      List<Stored> served,
+      long walOffset,
+      int nextId) {
     return Catalog.mirroring(
-        new Origin(server.database().name(), walOffset, DefinitionsBuilder.build(server, verdicts, served)),
+        new Origin(
+            server.database().name(),
+            walOffset,
+            DefinitionsBuilder.build(server, verdicts, served)),
         nextId,
         stored.stream().map(Stored::table).toList());
   }

@@ -3,21 +3,21 @@ package tidemark.postgres.catalog;
 import static tidemark.core.DifferingZones.END_SECOND;
 import static tidemark.core.DifferingZones.FIRST_SECOND;
 
-import tidemark.postgres.connect.Batch;
-import java.util.stream.Gatherers;
-import java.util.ArrayList;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.DifferingZones.Offset;
 import tidemark.core.TimeZones;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -116,7 +116,9 @@ final class ZoneReader {
       } else {
         Batch batch = new Batch();
         batch.execute(USE, name);
-        theirs.put(name, batch.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans(name)));
+        theirs.put(
+            name,
+            batch.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans(name)));
         batch.run(link);
       }
     }
@@ -126,7 +128,8 @@ final class ZoneReader {
 
   private static List<String> disagreeing(Link link, List<String> zones) throws SQLException {
     List<String> found = new ArrayList<>();
-    for (List<String> some : zones.stream().gather(Gatherers.windowFixed(ZONES_PER_TRIP)).toList()) {
+    for (List<String> some :
+        zones.stream().gather(Gatherers.windowFixed(ZONES_PER_TRIP)).toList()) {
       Batch batch = new Batch();
       for (String zone : some) {
         batch.execute(USE, zone);

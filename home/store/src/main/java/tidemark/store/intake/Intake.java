@@ -1,6 +1,5 @@
 package tidemark.store.intake;
 
-import tidemark.core.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
+import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;

@@ -1,26 +1,18 @@
 package tidemark.frontend.routing;
 
-import java.util.Comparator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.core.TimeZones;
-import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.plan.Footprint;
 import tidemark.sql.plan.Plans;
-import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Viewer;
 
@@ -57,7 +49,9 @@ public final class Proofs {
 
   static int bytesOf(Question question, @Nullable Verdict verdict) {
     return ENTRY_BYTES
-        + (verdict == null ? question.shape.weight() : Plans.bytesOf(question.shape, verdict.query));
+        + (verdict == null
+            ? question.shape.weight()
+            : Plans.bytesOf(question.shape, verdict.query));
   }
 
   long catalogVersion() {
@@ -137,7 +131,8 @@ public final class Proofs {
         .filter(question -> !question.shape.isLong())
         .limit(PRACTISED_QUERIES)
         .<Runnable>map(
-            question -> () -> judge(question, new Plans(catalog, MAX_BYTES), new RowFormat.Recent()))
+            question ->
+                () -> judge(question, new Plans(catalog, MAX_BYTES), new RowFormat.Recent()))
         .toList();
   }
 }

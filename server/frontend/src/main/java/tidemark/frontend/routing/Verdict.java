@@ -1,11 +1,11 @@
 package tidemark.frontend.routing;
 
-import tidemark.frontend.wire.Formats;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.queries.Pace;
+import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;

@@ -1,24 +1,18 @@
 package tidemark.frontend.routing;
 
-import tidemark.frontend.routing.Proofs.Question;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
-import tidemark.frontend.wire.Formats;
+import tidemark.frontend.routing.Proofs.Question;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.catalog.CatalogChange;
-import tidemark.sql.plan.Footprint;
 import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
