@@ -26,7 +26,9 @@ import tidemark.cli.dev.DevCommand;
       "  slow SITE PARTITION  one log partition (0 to 63) stalls on its usual path to the site",
       "  lag SITE PARTITION   that partition's records reach the site by no path",
       "  stall SITE           none of the log reaches the site, while requests still flow",
-      "  heal                 end every cut, slow, lag and stall"
+      "  fill-disk NODE       a cache's writes to its disk fail",
+      "  slow-disk NODE       each read and write of a cache's disk takes 0.4 s",
+      "  heal                 end every cut, and every fault of the log or a disk"
     })
 final class FaultCommand implements Callable<Integer> {
   @Option(

@@ -34,9 +34,11 @@ final class CacheRole implements Role {
   private final CacheNode cache;
   private final EventLoopScheduler scheduler;
   private final int threads;
+  private final @Nullable FaultyDisk disk;
 
   CacheRole(Wiring wiring, CacheSettings settings, int threads, @Nullable Disk disk) {
     this.threads = threads;
+    this.disk = disk == null ? null : new FaultyDisk(disk);
     scheduler = wiring.scheduler();
     self = wiring.settings().self();
     replicas = wiring.settings().replicas();
@@ -56,7 +58,7 @@ final class CacheRole implements Role {
             wiring.random(),
             wiring.metrics(),
             settings,
-            disk == null ? null : withThreads(disk));
+            this.disk == null ? null : withThreads(this.disk));
   }
 
   private DiskSettings withThreads(Disk disk) {
@@ -71,6 +73,13 @@ final class CacheRole implements Role {
   @Override
   public void practiseOn(Practice.Stage stage) {
     cache.practiseOn(stage);
+  }
+
+  @Override
+  public void suffer(NodeFaults faults) {
+    if (disk != null) {
+      disk.suffer(faults, self.name());
+    }
   }
 
   @Override

@@ -21,6 +21,8 @@ final class FaultInjector {
   private final Cluster cluster;
   private final Set<String> cutNodes = new HashSet<>();
   private final Map<String, FeedFault> feedBySite = new HashMap<>();
+  private final Set<String> fullDisks = new HashSet<>();
+  private final Set<String> slowDisks = new HashSet<>();
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
@@ -52,6 +54,8 @@ final class FaultInjector {
         return "added " + added.place().name() + " with SQL port " + added.place().sqlPort();
       }
       case "cut" -> cut(target);
+      case "fill-disk" -> afflict(fullDisks, target);
+      case "slow-disk" -> afflict(slowDisks, target);
       case "slow" -> {
         long bit = partitionBit(operands.getLast());
         changeFeed(target, was -> new FeedFault(was.slow() | bit, was.lagging(), was.stalled()));
@@ -68,7 +72,7 @@ final class FaultInjector {
 
   private static List<String> operandsOf(String action) {
     return switch (action) {
-      case "kill", "stop", "start", "pause", "resume" -> List.of("NODE");
+      case "kill", "stop", "start", "pause", "resume", "fill-disk", "slow-disk" -> List.of("NODE");
       case "cut" -> List.of("SITE|NODE");
       case "add", "stall" -> List.of("SITE");
       case "slow", "lag" -> List.of("SITE", "PARTITION");
@@ -88,9 +92,13 @@ final class FaultInjector {
     if (cluster.hasSite(target)) {
       cluster.links(target).forEach(EmulatedLink::cut);
     } else {
-      cutNodes.add(node(target).place().name());
-      publish();
+      afflict(cutNodes, target);
     }
+  }
+
+  private synchronized void afflict(Set<String> victims, String name) throws InterruptedException {
+    victims.add(node(name).place().name());
+    publish();
   }
 
   private synchronized void changeFeed(String site, UnaryOperator<FeedFault> change)
@@ -103,6 +111,8 @@ final class FaultInjector {
     cluster.links(DevOptions.HOME).forEach(EmulatedLink::heal);
     cutNodes.clear();
     feedBySite.clear();
+ fullDisks.clear();
+ slowDisks.clear();
     publish();
   }
 
@@ -114,7 +124,7 @@ final class FaultInjector {
   }
 
   private NodeFaults faults() {
-    return new NodeFaults(Set.copyOf(cutNodes), Map.copyOf(feedBySite));
+    return new NodeFaults(Set.copyOf(cutNodes), Map.copyOf(feedBySite), Set.copyOf(fullDisks), Set.copyOf(slowDisks));
   }
 
   private NodeProcess node(String name) {

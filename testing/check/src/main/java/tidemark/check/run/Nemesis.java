@@ -1,5 +1,7 @@
 package tidemark.check.run;
 
+import java.util.Map;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -144,6 +146,9 @@ public final class Nemesis {
       case WIPE -> killForFolder(victims).empty();
       case DAMAGE -> killForFolder(victims).damage(random);
       case SWAP -> killForFolder(victims).swapWithEarlierCopy();
+      case TEAR -> tear(victims, random);
+      case FILL_DISK -> toEach("fill-disk", victims);
+      case SLOW_DISK -> toEach("slow-disk", victims);
       case CUT_SITE -> dev.fault("cut", site);
       case STALL -> dev.fault("stall", site);
       case SLOW, LAG -> {
@@ -156,6 +161,14 @@ public final class Nemesis {
     }
   }
 
+  /** Stopping makes a cache save its rows, and its disk then turns out to have lost some writes. */
+  private void tear(List<Endpoint> victims, RandomGenerator random) throws IOException {
+    DataFolder folder = new DataFolder(dev.dataDir(victims.getFirst().name()));
+    Map<Path, byte[]> earlier = folder.read();
+    toEach("stop", victims);
+    folder.loseWritesSince(earlier, random);
+  }
+
   private DataFolder killForFolder(List<Endpoint> victims) throws IOException {
     toEach("kill", victims);
     return new DataFolder(dev.dataDir(victims.getFirst().name()));
@@ -163,7 +176,7 @@ public final class Nemesis {
 
   private void mend(Action action, List<Endpoint> victims) throws IOException {
     switch (action) {
-      case KILL, WIPE, DAMAGE, SWAP, STOP -> toEach("start", victims);
+      case KILL, WIPE, DAMAGE, SWAP, TEAR, STOP -> toEach("start", victims);
       case PAUSE -> toEach("resume", victims);
       default -> dev.fault("heal");
     }
