@@ -16,7 +16,11 @@ import tidemark.feed.FeedFault;
  * @param fullDisks the names of the caches whose writes to their disks fail
  * @param slowDisks those whose disks are slow
  */
-public record NodeFaults(Set<String> cutNodes, Map<String, FeedFault> feedBySite, Set<String> fullDisks, Set<String> slowDisks) {
+public record NodeFaults(
+    Set<String> cutNodes,
+    Map<String, FeedFault> feedBySite,
+    Set<String> fullDisks,
+    Set<String> slowDisks) {
   public static final NodeFaults NONE = new NodeFaults(Set.of(), Map.of(), Set.of(), Set.of());
 
   /** One line of text. */
@@ -24,8 +28,8 @@ public record NodeFaults(Set<String> cutNodes, Map<String, FeedFault> feedBySite
     ByteWriter out = new ByteWriter();
     out.list(cutNodes, (name, to) -> to.string(name));
     out.list(feedBySite.entrySet(), NodeFaults::writeSite);
- out.list(fullDisks, (name, to) -> to.string(name));
- out.list(slowDisks, (name, to) -> to.string(name));
+    out.list(fullDisks, (name, to) -> to.string(name));
+    out.list(slowDisks, (name, to) -> to.string(name));
     return Base64.getEncoder().encodeToString(out.toBytes());
   }
 
@@ -34,7 +38,9 @@ public record NodeFaults(Set<String> cutNodes, Map<String, FeedFault> feedBySite
     return new NodeFaults(
         Set.copyOf(in.list(ByteReader::string)),
         in.list(NodeFaults::readSite).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)), Set.copyOf(in.list(ByteReader::string)), Set.copyOf(in.list(ByteReader::string)));
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        Set.copyOf(in.list(ByteReader::string)),
+        Set.copyOf(in.list(ByteReader::string)));
   }
 
   private static void writeSite(Map.Entry<String, FeedFault> site, ByteWriter out) {

@@ -121,8 +121,8 @@ final class DiskWriter {
     if (objection != null) {
       throw new UnusableException(objection);
     }
-    wantsSave |= flushes || store.isWasteful();
-    if (wantsSave && !store.isSaving()) {
+    wantsSave |= flushes;
+    if (store.shouldSave(wantsSave)) {
       wantsSave = false;
       store.save(Format.encode(contents), saver);
     }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -208,6 +209,20 @@ class BlocksTest {
 
     assertTrue(lastSeen > 20 && lastSeen < 99);
     assertTrue(disk.slots().size() < 2 * mostSlots);
+  }
+
+  @Test
+  void theFileStaysSmallUnderLargeWritesThoughSavesNeverEnd() {
+    KeyRange all = fill();
+    DiskJob again = keep(all);
+    int mostSlots = 0;
+    for (int step = 0; step < 100; step++) {
+      writer.run(Collections.nCopies(step == 0 ? 100 : 1, again), false);
+      mostSlots = Math.max(mostSlots, disk.slots().size());
+    }
+
+    assertTrue(mostSlots < 10_000, mostSlots + " slots");
+    assertReadsRight(all, false, Integer.MAX_VALUE);
   }
 
   @Test

@@ -111,8 +111,8 @@ final class FaultInjector {
     cluster.links(DevOptions.HOME).forEach(EmulatedLink::heal);
     cutNodes.clear();
     feedBySite.clear();
- fullDisks.clear();
- slowDisks.clear();
+    fullDisks.clear();
+    slowDisks.clear();
     publish();
   }
 
@@ -124,7 +124,8 @@ final class FaultInjector {
   }
 
   private NodeFaults faults() {
-    return new NodeFaults(Set.copyOf(cutNodes), Map.copyOf(feedBySite), Set.copyOf(fullDisks), Set.copyOf(slowDisks));
+    return new NodeFaults(
+        Set.copyOf(cutNodes), Map.copyOf(feedBySite), Set.copyOf(fullDisks), Set.copyOf(slowDisks));
   }
 
   private NodeProcess node(String name) {

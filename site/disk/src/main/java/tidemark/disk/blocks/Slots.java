@@ -29,8 +29,14 @@ final class Slots {
   /** Queries go on with the rows that they began on, so a slot rests for about a second. */
   private static final int RESTING_VERSIONS = 50;
 
+  /** Unless so much is resting. The queries that it cuts short then go home. */
+  private static final int MAX_SHARES_RESTING = 4;
+
+  /** A save costs about this much, so less space is not worth one. */
+  private static final int MIN_SHARE = 1024;
+
   /** Slots that no tree from some version on uses. */
-  record Retired(BitSet slots, long version) {}
+  record Retired(BitSet slots, long count, long version) {}
 
   private final DiskFile file;
   private final BitSet live;
@@ -46,6 +52,7 @@ final class Slots {
   private BitSet retired = new BitSet();
   private long liveCount;
   private long retiredCount;
+  private long restingCount;
 
   /** A tree older than this may have had its slots used again. */
   private volatile long oldestWholeVersion;
@@ -126,16 +133,27 @@ final class Slots {
     return -1;
   }
 
+  /** For an extent that no reader or root has known, which is free at once. */
+  void free(Extent extent) {
+    disown(extent);
+    taken.clear(extent.slot(), extent.endSlot());
+    searchFrom.replaceAll((_, from) -> Math.min(from, extent.slot()));
+  }
+
   void retire(Extent extent) {
-    live.clear(extent.slot(), extent.endSlot());
+    disown(extent);
     retired.set(extent.slot(), extent.endSlot());
-    liveCount -= extent.endSlot() - extent.slot();
     retiredCount += extent.endSlot() - extent.slot();
+  }
+
+  private void disown(Extent extent) {
+    live.clear(extent.slot(), extent.endSlot());
+    liveCount -= extent.endSlot() - extent.slot();
   }
 
   /** What a root that is written now leaves behind, given the version of the next tree. */
   Retired takeRetired(long version) {
-    Retired left = new Retired(retired, version);
+    Retired left = new Retired(retired, retiredCount, version);
     retired = new BitSet();
     retiredCount = 0;
     return left;
@@ -144,11 +162,15 @@ final class Slots {
   /** That root has been saved. */
   void onSaved(Retired left) {
     resting.add(left);
+    restingCount += left.count;
   }
 
   void onVersion(long version) {
-    while (!resting.isEmpty() && resting.element().version + RESTING_VERSIONS <= version) {
+    while (!resting.isEmpty()
+        && (resting.element().version + RESTING_VERSIONS <= version
+            || restingCount > MAX_SHARES_RESTING * shareOfWaste())) {
       Retired rested = resting.remove();
+      restingCount -= rested.count;
       oldestWholeVersion = rested.version;
       taken.andNot(rested.slots);
       searchFrom.clear();
@@ -164,8 +186,12 @@ final class Slots {
     return liveCount * SLOT_BYTES;
   }
 
-  /** The space that a save would give back. */
-  long retiredBytes() {
-    return retiredCount * SLOT_BYTES;
+  /** The space that a save would give back, in shares that are each worth one. */
+  long sharesRetired() {
+    return retiredCount / shareOfWaste();
+  }
+
+  private long shareOfWaste() {
+    return MIN_SHARE + liveCount / 16;
   }
 }

@@ -17,9 +17,6 @@ import tidemark.core.ByteWriter;
 public final class Store {
   private static final int HEAD_BYTES = 64;
 
-  /** A save costs about this much, so less space is not worth one. */
-  private static final long MIN_RECLAIMED_BYTES = 4 << 20;
-
   /** Makes a root that has been written outlast a crash, on whichever thread comes to it first. */
   private final class Save implements Runnable {
     final byte[] head;
@@ -118,13 +115,13 @@ public final class Store {
     slots.onSaved(done.left);
   }
 
-  public boolean isSaving() {
-    return save != null && !save.isDone;
-  }
-
-  /** Whether so much space waits for a save that one should not wait for its time. */
-  public boolean isWasteful() {
-    return slots.retiredBytes() > MIN_RECLAIMED_BYTES + slots.liveBytes() / 16;
+  /**
+   * Whether to save now. Space that waits for a save hastens one, and if there is much the writer
+   * had better wait for the device than let the file grow.
+   */
+  public boolean shouldSave(boolean isDue) {
+    boolean isSaving = save != null && !save.isDone;
+    return isSaving ? slots.sharesRetired() > 1 : isDue || slots.sharesRetired() > 0;
   }
 
   /** Leaves the waiting for the device to another thread. An earlier save is finished first. */

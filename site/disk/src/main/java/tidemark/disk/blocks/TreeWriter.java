@@ -33,8 +33,8 @@ public final class TreeWriter {
   /** A block that is smaller when its changes are folded in takes in the next. */
   private static final int SMALL_BLOCK_BYTES = 1024;
 
-  /** However short memory is, a shelf is not written again for each change. */
-  private static final int MIN_UNWRITTEN_BYTES = 32 << 10;
+  /** However short memory is, a few busy shelves are not written again for each change. */
+  private static final int MIN_UNWRITTEN_BYTES = 1 << 20;
 
   private static final Shelf EMPTY = new Shelf(List.of(), List.of());
   private static final byte[] NO_ROWS = {};
@@ -43,6 +43,9 @@ public final class TreeWriter {
   private final NodeCache cache;
   private final Nodes nodes;
   private final Set<Node<Shelf>> unwritten = new LinkedHashSet<>();
+
+  /** The nodes that are in no tree or root yet. */
+  private final Set<Node<?>> unseen = new HashSet<>();
 
   /** The indexes whose lists are not yet part of a tree, and so may be changed in place. */
   private final Set<Integer> ownLists = new HashSet<>();
@@ -174,6 +177,7 @@ public final class TreeWriter {
     for (Packer.Block packed : Packer.pack(rows)) {
       Node<byte[]> block = new Node<>(packed.low(), slots.write(packed.stored()), packed.rows());
       fresh.add(block);
+      unseen.add(block);
       if (first != null && first.contents != null) {
         block.turns = first.turns;
         cache.add(block, packed.image(), packed.image().length, first.isOnTrial);
@@ -188,6 +192,7 @@ public final class TreeWriter {
     List<Node<Shelf>> shelves = ownList(indexId);
     Node<Shelf> old = shelves.get(at);
     if (unwritten.remove(old)) {
+      unseen.remove(old);
       unwrittenBytes -= Objects.requireNonNull(old.contents).weight();
     } else {
       retire(old);
@@ -217,11 +222,17 @@ public final class TreeWriter {
     Node<Shelf> node = new Node<>(low, null, 0);
     node.contents = shelf;
     unwritten.add(node);
+    unseen.add(node);
     unwrittenBytes += shelf.weight();
     return node;
   }
 
   private void retire(Node<?> node) {
+    if (unseen.remove(node)) {
+      slots.free(extentOf(node));
+      cache.remove(node);
+      return;
+    }
     slots.retire(extentOf(node));
     if (node.contents != null) {
       replaced.add(node);
@@ -259,6 +270,7 @@ public final class TreeWriter {
 
   Tree toTree(long version) {
     ownLists.clear();
+    unseen.clear();
     cache.setUnwritten(unwrittenBytes);
     return new Tree(indexes, new Nodes(slots, cache, version));
   }
@@ -273,6 +285,7 @@ public final class TreeWriter {
   /** Writes the shelves to the file, and their list to the root. */
   void writeTo(ByteWriter root) {
     writeShelves();
+    unseen.clear();
     root.list(
         new TreeMap<>(indexes).entrySet(),
         (index, _) ->
