@@ -51,8 +51,9 @@ final class CacheCommand extends NodeCommand {
   private int threads = Runtime.getRuntime().availableProcessors();
 
   /**
-   * Keeps reads local when the rows outgrow memory, and makes a restart warm in seconds. It is off
-   * because only an operator can choose where the database's rows may be stored. Turn it on
+   * Keeps reads local when the rows outgrow memory, and makes a restart warm in seconds. When all
+   * fits in memory it slows no read, and takes 20 µs of a core for each row that changes. It is off
+   * because only an operator can choose where the database's rows may lie unencrypted. Turn it on
    * wherever a cache has a local disk. See journal/rows-on-disk.md and journal/warm-restart.md.
    */
   @Option(

@@ -44,7 +44,7 @@ public final class JvmOptions {
         Math.max(LEAST_HELPERS, threads / 2));
   }
 
-  /** The budget of a cache whose largest heap, disk's buffers and JVM all fit in a limit. */
+  /** The budget of a cache whose largest heap and JVM fit in a limit, with some page cache. */
   static long cacheMemoryWithin(long limitBytes) {
     return Math.max(LEAST_MEMORY_BYTES, (limitBytes - 900 * ByteSize.MIB) * 5 / 9);
   }

@@ -6,7 +6,7 @@ import tidemark.sql.Call;
 
 /** How long one run over held rows may go on, in rows' worth of work and in time. */
 public final class Patience implements LongPredicate {
-  private static final long LOOP_WORK = 4_000;
+  static final long LOOP_WORK = 4_000;
   private static final long LOOP_NANOS = Scheduler.MILLIS;
 
   /** A longer query is better run at home, which streams what it cannot hold. */

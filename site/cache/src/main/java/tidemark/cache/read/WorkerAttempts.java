@@ -51,8 +51,14 @@ final class WorkerAttempts {
     if (isLate(demand)) {
       return new Attempt.TooLong();
     }
-    // How long this takes says nothing of the statement, so the loops get to try it again.
-    shapes.record(demand.call, false);
+    // Its time says nothing of the statement, so only its work can keep it from the loops.
+    LongPredicate patient = patience(demand, interest);
+    boolean[] overran = {false};
+    LongPredicate noting =
+        work -> {
+          overran[0] = work > Patience.LOOP_WORK;
+          return patient.test(work);
+        };
     return lookup
         .held()
         .withDisk(
@@ -65,8 +71,8 @@ final class WorkerAttempts {
               Attempt attempt =
                   current.settles(demand)
                       ? new Attempt.Answered(current.keptFill(demand))
-                      : runs.run(
-                          current, demand, () -> wantsGaps, patience(demand, interest), stored);
+                      : runs.run(current, demand, () -> wantsGaps, noting, stored);
+              shapes.record(demand.call, overran[0]);
               PendingWrites pending = demand.pending;
               if (pending == null) {
                 return orTooSlow(attempt, demand, interest);
