@@ -1,6 +1,8 @@
 package tidemark.cache.fetch;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.placement.Neighbours;
@@ -20,14 +22,15 @@ final class Warmth {
   /** A node that has gained next to no rows for this long is as warm as it will get. */
   private static final long STALL_NANOS = 30 * Scheduler.SECONDS;
 
+  /** A reply that is late may be a warm node's, and this one's machine is busy. */
+  private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
+
   private static final long PROGRESS_BYTES = 1 << 20;
 
   private final CacheParts parts;
   private boolean warm;
   private volatile boolean defers;
   private long askDueNanos;
-  private int repliesLeft;
-  private boolean heardOfWarmth;
   private @Nullable Peer warmNeighbour;
   private long progressBytes;
   private long progressNanos;
@@ -81,14 +84,13 @@ final class Warmth {
       progressBytes = heldBytes;
       progressNanos = nowNanos;
     }
-    if (!defers || repliesLeft > 0 || nowNanos < askDueNanos) {
+    if (!defers || nowNanos < askDueNanos) {
       return;
     }
     List<Peer> asked = parts.placement().neighbours();
     setDefers(!asked.isEmpty() && nowNanos - progressNanos < STALL_NANOS);
     askDueNanos = nowNanos + PERIOD_NANOS;
-    repliesLeft = asked.size();
-    heardOfWarmth = false;
+    Set<Peer> maybeWarm = new HashSet<>(asked);
     for (Peer neighbour : asked) {
       parts
           .neighbours()
@@ -96,16 +98,18 @@ final class Warmth {
               neighbour,
               Neighbours.Ask.WARMTH,
               out -> out.string(parts.placement().self().name()),
-              PERIOD_NANOS,
+              PATIENCE_NANOS,
               ByteReader::bool,
-              Reply.of(isWarm -> onReply(neighbour, isWarm), _ -> onReply(neighbour, false)));
+              Reply.of(
+                  isWarm -> onReply(maybeWarm, neighbour, isWarm),
+                  _ -> onReply(maybeWarm, neighbour, false)));
     }
   }
 
-  private void onReply(Peer neighbour, boolean isWarm) {
-    warmNeighbour = isWarm ? neighbour : warmNeighbour;
-    heardOfWarmth |= isWarm;
-    if (--repliesLeft == 0 && !heardOfWarmth) {
+  private void onReply(Set<Peer> maybeWarm, Peer neighbour, boolean isWarm) {
+    if (isWarm) {
+      warmNeighbour = neighbour;
+    } else if (maybeWarm.remove(neighbour) && maybeWarm.isEmpty()) {
       setDefers(false);
     }
   }

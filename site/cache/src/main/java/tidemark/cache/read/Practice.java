@@ -27,6 +27,7 @@ public final class Practice {
   private static final int USUAL_MASK = 15;
 
   private static final int MAX_CALL_BYTES = 2048;
+  private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
   /** Where a busy site's reads are run as clients would send them. */
   public interface Stage {
@@ -121,7 +122,7 @@ public final class Practice {
             neighbour,
             Neighbours.Ask.CALLS,
             _ -> {},
-            Scheduler.SECONDS,
+            PATIENCE_NANOS,
             in -> in.list(Call::readFrom),
             Reply.of(then, _ -> then.accept(List.of())));
   }
