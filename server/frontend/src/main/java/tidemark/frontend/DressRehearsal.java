@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.frontend.clients.Sockets;
@@ -42,6 +44,7 @@ public final class DressRehearsal implements Closeable {
 
   private final Plans plans;
   private final Duration patience;
+  private final @Nullable SSLSocketFactory tls;
   private final List<Channel> listeners = new ArrayList<>();
   private final InetSocketAddress address;
   private final Set<SocketAddress> invited = ConcurrentHashMap.newKeySet();
@@ -53,9 +56,14 @@ public final class DressRehearsal implements Closeable {
   private long answered;
 
   DressRehearsal(
-      Frontend frontend, Map<EventExecutor, SqlPort> ports, Catalog catalog, Duration patience)
+      Frontend frontend,
+      Map<EventExecutor, SqlPort> ports,
+      Catalog catalog,
+      boolean usesTls,
+      Duration patience)
       throws IOException {
     this.patience = patience;
+    tls = usesTls ? Player.trustingAnyone() : null;
     plans = new Plans(catalog);
     ChannelInitializer<Channel> door =
         new ChannelInitializer<>() {
@@ -102,7 +110,7 @@ public final class DressRehearsal implements Closeable {
     Player player = new Player(patience);
     invited.add(player.address());
     try {
-      player.logIn(address);
+      player.logIn(address, tls);
       return player;
     } catch (IOException e) {
       player.close();

@@ -196,12 +196,14 @@ public final class Frontend {
     Origin origin = catalog.origin();
     Gateway gateway =
         origin == null ? null : Offstage.gateway(offstage, readerOfAll(origin), siteWrites);
+    // The built-in database would also ask for a password.
+    Security tls = origin == null ? null : security;
     Map<EventExecutor, SqlPort> ports = new HashMap<>();
     backends.forEach(
         (each, reached) -> {
           SqlPort port =
               new SqlPort(
-                  sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), null);
+                  sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), tls);
           if (gateway != null) {
             port.routeWith(
                 new Routing(
@@ -216,7 +218,7 @@ public final class Frontend {
           }
           ports.put(each, port);
         });
-    return new DressRehearsal(this, ports, catalog, patience);
+    return new DressRehearsal(this, ports, catalog, tls != null, patience);
   }
 
   private static String readerOfAll(Origin origin) {

@@ -1,5 +1,10 @@
 package tidemark.frontend;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -14,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
 import tidemark.core.Rows;
@@ -27,8 +33,9 @@ import tidemark.sql.Shape;
 /** A client's connection in a {@link DressRehearsal}. It throws its answers away. */
 final class Player implements Closeable {
   private static final int PROTOCOL_3 = 3 << 16;
+  private static final int SSL_REQUEST = 80877103;
 
-  private final Socket socket = new Socket();
+  private Socket socket = new Socket();
   private final Output out = new Output(1 << 10);
   private final Map<Shape, String> prepared = new HashMap<>();
   private @Nullable DataInputStream in;
@@ -44,8 +51,24 @@ final class Player implements Closeable {
     return socket.getLocalSocketAddress();
   }
 
-  void logIn(SocketAddress port) throws IOException {
+  /** The server is this same process, and its certificate need not name the loopback address. */
+  static SSLSocketFactory trustingAnyone() throws IOException {
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .build();
+    return ((JdkSslContext) context).context().getSocketFactory();
+  }
+
+  void logIn(SocketAddress port, @Nullable SSLSocketFactory tls) throws IOException {
     socket.connect(port, socket.getSoTimeout());
+    if (tls != null) {
+      out.int32(2 * Integer.BYTES).int32(SSL_REQUEST);
+      send();
+      socket.getInputStream().skipNBytes(1);
+      socket = tls.createSocket(socket, "localhost", socket.getPort(), /* autoClose= */ true);
+    }
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     out.int32(0).int32(PROTOCOL_3).string("user").string(Offstage.LOGIN.user());
     out.string("database").string(Offstage.LOGIN.database()).int8(0).setInt32(0, out.size());

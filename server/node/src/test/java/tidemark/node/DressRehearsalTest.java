@@ -4,15 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.NullSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.cache.rehearsal.RehearsalBackend;
 import tidemark.core.Metrics;
 import tidemark.core.Rows;
@@ -20,15 +23,26 @@ import tidemark.frontend.DressRehearsal;
 import tidemark.frontend.Frontend;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.gateway.SharedTokens;
+import tidemark.frontend.security.Security;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.CertificateAuthority;
+import tidemark.transport.tls.Pem;
 
 @Timeout(120)
 class DressRehearsalTest {
   @AutoClose private final EventLoopScheduler loop = new EventLoopScheduler("sql");
 
-  private DressRehearsal rehearse(String role) throws IOException {
+  @AutoClose private Security security;
+
+  @BeforeEach
+  void secure(@TempDir Path dir) throws IOException {
+    Pem server = CertificateAuthority.create("ours").issueServer(List.of("eu.example.com"));
+    security = new Security(server.key(), server.chain(), Files.createFile(dir.resolve("users")));
+  }
+
+  private DressRehearsal rehearse(String role, boolean isSecure) throws IOException {
     Frontend frontend =
         new Frontend(
             loop.eventLoop(),
@@ -36,7 +50,7 @@ class DressRehearsalTest {
             new RehearsalBackend(role),
             null,
             Metrics.NONE,
-            null);
+            isSecure ? security : null);
     SharedTokens writes = Offstage.tokens(loop);
     return frontend.newRehearsal(loop, writes, Duration.ofSeconds(100));
   }
@@ -46,15 +60,15 @@ class DressRehearsalTest {
   }
 
   @ParameterizedTest
-  @NullSource
-  @ValueSource(strings = "player")
-  void everyReadIsAnsweredThoughOneStatementCannotBePlanned(String role) throws IOException {
+  @CsvSource({", true", "player, false", "player, true"})
+  void everyReadIsAnsweredThoughOneStatementCannotBePlanned(String role, boolean isSecure)
+      throws IOException {
     List<String> queries = RehearsalBackend.QUERIES;
     List<Call> calls =
         IntStream.range(0, 200)
             .mapToObj(i -> call(queries.get(i % queries.size()), RehearsalBackend.argumentOf(i)))
             .toList();
-    try (DressRehearsal rehearsal = rehearse(role)) {
+    try (DressRehearsal rehearsal = rehearse(role, isSecure)) {
       rehearsal.play(List.of(call("SELECT * FROM gone WHERE id = $1", 1)));
       rehearsal.play(calls);
       rehearsal.play(calls);
@@ -64,7 +78,7 @@ class DressRehearsalTest {
 
   @Test
   void itsPortHangsUpOnAnyoneElse() throws IOException {
-    try (DressRehearsal rehearsal = rehearse("player");
+    try (DressRehearsal rehearsal = rehearse("player", true);
         Socket stranger = new Socket()) {
       stranger.connect(rehearsal.address());
       assertEquals(-1, stranger.getInputStream().read());
