@@ -113,6 +113,22 @@ class PropertiesTest {
     plansAgree(seed, random -> random.query(true), query -> query);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void droppingRepeatsWithinAJoinChangesNoResult(long seed) {
+    RandomStatements random = new RandomStatements(seed);
+    Hotels database = filled(seed, true);
+    for (int i = 0; i < 10; i++) {
+      String join = random.repetitiveJoin();
+      String early = "SELECT DISTINCT %s ORDER BY 1, 2".formatted(join);
+      String late = "SELECT DISTINCT * FROM (SELECT %s OFFSET 0) z ORDER BY 1, 2".formatted(join);
+      assertArrayEquals(
+          Observed.of(database, late).rows().bytes(),
+          Observed.of(database, early).rows().bytes(),
+          early);
+    }
+  }
+
   /** The statistics are made up, so that every kind of plan is chosen now and then. */
   @ParameterizedTest
   @MethodSource("seeds")

@@ -115,6 +115,22 @@ final class RandomStatements {
             pick("", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1"));
   }
 
+  /** What follows the {@code SELECT} of a join that gives many rows more than once. */
+  String repetitiveJoin() {
+    return "%s p, %s q FROM a %s b ON %s %s a c ON c.k = %s %s b d ON d.n = %s AND %s WHERE %s"
+        .formatted(
+            pick("a.k", "a.s", "b.x"),
+            pick("a.n", "c.d", "d.x"),
+            pick("JOIN", "LEFT JOIN"),
+            on(),
+            pick("JOIN", "LEFT JOIN"),
+            pick("a.k", "b.n", "b.x"),
+            pick("JOIN", "LEFT JOIN"),
+            pick("a.n", "b.k", "c.n"),
+            pick("true", "d.k <> b.n", "EXISTS (SELECT FROM a e WHERE e.k = d.k AND e.x = b.x)"),
+            pick("true", condition("c"), "c.x IS DISTINCT FROM a.x"));
+  }
+
   /** One of the constructs that combine or rank rows, with a total order. */
   String composedQuery() {
     String rows = "(" + relation() + ") a";

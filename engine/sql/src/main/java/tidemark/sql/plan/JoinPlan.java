@@ -25,6 +25,7 @@ import tidemark.sql.exec.SavedSlots;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.SetOperations;
 import tidemark.sql.exec.TableScan;
+import tidemark.sql.exec.Thinned;
 import tidemark.sql.plan.Joiner.Method;
 import tidemark.sql.plan.Joiner.Step;
 
@@ -35,6 +36,9 @@ final class JoinPlan {
   private final boolean isOrdered;
   private final List<Step> steps;
   private final List<RowProducer> sources = new ArrayList<>();
+
+  /** The slots that the rest of the statement reads. */
+  private final BitSet read;
 
   /** The slots that must be filled for a row that a scan keeps. */
   private final BitSet needed;
@@ -52,7 +56,7 @@ final class JoinPlan {
     this.compilation = compilation;
     graph = order.graph;
     JoinOrder.Choice choice = order.choose(compilation.decisions);
-    BitSet read = (BitSet) outputs.clone();
+    read = (BitSet) outputs.clone();
     read.or(summed);
     steps = Trimming.of(choice.steps(), graph.lastConditions, read, compilation.subqueries);
     isOrdered = order.isOrdered(choice);
@@ -132,6 +136,34 @@ final class JoinPlan {
 
   RowProducer joined() {
     return joinedTo(sources.getFirst());
+  }
+
+  /** For a query that gives the same if rows that repeat others are left out. */
+  RowProducer joinedWithFewerRepeats() {
+    RowProducer joined = sources.getFirst();
+    for (int i = 1; i < sources.size(); i++) {
+      SavedSlots live = i > 1 && !steps.get(i).link().isUnique() ? liveBefore(i) : null;
+      joined = (live == null ? joined : new Thinned(joined, live)).join(sources.get(i));
+    }
+    return joined;
+  }
+
+  /** The slots on which the steps from one onwards, and the result, depend. Null if chance does. */
+  private @Nullable SavedSlots liveBefore(int position) {
+    List<Expr> later = new ArrayList<>();
+    BitSet unfilled = new BitSet();
+    for (Step step : steps.subList(position, steps.size())) {
+      later.addAll(step.link().conditions());
+      later.addAll(step.link().afterNulls());
+      later.addAll(step.input().lateral());
+      unfilled.or(step.input().relation().slots());
+    }
+    BitSet live = Expr.slotsOf(later);
+    live.or(read);
+    live.andNot(unfilled);
+    return later.stream().anyMatch(each -> each.depends(Expr.ON_CHANCE))
+        ? null
+        : SavedSlots.of(live);
   }
 
   /** The join, with other rows in place of the driver's. */

@@ -242,7 +242,10 @@ final class SelectPlanner {
         aggregates.stream()
             .map(each -> join == null ? each : readingStoredRows(each, join))
             .toList();
-    RowProducer source = join == null ? RowProducer.UNIT.filtered(where) : join.joined();
+    RowProducer source =
+        join == null
+            ? RowProducer.UNIT.filtered(where)
+            : ignoresRepeats() ? join.joinedWithFewerRepeats() : join.joined();
     source = groupsExpanded() ? expansion.appliedTo(source) : source;
     if (isGrouped()) {
       source =
@@ -281,6 +284,21 @@ final class SelectPlanner {
           program -> new Ranker(program, selection, driver, rest, joins, select.limit() != null);
     }
     return selection;
+  }
+
+  /** Whether a joined row that repeats another changes nothing. */
+  private boolean ignoresRepeats() {
+    return !isVolatile
+        && !holdsRows()
+        && (isGrouped()
+            ? aggregates.stream().allMatch(SelectPlanner::ignoresRepeats)
+            : select.distinct());
+  }
+
+  private static boolean ignoresRepeats(Aggregate aggregate) {
+    return aggregate.distinct()
+        || aggregate.kind() == Aggregate.Kind.MIN
+        || aggregate.kind() == Aggregate.Kind.MAX;
   }
 
   private @Nullable Extremes extremes(List<Expr> conditions) {
