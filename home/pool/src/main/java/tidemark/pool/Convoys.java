@@ -47,26 +47,26 @@ final class Convoys {
 
   /** Gives false if the first has to use its connection, which has its settings, by itself. */
   boolean tryToStart(Convoy.Rider first, ServerConnection connection) {
-    int seats =
-        Math.min(limit.seats(), Math.clamp((long) (AIM_NANOS / nanosPerRead), 2, MAX_SEATS));
+    Note.Need need = first.need();
     CatalogGraph graph = pool.watchOf(connection).graph();
-    if (seats < 2
-        || first.need() == Note.Need.WRITE
-        || !pool.queue.hasAny(first.need())
+    if (need == Note.Need.WRITE
+        || !pool.queue.hasAny(need)
         || !suits(connection)
         || !mayRide(first, graph)) {
       return false;
     }
+    int allowed = pool.queue.isLimited(need) ? limit.seats() : MAX_SEATS;
+    int seats = Math.min(allowed, Math.clamp((long) (AIM_NANOS / nanosPerRead), 2, MAX_SEATS));
     List<Convoy.Rider> riders = new ArrayList<>(List.of(first));
     Predicate<Pool.Borrower> mayJoin =
         each ->
             each instanceof Convoy.Rider rider && isAlike(rider, first) && mayRide(rider, graph);
-    pool.queue.take(first.need(), seats - 1, mayJoin).forEach(it -> riders.add((Convoy.Rider) it));
+    pool.queue.take(need, seats - 1, mayJoin).forEach(it -> riders.add((Convoy.Rider) it));
+    if (riders.size() == allowed && allowed < MAX_SEATS) {
+      limit.onReached();
+    }
     if (riders.size() == 1) {
       return false;
-    }
-    if (riders.size() == limit.seats()) {
-      limit.onReached();
     }
     carried.add(riders.size());
     new Convoy(pool, this, connection, riders).start();

@@ -223,7 +223,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     return Math.max(1, poolSize.getAsInt() * count / 8);
   }
 
-  private boolean isLimited(Need need) {
+  boolean isLimited(Need need) {
     return need == Need.FALLBACK || limit.isMirrorLagging();
   }
 

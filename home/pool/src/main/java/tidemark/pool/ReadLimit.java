@@ -25,6 +25,7 @@ final class ReadLimit {
   private static final long UNUSED_NANOS = Scheduler.SECONDS;
 
   private static final double AT_FIRST = 4;
+  private static final double ALONE_UP_TO = 8;
   private static final double KEPT = 0.8;
 
   private final Scheduler scheduler;
@@ -51,9 +52,12 @@ final class ReadLimit {
     return (int) limit;
   }
 
-  /** How many reads may go in one {@link Convoy}, which counts as one read. */
+  /**
+   * How many reads may go in one {@link Convoy}, which counts as one read. It keeps a core for
+   * long, which writes would wait for unless there are cores to spare.
+   */
   int seats() {
-    return reads() * reads();
+    return (int) Math.max(1, Math.pow(limit / ALONE_UP_TO, 4));
   }
 
   /** More reads would have run but for the limit. */

@@ -61,6 +61,8 @@ final class FallbackWorld {
     }
   }
 
+  final ReadLimit limit;
+
   private final World world;
   private final RandomGenerator random;
   private final SimNode home;
@@ -81,7 +83,7 @@ final class FallbackWorld {
     world = new World(seed);
     random = world.newRandom();
     home = world.start("db-1", "home");
-    ReadLimit limit =
+    limit =
         new ReadLimit(
             home, feelsDelay ? this::probe : then -> then.accept(0), () -> (long) lagNanos);
     queue = new Queue<>(home, limit, () -> POOL_SIZE, () -> 0);

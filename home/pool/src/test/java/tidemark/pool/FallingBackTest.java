@@ -22,6 +22,14 @@ class FallingBackTest {
     assertEquals(0, world.count(10 * SECONDS).refusedAtSite);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "16, true"})
+  void readsGoInConvoysOnlyWhereThereAreCoresToSpare(int cores, boolean goTogether) {
+    FallbackWorld world = new FallbackWorld(1, cores, 10 * MILLIS, true);
+    world.stall(8 * SECONDS);
+    assertEquals(goTogether, world.limit.seats() > 1);
+  }
+
   @Test
   void withNoLimitItNeverEnds() {
     FallbackWorld world = new FallbackWorld(1, 2, MILLIS, false);
