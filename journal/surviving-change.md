@@ -111,8 +111,11 @@ table is planned under both catalogs when it is next wanted. If its scans use th
 columns, defined alike, the old plan goes on with its results. Words could not decide this: `*`, a whole row
 as JSON and a list of aliases all depend on columns that they do not name.
 
-Answers kept from PostgreSQL still all go at any change of its catalog. Narrowing that needs more than the
-tables that a query names: a function can return a table's row type without naming it.
+Answers kept from PostgreSQL all went at any change of its catalog, and even at new statistics. The tables that a query names are not
+enough to narrow that: a function can return a table's row type without naming it. So home hashes all that belongs to no table, with the columns of
+any table on whose row type something depends. If that hash and the set of served tables are as they were, the log touches only the altered tables.
+A new or dropped table, a view, a function, a role and `TRUNCATE` still end every answer, and so does a temporary table that is there at one
+reading and not at the next.
 
 With 3,000 tables, and a column added to one of them five times a second, reads of another table left the site
 for these many of 14 seconds. The machine was shared, so only the order means much.

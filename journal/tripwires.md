@@ -84,3 +84,21 @@ One run on a quiet machine of 32 cores, with PostgreSQL 18 and tables of seven c
 Of that start, 14 s were four workers each waiting a whole seal for every small table. Those now wait without a worker, and on
 a busy machine copying fell from 15 s to 3 s, and the start to 19.3 s. Five migrations a second left another table's reads in the
 site at 3,000 tables. At 5,000 they left it in 7 of 10 seconds, and in 2 once only changed tables were judged again.
+
+## A second pass at 5,000 tables
+
+Those tables had been empty. With twenty rows in each, PostgreSQL used a whole core while Tidemark was idle: the statistics were asked for a table at a time, and
+each question read all of `pg_stats`, since that view admits no condition of a join. It would have gone on for twelve minutes. One lateral query now takes 2.3 s.
+
+In the start, the copies of small tables took a Raft entry each, every new catalog judged all unserved tables again, and `setup` compared time zones that it never used. Each seal also walked
+every table four times, which was 70% of its processor time. Old and new ran in turn on three virtual machines of 8 cores, of which the third lost 15% of its time to others:
+
+| | before | after |
+|---|---|---|
+| From starting `dev` until all are served, in s | 20.3, 28.0, 85.5 | 15.1, 18.6, 33.5 |
+| PostgreSQL's cores, idle | 1.03, 1.05, 1.02 | 0.04, 0.06, 0.12 |
+| Another table's reads that left the site or were refused, of 4,000, under five migrations a second | 0, 99, 810 | 50, 21, 0 |
+| A write and a read just after one `ALTER TABLE`, in ms, of which 80 are the trip | 616, 658 | 516, 522 |
+
+Four fifths of the start now pass before the first copy, in `setup` and in starting three JVMs. A migration still costs in proportion to all tables: about 85 ms for their versions, 35 for each of two
+hashes, and 150 to build and store the whole catalog. With 1,000 roles logged in, an idle PostgreSQL used 6% of a core.

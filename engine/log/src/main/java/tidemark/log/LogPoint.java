@@ -55,6 +55,10 @@ public final class LogPoint {
 
   /** No earlier than the last time that anything but rows may have changed in PostgreSQL. */
   public long redefinedTs() {
+    return Math.max(touchedTs(Touch.SOME_TABLES), widelyRedefinedTs());
+  }
+
+  private long widelyRedefinedTs() {
     return Math.max(touchedTs(Touch.CATALOG), log.startTs());
   }
 
@@ -62,15 +66,18 @@ public final class LogPoint {
    * Whether neither PostgreSQL's catalog nor any row of these tables has changed since a timestamp,
    * even for a moment.
    *
-   * @param tables the ids of their primary indexes
+   * @param tables the ids of their primary indexes. If any stands for a definition, a change to
+   *     other tables' definitions does not count.
    */
   public boolean isUntouchedSince(List<Integer> tables, long ts) {
+    boolean namesDefinitions = false;
     for (int table : tables) {
       if (touchedTs(table) > ts) {
         return false;
       }
+      namesDefinitions |= Touch.isDefinition(table);
     }
-    return redefinedTs() <= ts;
+    return (namesDefinitions ? widelyRedefinedTs() : redefinedTs()) <= ts;
   }
 
   private long touchedTs(int indexId) {

@@ -154,10 +154,7 @@ public final class RecentChanges {
 
   /** Lets go of what is kept for indexes that the last schema change removed. */
   public void retainIndexes(Predicate<Integer> exists) {
-    List<Integer> gone =
-        indexes.keySet().stream()
-            .filter(id -> id != Touch.CATALOG && id != Touch.RELATIONS && !exists.test(id))
-            .toList();
+    List<Integer> gone = indexes.keySet().stream().filter(id -> !Touch.stands(id, exists)).toList();
     if (!gone.isEmpty()) {
       removalTs = closedTs;
       gone.forEach(indexes::remove);

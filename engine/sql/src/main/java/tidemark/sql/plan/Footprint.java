@@ -40,6 +40,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
    */
   public static final int NEW_RELATIONS = Integer.MAX_VALUE;
 
+  /** With this bit a table's id stands for its columns, indexes, rights and policies. */
+  public static final int DEFINITION = 1 << 30;
+
   /** Bounds the work on one query. */
   private static final int MAX_CHARS = 1 << 20;
 

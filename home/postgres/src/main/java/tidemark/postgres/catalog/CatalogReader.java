@@ -71,6 +71,19 @@ public final class CatalogReader {
       """
           .formatted(USER_RELATIONS);
 
+  /** With the version of the routines and types, it covers all that belongs to no table. */
+  private static final String GROUND =
+      "SELECT %s || %s"
+          .formatted(
+              Fingerprint.SMALL_CATALOGS,
+              Fingerprint.hashOf(
+                  "xmin FROM pg_rewrite WHERE oid >= 16384",
+                  "xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')",
+                  """
+                  xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(
+                    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')))
+                  """));
+
   // These lists can be long, so they are sent once, ahead of any large result.
   private static final String CHANGED =
       "(SELECT current_setting('tidemark.changed')::oid[])::oid[]";
@@ -179,6 +192,7 @@ public final class CatalogReader {
     readColumns(batch, columns);
     Map<Long, Relation> changedTables = tables(batch, described, columns);
     List<View> views = views(batch, columns);
+    Supplier<String> ground = batch.one(GROUND, row -> row.getString(1));
     Supplier<Database> database = database(batch);
     Map<Long, Schema> schemas = schemas(batch);
     Map<Long, Role> roles = roles(batch);
@@ -216,6 +230,7 @@ public final class CatalogReader {
         readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
         new Fingerprint(describedIds, sighting.get().hash()),
+        ground.get() + " " + code.version(),
         sighting.get().snapshot(),
         StoredQueries.NONE);
   }

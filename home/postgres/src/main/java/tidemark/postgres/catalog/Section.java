@@ -34,6 +34,10 @@ final class Section {
     return () -> (List<T>) Objects.requireNonNull(keptRows.get(sql));
   }
 
+  String version() {
+    return version;
+  }
+
   void onRead() {
     keptRows.putAll(newRows);
     newRows.clear();

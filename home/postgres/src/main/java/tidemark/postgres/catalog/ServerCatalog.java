@@ -25,6 +25,8 @@ import tidemark.sql.catalog.Definitions.Routine;
  * @param hasUserCasts between such types
  * @param sources what all of the users' routines do, by name
  * @param publication Tidemark's, if it exists
+ * @param ground differs once anything has changed but the definitions of existing tables, on whose
+ *     rows' types nothing else depends
  * @param snapshot one that saw every change of the catalog that this has
  */
 public record ServerCatalog(
@@ -46,6 +48,7 @@ public record ServerCatalog(
     DifferingZones zones,
     @Nullable Publication publication,
     Fingerprint fingerprint,
+    String ground,
     Snapshot snapshot,
     StoredQueries storedQueries) {
   /** A table with fewer is quickly read whole. */
@@ -240,6 +243,7 @@ public record ServerCatalog(
         zones,
         publication,
         fingerprint,
+        ground,
         snapshot,
         texts);
   }

@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Tripwires;
@@ -51,7 +52,10 @@ record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Cou
             batch.deltas(),
             batch.schema(),
             batch.keptIndexes(),
-            source.takeStirs().stream().map(StoreTarget::touchOf).toList(),
+            Stream.concat(
+                    source.takeStirs().stream().map(StoreTarget::touchOf), batch.touched().stream())
+                .distinct()
+                .toList(),
             place.encode()),
         onDurable);
     tables.onSealed();

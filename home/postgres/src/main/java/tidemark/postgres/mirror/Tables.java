@@ -65,7 +65,10 @@ final class Tables {
 
   /** As in a {@link Seal}. */
   record Batch(
-      List<Delta> deltas, Seal.@Nullable Schema schema, @Nullable Set<Integer> keptIndexes) {}
+      List<Delta> deltas,
+      Seal.@Nullable Schema schema,
+      @Nullable Set<Integer> keptIndexes,
+      List<Integer> touched) {}
 
   private record Setback(@Nullable UUID shape, String reason, long pauseNanos, long untilNanos) {}
 
@@ -91,6 +94,7 @@ final class Tables {
   private final Comparisons comparisons;
   private final SelfCheck selfCheck;
   private final Judgements judgements = new Judgements();
+  private final Redefinitions redefinitions = new Redefinitions();
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
@@ -171,6 +175,7 @@ final class Tables {
   /** If it is ahead, no heartbeat follows it, so the tables that it changes miss the next seal. */
   void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
     Map<Long, Followable> earlier = isAhead ? followable() : Map.of();
+    redefinitions.add(server, newer);
     server = newer;
     verdicts = judgements.on(newer);
     isRearranged = true;
@@ -249,11 +254,15 @@ final class Tables {
     settleCopies();
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
-      return new Batch(deltas, null, null);
+      return new Batch(deltas, null, null, List.of());
     }
     Set<Integer> kept = new HashSet<>();
     all.forEach(table -> table.storedIndexes().forEach(index -> kept.add(index.id())));
-    return new Batch(deltas, schemaIfChanged(walOffset), kept);
+    Seal.Schema schema = schemaIfChanged(walOffset);
+    Catalog before = intake.catalog();
+    List<Integer> touched =
+        redefinitions.take(before, schema == null ? before : schema.catalog(), all);
+    return new Batch(deltas, schema, kept, touched);
   }
 
   /** Most seals concern few tables, and must not cost more where there are thousands. */

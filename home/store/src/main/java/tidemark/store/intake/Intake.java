@@ -219,7 +219,7 @@ public final class Intake {
   }
 
   long stageAhead(SortedChunks run) throws InterruptedException {
-    return stage(run, MAX_COPIES_IN_FLIGHT, 1);
+    return stage(run, MAX_IN_FLIGHT / 2, 2);
   }
 
   synchronized void onLaid(Draft draft) {
@@ -327,7 +327,8 @@ public final class Intake {
         .tables()
         .forEach(table -> table.indexes().forEach(index -> kept.add(index.id())));
     seal(
-        new Seal(closedTs() + 1, 0, 0, List.of(), schema, kept, List.of(), newPosition),
+        new Seal(
+            closedTs() + 1, 0, 0, List.of(), schema, kept, List.of(Touch.CATALOG), newPosition),
         history,
         _ -> {});
   }
@@ -365,9 +366,6 @@ public final class Intake {
     byte[] encodedCatalog = schema == null ? NONE : after.encode();
     List<LogRecord> records = writes.records();
     seal.touched().forEach(id -> records.add(new Touch(commitTs, id)));
-    if (seal.mayRedefine()) {
-      records.add(new Touch(commitTs, Touch.CATALOG));
-    }
     if (schema != null) {
       byte[] patch = newHistory == null ? CatalogPatch.between(before, after) : null;
       records.addFirst(

@@ -18,7 +18,7 @@ import tidemark.sql.catalog.Catalog;
  * @param schema null if it is as it was
  * @param keptIndexes every index that is still wanted, in the catalog or not; null if that is as it
  *     was. The rows of all others are deleted.
- * @param touched the ids for a {@code Touch} of whatever in the catalog may have come and gone
+ * @param touched the ids for a {@code Touch} of whatever in the catalog may have changed
  * @param position where the follower would resume, in its own form
  */
 public record Seal(
@@ -32,12 +32,4 @@ public record Seal(
     byte[] position) {
   /** A catalog, and what the follower wants to remember of its tables. */
   public record Schema(Catalog catalog, byte[] sources) {}
-
-  /**
-   * Whether the follower has connected or found the upstream's catalog changed, which is when it
-   * lists its indexes.
-   */
-  boolean mayRedefine() {
-    return keptIndexes != null;
-  }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
@@ -47,13 +48,19 @@ final class Recorder {
         Question question, Footprint footprint, @Nullable RoutedStatement statement, Start start) {
       this.question = question;
       this.statement = statement;
-      tables =
-          question.part().hasRows()
-              ? footprint.tables()
-              : footprint.tables().stream().filter(id -> id == Footprint.NEW_RELATIONS).toList();
+      tables = dependencies(footprint.tables(), question.part().hasRows());
       basis = start.basis;
       sinceTs = start.sight.closedTs();
     }
+  }
+
+  /** A reply that a new relation could change depends on all of the catalog. */
+  private static List<Integer> dependencies(List<Integer> tables, boolean hasRows) {
+    if (tables.contains(Footprint.NEW_RELATIONS)) {
+      return hasRows ? tables : List.of(Footprint.NEW_RELATIONS);
+    }
+    Stream<Integer> definitions = tables.stream().map(id -> id | Footprint.DEFINITION);
+    return (hasRows ? Stream.concat(tables.stream(), definitions) : definitions).toList();
   }
 
   private record Remark(@Nullable Capture capture) {

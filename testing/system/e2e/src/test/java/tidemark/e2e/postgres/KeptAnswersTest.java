@@ -31,6 +31,9 @@ class KeptAnswersTest {
       CREATE TABLE job (id int PRIMARY KEY);
       CREATE TABLE other (id int PRIMARY KEY, n int);
       INSERT INTO other VALUES (1, 0);
+      CREATE TABLE altered (id int PRIMARY KEY, n int);
+      INSERT INTO altered VALUES (1, 1), (2, 2);
+      CREATE VIEW of_altered AS SELECT id FROM altered WHERE id > 0;
       CREATE FUNCTION same(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
       CREATE DOMAIN code AS text;
       CREATE COLLATION sorted FROM "C";
@@ -47,7 +50,7 @@ class KeptAnswersTest {
   static void start(@TempDir Path dir) throws Exception {
     fronted = Fronted.start(dir, 2, 8, SCHEMA);
     fronted.trustEveryone();
-    fronted.awaitLocal("SELECT count(*) FROM item, job, other");
+    fronted.awaitLocal("SELECT count(*) FROM item, job, other, altered");
   }
 
   @AfterAll
@@ -108,6 +111,43 @@ class KeptAnswersTest {
       catchUp(far);
       assertNotEquals(before, direct.run(sql));
       assertEquals(direct.run(sql), far.run(sql));
+    }
+  }
+
+  @Test
+  void anAnswerOutlastsMigrationsOfOtherTables() throws Exception {
+    String sql = "SELECT same(n) FROM item WHERE id = 1";
+    try (RawClient far = far();
+        RawClient direct = direct()) {
+      Eventually.expect(
+          "an answer from before a migration",
+          () -> {
+            fronted.awaitLocal(sql);
+            direct.run("ALTER TABLE job DROP IF EXISTS note, ADD note text");
+            catchUp(far);
+            assertEquals(direct.run(sql), far.run(sql));
+            return far.parameters.get("tidemark.source").equals("node");
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          same(id), * FROM altered ORDER BY id | ALTER TABLE altered ADD more int DEFAULT 3
+          same(n) FROM altered ORDER BY id | ALTER TABLE altered RENAME n TO m; ALTER TABLE altered ADD n int
+          same(count(*)) FROM of_altered | CREATE OR REPLACE VIEW of_altered AS SELECT id FROM altered WHERE id > 1
+          same(max(id)) FROM of_altered | REVOKE SELECT ON altered FROM app
+          """)
+  void anAnswerEndsWithAMigrationOfWhatItReads(String query, String change) throws Exception {
+    try {
+      anAnswerAboutTheCatalogIsKeptUntilThatChanges(query, change);
+    } finally {
+      try (RawClient direct = direct()) {
+        direct.run("GRANT SELECT ON altered TO app");
+      }
     }
   }
 
