@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -30,13 +31,13 @@ import tidemark.store.intake.Intake;
  * to the back of the queue after it, so a small table never waits for a large one.
  */
 final class Copier implements AutoCloseable {
-  /** So many of PostgreSQL's processes read one table at most. */
   static final int WORKERS = 4;
 
   static final int HAULERS = Math.clamp(Runtime.getRuntime().availableProcessors(), WORKERS, 8);
 
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
+  private static final long LAGGING_NANOS = 100 * Scheduler.MILLIS;
   private static final Duration STALL_PAUSE = Duration.ofMillis(100);
   private static final int IDLE_SECONDS = 2;
 
@@ -53,6 +54,8 @@ final class Copier implements AutoCloseable {
 
   /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
   private final ScheduledThreadPoolExecutor haulers = threads("postgres-hauler-", HAULERS);
+
+  private final AtomicInteger hauling = new AtomicInteger();
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -128,7 +131,20 @@ final class Copier implements AutoCloseable {
 
   /** Likewise, for one of many steps that each take a good part of a second. */
   void scheduleLong(Reading reading, Step step) {
-    haulers.execute(() -> run(reading, step));
+    haulers.execute(() -> haul(reading, step));
+  }
+
+  /** The stream comes first, so few run while it lags. */
+  private void haul(Reading reading, Step step) {
+    try {
+      if (hauling.incrementAndGet() > WORKERS && demands.lagNanos() > LAGGING_NANOS) {
+        later(LAGGING_NANOS, () -> scheduleLong(reading, step));
+      } else {
+        run(reading, step);
+      }
+    } finally {
+      hauling.decrementAndGet();
+    }
   }
 
   private void run(Reading reading, Step step) {

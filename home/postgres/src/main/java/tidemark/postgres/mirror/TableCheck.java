@@ -137,7 +137,7 @@ final class TableCheck {
     }
     copier.later(
         restNanos(System.nanoTime() - startNanos, 0),
-        () -> runAll(Copier.WORKERS, this::nextRange, () -> afterSeal(this::sweep)));
+        () -> runAll(this::nextRange, () -> afterSeal(this::sweep)));
   }
 
   private synchronized Copier.@Nullable Step nextRange() {
@@ -193,7 +193,6 @@ final class TableCheck {
       unswept.add(new Stretch(after, null));
     }
     runAll(
-        Copier.HAULERS,
         this::nextStretch,
         () ->
             afterSeal(
@@ -339,8 +338,8 @@ final class TableCheck {
   }
 
   /** Takes steps until there are none, several at a time if it is urgent. */
-  private void runAll(int mostLanes, Supplier<Copier.@Nullable Step> steps, Runnable next) {
-    int lanes = isUrgent ? mostLanes : 1;
+  private void runAll(Supplier<Copier.@Nullable Step> steps, Runnable next) {
+    int lanes = isUrgent ? Copier.HAULERS : 1;
     synchronized (this) {
       busyLanes = lanes;
     }
