@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +41,10 @@ final class Forework implements AutoCloseable {
   private final Table table;
   private final Function<Change, Change.Images> decoder;
   private final Executor executor;
-  private final long maxBytes;
+  
+  /** Shared by all drafts. */
+  private final AtomicLong freeBytes;
+
   private final Preview preview;
   private final LongAdder usedDrafts;
   private CompletableFuture<?> work = CompletableFuture.completedFuture(true);
@@ -53,13 +57,14 @@ final class Forework implements AutoCloseable {
   private final Set<RowKey> deferredKeys = new HashSet<>();
   private int draftedChanges;
   private int readyChanges;
+  private long takenBytes;
 
   /** Only just after a seal that has settled the table. */
   Forework(
       MirroredTable mirrored,
       Intake intake,
       Executor executor,
-      long maxBytes,
+      AtomicLong freeBytes,
       Preview preview,
       LongAdder usedDrafts) {
     form = mirrored.kept();
@@ -67,7 +72,7 @@ final class Forework implements AutoCloseable {
     decoder = mirrored.unalteredDecoder();
     draft = intake.draft(table);
     this.executor = executor;
-    this.maxBytes = maxBytes;
+    this.freeBytes = freeBytes;
     this.preview = preview;
     this.usedDrafts = usedDrafts;
   }
@@ -102,6 +107,7 @@ final class Forework implements AutoCloseable {
     }
     if (isGivenUp) {
       draft.close();
+      take(0);
     }
     int ready = isGivenUp ? 0 : draftedChanges - draft.looseRows();
     preview.addReadyChanges(ready - readyChanges);
@@ -128,9 +134,16 @@ final class Forework implements AutoCloseable {
       draftedChanges++;
     }
     draft.add(rows);
-    if (draft.bytes() > maxBytes) {
+    if (!take(draft.bytes())) {
       isGivenUp = true;
     }
+  }
+
+  /** Makes its share of the memory this much, and tells whether there is room. */
+  private boolean take(long bytes) {
+    long left = freeBytes.addAndGet(takenBytes - bytes);
+    takenBytes = bytes;
+    return left >= 0;
   }
 
   private Step decode(Change change) {

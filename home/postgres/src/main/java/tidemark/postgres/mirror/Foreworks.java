@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +95,7 @@ final class Foreworks implements AutoCloseable {
   private final Supplier<@Nullable Preview> previews;
   private final Intake intake;
   private final StreamLimits limits;
+  private final AtomicLong freeBytes;
   private final LongAdder usedDrafts;
   private final Map<Integer, Running> running = new HashMap<>();
   private final List<Running> committed = new ArrayList<>();
@@ -106,6 +108,7 @@ final class Foreworks implements AutoCloseable {
     this.previews = previews;
     this.intake = intake;
     this.limits = limits;
+    freeBytes = new AtomicLong(limits.heldBytes() / 2);
     this.usedDrafts = usedDrafts;
   }
 
@@ -183,7 +186,7 @@ final class Foreworks implements AutoCloseable {
                     table,
                     intake,
                     THREADS,
-                    limits.heldBytes() / 2,
+                    freeBytes,
                     transaction.preview,
                     usedDrafts);
           }
