@@ -112,7 +112,45 @@ Those runs showed something worse. In 3 of 18 the update was given up as outrunn
 was over 0.51 s old, and the table was served again only 5 to 6 s after it began. The stream's speed came from a single window of 150 ms. It is
 now the better of the last two, which a test of a single pause holds; the runs were not repeated.
 
-On separate machines it is still a miss. With 18M rows, three home nodes 3 ms apart and two sites at 24,000 reads a
-second, that update stalled the log for over 1.6 s: 1,168 reads were refused, and p99 was 2.2 s for 5 s. The proofs
-above come from one home node, so they leave out replicating the staged rows. The next thing to try is to decode and stage a
-streamed transaction's rows before its commit arrives.
+On separate machines that update stalled the log for over 1.6 s: 1,168 reads were refused, and p99 was 2.2 s for 5 s. [Drafts](drafts.md) came of that.
+
+## A repair near the speed of a scan
+
+On the machines of [drafts](drafts.md), under their load, a lost slot kept 33M rows out for 72 s. PostgreSQL counts 18M of those rows in 0.9 s, filters them by `xmin` in 0.7 s, and
+sends them in 5.9 s. A comparison cost about 6 µs a row at home, nearly half of it in point look-ups, since the cursor gave up at the first gap in a page's keys.
+
+| option | |
+|---|---|
+| Digests of ranges, computed in PostgreSQL | Still as above. And with 3,000 writes a second most ranges would differ by the time they were compared. |
+| Only the new rows, and a count to show that none was deleted | Near the roofline, but it needs one snapshot for the whole table, and any deletion sends it back to a second mechanism. Not built. |
+| **The new rows whole, and of the others only the keys** | It is the same comparison, with the same sweep, so it is exact with deletions too. It reads no old value, however wide. |
+
+"New" is by `xmin`, against a **horizon**: the oldest transaction that was running before a heartbeat whose seal served the table. We had turned that down as blind to deletions,
+which the keys mend, and to earlier faults, which the self-check still finds, since it uses no horizon. A horizon is dropped if the server has been started again, since a restored one
+uses ids again, and if anything in the table's footing has moved but its file and its publication: a renamed label or an attached partition changes rows and no id. It is
+kept only in memory, so after a restart of home, or a failover, every row is compared.
+
+Corrections are drafted on the comparison's own threads, several ranges at a time, and the thread that seals handles only the keys that the stream touched meanwhile.
+
+| a lost slot, until the last table is served | seconds |
+|---|---|
+| Before | 72 |
+| With the horizon, and one wait for a seal in each 24 MB | 22 |
+| With eight neighbouring keys in one cache line of the set of seen keys, which had been 56% of the time | 18 |
+| With eight threads for large tables, and the small ones apart | 12.4 |
+
+The small tables are now back in a second, where they had waited three behind the large ones. What remains is about 0.3 µs a key in PostgreSQL, as much to receive it, and 0.6 µs to sweep it.
+
+REPAIR
+
+## Indexes that nobody reads
+
+Each B-tree costs home a whole copy of its table, and each bulk change that many writes. Building an index only when a site asks needs a planner that knows of indexes that it lacks, and
+makes every new deployment slow until they are built. PostgreSQL already knows which are read. So an index of a large table is left out of its first copy if PostgreSQL has searched that table 100,000
+times, and never by that column. A query that needs it is too dear for a site and is passed through, which moves the count, and home then builds it. One that is made later is always built: the site
+might otherwise go on answering by a worse plan the very query that it was made for. We have not measured what this saves on a real schema.
+
+## Types that change
+
+`integer` to `bigint` is still compared in full, since the catalog does not show whether the statement had a `USING`, and every row has a new id. `timestamp` to `timestamptz` is still copied, since
+stored values carry their type. Neither was attempted.

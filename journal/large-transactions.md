@@ -67,5 +67,5 @@ would unpublish the application's hottest table.
 
 ## What is left
 
-The changed table itself is passed through until it has been copied, and its reads may be more than
-PostgreSQL can take. Any catalog change during a lag still doubles that lag.
+[Drafts](drafts.md) later lifted the limit of 400,000 rows. A table that is given up is passed through until it has been
+repaired, and its reads may be more than PostgreSQL can take. Any catalog change during a lag still doubles that lag.
