@@ -20,6 +20,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
+- [Drafting a large transaction before its commit](drafts.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
 - [A mirrored table through a migration](surviving-change.md)
 - [Long values beside a counter](long-values.md)

@@ -1,6 +1,5 @@
 package tidemark.postgres.mirror;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class Forework implements AutoCloseable {
   private final Table table;
   private final Function<Change, Change.Images> decoder;
   private final Executor executor;
-  
+
   /** Shared by all drafts. */
   private final AtomicLong freeBytes;
 

@@ -1,6 +1,5 @@
 package tidemark.postgres.mirror;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -182,13 +182,7 @@ final class Foreworks implements AutoCloseable {
         (table, share) -> {
           if (share.work == null && share.waiting.size() >= MIN_ROWS && table.canBeDrafted()) {
             share.work =
-                new Forework(
-                    table,
-                    intake,
-                    THREADS,
-                    freeBytes,
-                    transaction.preview,
-                    usedDrafts);
+                new Forework(table, intake, THREADS, freeBytes, transaction.preview, usedDrafts);
           }
           share.handOn();
         });
