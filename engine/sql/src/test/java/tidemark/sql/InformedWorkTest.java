@@ -59,6 +59,7 @@ class InformedWorkTest {
           7     | 100  | SELECT DISTINCT c.id FROM customers c, orders a, orders b, orders d WHERE c.id = 7 AND a.customer = c.id AND b.customer = c.id AND d.customer = c.id
           20    | 600  | SELECT count(DISTINCT d.id) FROM customers c, orders a, orders b, orders d WHERE c.id = 7 AND a.customer = c.id AND b.customer = c.id AND d.customer = c.id
           8000  | 20000 | SELECT DISTINCT count(*) FROM customers c, orders a, orders b, orders d WHERE c.id = 7 AND a.customer = c.id AND b.customer = c.id AND d.customer = c.id
+          20    | 30   | SELECT count(*) FROM orders WHERE customer > 6 GROUP BY customer LIMIT 1
           500   | 510  | SELECT count(*) FROM customers a LEFT JOIN orders o ON o.id = a.id
           40    | 70   | SELECT sum(l.n) FROM customers c, LATERAL (SELECT 2 n FROM orders WHERE customer = c.id ORDER BY day DESC LIMIT 20) l WHERE c.id = 7
           1     | 1400 | SELECT id FROM orders WHERE customer = 1 ORDER BY day, id LIMIT 1

@@ -114,6 +114,28 @@ final class JoinPlan {
     return steps.getFirst().orderedTerms();
   }
 
+  /**
+   * Whether rows that are equal in these values come together, in the order of the driver's index.
+   */
+  boolean keepsTogether(List<Expr> values) {
+    Step driver = steps.getFirst();
+    Access access = driver.way() == null || !isStreamed(driver) ? null : driver.way().only();
+    if (access == null) {
+      return false;
+    }
+    List<Access.ColumnOrder> columns = new ArrayList<>();
+    for (Expr value : values) {
+      if (!(value instanceof Expr.Slot slot
+          && driver().hasSlot(slot.index())
+          && Equalities.isPlain(slot.type()))) {
+        return false;
+      }
+      columns.add(new Access.ColumnOrder(slot.index() - driver().firstSlot(), false, false));
+    }
+    columns.sort(Comparator.comparingInt(each -> access.keyColumns().indexOf(each.column())));
+    return access.gives(columns, false) == columns.size();
+  }
+
   private boolean isStreamed(Step step) {
     return step.method() == Method.NESTED && !isKept(step);
   }

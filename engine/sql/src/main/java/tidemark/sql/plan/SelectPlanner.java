@@ -471,7 +471,9 @@ final class SelectPlanner {
     Expr.slotsOf(results).stream()
         .filter(slot -> scope.ownerOf(slot) != null)
         .forEach(carried::set);
-    if (join != null && join.orderedTerms() >= groupKeys.size() && isSortedByGroup()) {
+    if (join != null
+        && ((join.orderedTerms() >= groupKeys.size() && isSortedByGroup())
+            || (!expansion.isUsed() && join.keepsTogether(groupKeys)))) {
       return Grouping.sorted(rows, groupKeys, aggregates, SavedSlots.of(carried));
     }
     return Grouping.hashed(rows, groupKeys, aggregates, SavedSlots.of(carried));
