@@ -36,6 +36,11 @@ public final class Stream {
     /** Comes after all the bytes that had left when it was sent, consumed or not. */
     default void onInterrupt() {}
 
+    /** Whether an answer is still to come, though a part of it may have. */
+    default boolean isWaiting() {
+      return false;
+    }
+
     /** The stream is over, though this end did not close it. */
     void onEnd();
   }
@@ -118,7 +123,7 @@ public final class Stream {
   }
 
   /**
-   * If it has had no answer by then or soon after, and its replica answers no ping either, it ends
+   * If it is still waiting by then or soon after, and its replica answers no ping either, it ends
    * early. Later on it must be PostgreSQL that takes its time, and a short silence is waited out.
    */
   public void expectAnswerAt(long nanos) {
@@ -127,7 +132,7 @@ public final class Stream {
 
   void onSilence(long nowNanos) {
     if (!over
-        && lastReceived == 0
+        && (lastReceived == 0 || listener.isWaiting())
         && dueNanos != 0
         && nowNanos - dueNanos >= 0
         && nowNanos - dueNanos < SiteEnd.DOUBT_NANOS) {

@@ -32,6 +32,7 @@ class TunnelTest {
     final ByteArrayOutputStream received = new ByteArrayOutputStream();
     @Nullable Stream stream;
     boolean isStuck;
+    boolean isWaiting;
     boolean hasEnded;
     int interrupts;
 
@@ -53,6 +54,11 @@ class TunnelTest {
     @Override
     public void onInterrupt() {
       interrupts++;
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return isWaiting;
     }
 
     @Override
@@ -137,6 +143,24 @@ class TunnelTest {
     rig.world.runFor(SiteEnd.DOUBT_NANOS);
     assertTrue(due.hasEnded);
     assertFalse(early.hasEnded || running.hasEnded);
+  }
+
+  @Test
+  void aLaterRequestOfAStreamIsOverdueAsItsFirstIs() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End waiting = rig.open(new byte[] {1});
+    End idle = rig.open(new byte[] {1});
+    rig.await(() -> rig.accepted.size() == 2);
+    rig.accepted.forEach(home -> home.stream().write(new byte[] {2}));
+    rig.await(() -> waiting.received.size() + idle.received.size() == 2);
+    waiting.isWaiting = true;
+    waiting.stream().expectAnswerAt(rig.node.nowNanos() + SECONDS);
+    idle.stream().expectAnswerAt(rig.node.nowNanos() + SECONDS);
+    rig.world.links().cutSite("eu");
+
+    rig.world.runFor(2 * SECONDS);
+    assertTrue(waiting.hasEnded);
+    assertFalse(idle.hasEnded);
   }
 
   @ParameterizedTest

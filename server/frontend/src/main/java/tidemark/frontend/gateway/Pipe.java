@@ -48,6 +48,8 @@ public final class Pipe {
   private boolean isClosed;
   private boolean isRefused;
 
+  private volatile boolean isWaiting;
+
   // On the gateway's thread.
   private final List<byte[]> early = new ArrayList<>();
   private final Trickle trickle;
@@ -76,6 +78,25 @@ public final class Pipe {
   public void write(byte[] bytes) {
     writtenBytes += bytes.length;
     onGateway(() -> trickle.write(bytes));
+  }
+
+  /** Begins a wait that lasts until {@link #onAnswered}, and that a silent home ends in time. */
+  public void expectAnswer(long patienceNanos) {
+    isWaiting = true;
+    if (writtenBytes > 0) {
+      onGateway(() -> setDue(patienceNanos));
+    }
+  }
+
+  public void onAnswered() {
+    isWaiting = false;
+  }
+
+  private void setDue(long leftNanos) {
+    if (stream != null) {
+      stream.expectAnswerAt(
+          gateway.scheduler.nowNanos() + Math.max(leftNanos + MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
+    }
   }
 
   private void send(byte[] bytes) {
@@ -147,9 +168,7 @@ public final class Pipe {
       }
       early.forEach(opened::write);
       early.clear();
-      opened.expectAnswerAt(
-          gateway.scheduler.nowNanos()
-              + Math.max(leftNanos + 2 * MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
+      setDue(leftNanos + MARGIN_NANOS);
     } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
       giveUp();
     }
@@ -185,6 +204,11 @@ public final class Pipe {
             consumedBytes = sessionBytes;
             listener.onRoom();
           });
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return isWaiting;
     }
 
     @Override

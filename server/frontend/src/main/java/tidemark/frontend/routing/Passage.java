@@ -190,6 +190,9 @@ final class Passage implements Pipe.Listener {
         outbound.note(new Note.Replay(FramedMessage.fromText(missed), 'I'));
       }
     }
+    if (!isBusy()) {
+      pipe.expectAnswer(patienceNanos);
+    }
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
@@ -528,6 +531,9 @@ final class Passage implements Pipe.Listener {
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction();
       outbound.onAnswered();
+      if (pipe != null) {
+        pipe.onAnswered();
+      }
       Routing routing = router.routing;
       routing.leastTripNanos =
           Math.min(routing.leastTripNanos, router.routing.nowNanos() - sentNanos);
