@@ -408,7 +408,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void endIfMistaken(Connection connection) {
     if (mode() == Gateway.Mode.POSTGRES) {
       connection.evict(
-          new SqlException("57P03", "this node has now heard from home: connect again"));
+          new SqlException("57P01", "this node has now heard from home: connect again"));
     } else if (mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
       var _ =
           channel
