@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -12,7 +13,7 @@ import tidemark.postgres.connect.Link;
 final class Section {
   private final Map<String, List<?>> keptRows = new HashMap<>();
   private final Map<String, List<?>> newRows = new HashMap<>();
-  private String keptVersion = "";
+  private @Nullable String keptVersion;
   private String version = "";
 
   /** Asks for the version, in the snapshot of the queries that follow. */

@@ -87,6 +87,12 @@ class CatalogChangesTest extends MirrorTest {
     }
   }
 
+  @Test
+  void aDatabaseWithNoTablesIsRead() throws Exception {
+    assertEquals(
+        List.of(), CatalogReader.read(closing(Link.open(url())), TableFilter.ALL).relations());
+  }
+
   private static List<Object> partsOf(ServerCatalog catalog) {
     return List.of(
         catalog.tables(),
