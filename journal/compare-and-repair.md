@@ -141,7 +141,17 @@ Corrections are drafted on the comparison's own threads, several ranges at a tim
 
 The small tables are now back in a second, where they had waited three behind the large ones. What remains is about 0.3 µs a key in PostgreSQL, as much to receive it, and 0.6 µs to sweep it.
 
-REPAIR
+`MirrorBenchmark repair 4000000`, with PostgreSQL on the same 8 cores and every bulk change given up, gave these. The second column is of one run, and the third of two.
+
+| served again after, in seconds | before | now |
+|---|---|---|
+| A first copy, with its start | 5.5 | 7.0, 7.2 |
+| A lost slot | 3.2 | 2.1, 2.1 |
+| 300,000 rows | 3.6 | 1.9, 1.8 |
+| 3M rows, whose update took 9 to 11 s | 10.0 | 7.2, 7.3 |
+
+So a repair of most rows is quicker, but still no quicker than a copy. It is bound by the processor, and a fifth of that is the collector, since each thread holds 185,000 rows in a
+hash table until their seal. It also looks each old row up twice. Handing rows to the draft as they are read would mend both. We did not find why the copy was slower in the later runs.
 
 ## Indexes that nobody reads
 

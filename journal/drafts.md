@@ -84,7 +84,11 @@ fall 1.4 s behind during its first two seconds.
 
 ## Measured
 
-RESULTS
+| the update | before | now |
+|---|---|---|
+| 300,000 rows, six nights of every hotel, a node's first | 568 reads refused; p99 of 0.5 to 3.2 s for 7 s | none refused; p99 of 540 ms for 2 s |
+| 300,000 rows, every night of 1,000 hotels, twelve times 10 s apart | not run | none refused; the worst second's p99 was 570, 350, 150 and 97 ms in four rounds, and under 16 ms in eight |
+| 3M rows | the table was out for 72 s, with PostgreSQL taking 24 | followed in two runs, at about 300,000 rows a second; given up in two with a faster writer, and back 22 to 24 s later |
 
 ## What is left
 
