@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tidemark.sql.catalog.Index;
 
 /** A table keeps its rows through changes of its definition, and they are still right. */
 class AlterationsTest extends MirrorTest {
@@ -166,5 +167,32 @@ class AlterationsTest extends MirrorTest {
     Wait.until("the purge", () -> home.catalog().requireTable("t").goneParts().isEmpty());
     assertStillMirrored(index, ALL);
     assertStillMirrored(index, "SELECT id FROM t WHERE n >= 0 ORDER BY n");
+  }
+
+  @Test
+  void anIndexThatNobodyReadsIsBuiltOnlyOnceItIs() throws Exception {
+    app.run(
+        "CREATE TABLE t AS SELECT g id, g % 1000 a, g % 999 b FROM generate_series(1, 50001) g",
+        "ALTER TABLE t ADD PRIMARY KEY (id); CREATE INDEX by_a ON t (a); CREATE INDEX by_b ON t (b)",
+        "ANALYZE t",
+        "SET enable_seqscan = off");
+    readAndCount("SELECT count((SELECT a FROM t WHERE id = g)) FROM generate_series(1, 100000) g");
+    readAndCount("SELECT count(*) FROM t WHERE a = 5");
+    startHome();
+    assertMirrored("SELECT * FROM t WHERE id = 1");
+    int index = indexOf("t");
+    assertEquals(List.of("t_pkey", "by_a"), indexes());
+    app.run("UPDATE t SET b = 5 WHERE id < 10");
+    readAndCount("SELECT count(*) FROM t WHERE b = 5");
+    Wait.until("the index", () -> indexes().contains("by_b"));
+    assertStillMirrored(index, "SELECT count(*), sum(id) FROM t WHERE b = 5");
+  }
+
+  private void readAndCount(String sql) throws Exception {
+    app.run(sql, "SELECT pg_stat_force_next_flush()", "SELECT 1");
+  }
+
+  private List<String> indexes() {
+    return home.catalog().requireTable("t").indexes().stream().map(Index::name).toList();
   }
 }
