@@ -71,18 +71,17 @@ one more row. The result is kept as usual.
 
 ## Rows on disk
 
-A cache's [disk](../../docs/operations.md#a-caches-disk) is a RocksDB with no write-ahead log, since home's log serves as that. Each write holds row
-changes together with the history, the timestamp and the list of ranges that are complete. Whichever
-write a crash goes back to, the store therefore holds exactly the rows of those ranges at that timestamp.
+A cache's [disk](../../docs/operations.md#a-caches-disk) is one file of compressed blocks, which is copied on writing. Every few seconds it is saved
+together with the history, the timestamp and the list of ranges that are complete. Whichever save a crash goes back to,
+the file therefore holds exactly the rows of those ranges at that timestamp, and home's log supplies the rest.
 
-Rows are packed in runs of 2 KB. A change from the log is written beside its run, with no read, and
-changes are folded into their runs now and then. One thread writes, a little behind the log. A query
-reads the disk on a worker, never on a thread that serves clients, and brings the rows up to its own
-timestamp from the recent log in memory.
+A change from the log waits beside its block, which is rewritten once it has many. One thread writes, a little behind
+the log. A query brings the rows up to its own timestamp from the recent log in memory. An event loop reads the blocks
+that are in memory, and leaves a query that needs any other to a worker.
 
 If all planned rows fit in memory, the disk is read only at a start. If not, whole indexes take up to a
-quarter of the memory for rows, those that are read most for their size first. The rest goes to pieces of
-up to 2 KB that have lately been read three times.
+quarter of the memory for rows, those that are read most for their size first. They share that with the few rows that
+small queries have looked up. The rest goes to the blocks that are read most.
 
 An index is held only if queries read it, and it is held with whole rows. A table that is read through
 two indexes is on the disk twice, and each read finds its rows in one place.

@@ -31,7 +31,7 @@ It needs a checkout, and exits with 1 if a seed fails. `./tidemark test` runs 30
 | Protocol | Pooled connections; simple queries, unnamed and named statements; text and binary parameters, with types declared or inferred; pipelines of reads and of transactions |
 | Reads | No token, one's own, anybody's newest, one never issued; staleness from 0 to 2 s; pinned snapshots |
 | Limits | Cache memory from 16 KB to 16 MB, with and without held rows. Bulk thresholds, backlogs, log retention and home's budget are often tiny, to reach paths that need millions of rows otherwise. |
-| Caches' disks | Writes lost in a crash; a damaged, full or slow disk; an old copy of any cache's disk, perhaps from another history |
+| Caches' disks | Writes lost or torn in a crash; a damaged, full or slow disk; an old copy of any cache's disk, perhaps from another history |
 | Process faults | Caches and replicas killed, powered off or paused; all replicas at once; applied data lost; a wiped disk; slow worker threads |
 | Network faults | A node, a site or the replicas cut, one way or both; up to 20% loss, 30% duplicates and 1.5 s of reordering; `slow`, `lag` and `stall` |
 | Others | A node's wall clock jumps up to ten minutes either way; a machine is paused with its elapsed-time clock standing still; a backup is restored |
