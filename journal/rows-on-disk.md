@@ -204,7 +204,8 @@ The new store by itself only took the p99 at 24,000 reads a second from 109 ms t
 We were sure that the readers' low priority made the tail, since they waited for a core three times as long as they ran. Switching it every 10 s within one run showed nothing:
 the median second had 4.0, 4.0 and 4.4 ms for low, low with preemption, and normal. One earlier pair of runs had seemed to halve the p99.
 
-FINAL
+The final code had a p99 of 2.7 ms at 8,000 reads a second and 4.6 ms at 16,000, and nearly the same code 9.0 ms at 20,000. No read went home. With all rows in memory these cores give 1.7 ms at 16,000. The difference is
+some 0.9 of a core: half in the searches' ranges, and the rest in the misses and the collector.
 
 ### Against a standby
 
