@@ -1,0 +1,83 @@
+# What a read costs in front of PostgreSQL
+
+## The problem
+
+A read of the travel workload took 38 µs of processor time, and nobody knew how much of that could be saved. The fast path served only the
+built-in database, and the other two workloads and TLS had not been measured.
+
+## Method
+
+Everything ran on one virtual machine of 8 AMD EPYC cores: three for PostgreSQL 18 and home, two for the cache, and three for the generator. The scale was 0.05, with
+all rows held, 256 connections and no tokens.
+
+The machine's speed changed twofold or more within minutes, even when it reported no stolen time. Our first comparisons, run one after the other, showed a gain of 9% from
+huge pages for code, and none from the fast path. Both were wrong. So each variant then ran **at the same time as its rival, on the same two cores**, as the only cache of a site of its own.
+Such pairs agree to about 1 µs.
+
+## The roofline
+
+A client that does not pipeline costs one `recv`, one `send` and a share of an `epoll_wait`. Here the loopback also delivers the reply inside `send`, which is over half of that call.
+An empty statement measures this floor. The rest is reckoned at 100 ns for a dependent read of memory, eight of which can overlap, and 20 ns for a row.
+
+| µs | kernel | least other work | roofline | measured, by pgbench |
+|---|---|---|---|---|
+| An empty statement | 10 to 12 | | | 13 to 18 |
+| A hit | 12 | 2, which is what [Valkey takes](hit-path.md#the-first-profile) | 14 | 19 to 22, or 1.4 to 1.6 times |
+| A recompute of four rows | 12 | 2, seven reads to find the page, and the rows: 3 | 15 | 25 to 27, or 1.7 times |
+| A search of 100 hotels | 12 | 2, 700 overlapped reads, and 500 rows: 21 | 33 | 255, or 8 times |
+
+The search's figure is from a cache that was still filling with results, and an eighth of its time was the collector's and the compiler's. In the travel workload, where many searches are
+patched or kept, one takes about 100 µs. Its profile is flat: a quarter goes to fetching ahead, a third to the scans of nights, and the rest to ranges, groups and the sort.
+
+This is where the time went for the brokerage workload flat out, at 62,000 reads a second and 32 µs each:
+
+| Part | Share |
+|---|---|
+| System calls | 41% |
+| Finding or making the result | 20% |
+| The session, from bytes to bytes | 11% |
+| Netty and the connection | 8% |
+| QUIC, the gateway, the log and the disk, with 1,500 writes a second | 12% |
+| The compiler, still, after 90 s; the collector | 4%; 1% |
+
+Checking imprints takes 1% of the travel workload, although nearly half of its reads have a write to check against. The statement figures take 0.5%. No call can be
+spared, and outside the kernel no method has more than 5%. Most of what stands out is the first touch of one of a connection's forty objects, which have left the processor's cache since its last read.
+
+## Repeating a read
+
+We had refused a fast path because it would repeat every check of whether the site may answer. `Repeats` repeats none. When the general path has answered a prepared query, the statement remembers the
+very objects of the settings and the verdict. While those and the catalog are the same, and the session has nothing open, the next call goes straight to the code that works out tokens and reads.
+If that has to wait or fails, nothing has been written, and the general path finds the read on its message.
+
+| µs of user time for a statement, side by side | general path | repeated |
+|---|---|---|
+| Brokerage, the loops alone, three samples | 22.6, 24.9, 23.9 | 21.9, 22.8, 21.8 |
+| A single hit | 10.3 | 9.7 |
+| A single recompute | 13.9 | 13.0 |
+PIPELINES
+
+That is 3% of a single read, where the built-in database's shortcut had doubled pipelined hits. The general path had been made cheap already, and waits for memory only move to whatever touches the object next.
+
+## What did not pay
+
+| Tried, side by side unless said | Result |
+|---|---|
+| Huge pages for compiled code | 22.8 against 23.2 µs in the loops |
+| The JVM's usual inlining | 21.2 against 21.2 µs, and more compiling |
+| Huge pages for ZGC's heap, alone | 39 against 41 µs, within the noise |
+| Generational Shenandoah with huge pages, alone | 44 against 41 µs |
+
+## TLS
+
+Once warm, the JDK's TLS takes a tenth of a cache's time, or about 7 µs a read, and under half of that is the cipher. With `netty-tcnative` and BoringSSL on the class path,
+it was 8%, and the loops took 30.7, 32.7 and 30.9 µs against 31.9, 35.9 and 32.0. That is 2 to 3% of a read. We left it out: it is another native library for each platform, it would
+become the default for home's links and the pool too, and direct TLS would need its ALPN set up anew. No code was changed to try it. Handshakes were not timed.
+
+## The rate
+
+RATES
+
+## A compiler that overload starves
+
+When pgbench saturated two new caches on the same two cores, a hit took 54 µs of user time for about 40 s, and 10 µs afterwards. The optimising compiler has a low priority, so that it does not delay reads,
+and busy loops then leave it almost nothing. That is our reading, and we did not try another priority. An empty cache on two cores that was ramped to 30,000 reads a second in 20 s had not recovered a minute later.
