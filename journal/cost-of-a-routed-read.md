@@ -54,7 +54,8 @@ If that has to wait or fails, nothing has been written, and the general path fin
 | Brokerage, the loops alone, three samples | 22.6, 24.9, 23.9 | 21.9, 22.8, 21.8 |
 | A single hit | 10.3 | 9.7 |
 | A single recompute | 13.9 | 13.0 |
-PIPELINES
+| Hits in pipelines of 16 | 4.2 | 4.0 |
+| Recomputes in pipelines of 16 | 7.1 | 5.7 |
 
 That is 3% of a single read, where the built-in database's shortcut had doubled pipelined hits. The general path had been made cheap already, and waits for memory only move to whatever touches the object next.
 
@@ -72,10 +73,6 @@ That is 3% of a single read, where the built-in database's shortcut had doubled 
 Once warm, the JDK's TLS takes a tenth of a cache's time, or about 7 µs a read, and under half of that is the cipher. With `netty-tcnative` and BoringSSL on the class path,
 it was 8%, and the loops took 30.7, 32.7 and 30.9 µs against 31.9, 35.9 and 32.0. That is 2 to 3% of a read. We left it out: it is another native library for each platform, it would
 become the default for home's links and the pool too, and direct TLS would need its ALPN set up anew. No code was changed to try it. Handshakes were not timed.
-
-## The rate
-
-RATES
 
 ## A compiler that overload starves
 

@@ -34,8 +34,9 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
+import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.Routing;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
 import tidemark.frontend.session.Courtesy;
@@ -344,7 +345,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
           }
           later(this::continueQuery);
         };
-    routing.open(
+    Logins.open(
+        routing,
         login.user(),
         database,
         login.password(),

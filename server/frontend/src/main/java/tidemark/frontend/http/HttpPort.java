@@ -11,7 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
-import tidemark.frontend.routing.Routing;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;

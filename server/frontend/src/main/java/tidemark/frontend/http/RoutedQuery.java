@@ -13,7 +13,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.Traits;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.session.Parameters;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;

@@ -27,6 +27,7 @@ import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
 import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
@@ -270,14 +271,14 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     requireNotDraining();
     awaitsHome = true;
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
-    Objects.requireNonNull(port.routing)
-        .open(
-            options.user,
-            database(),
-            password,
-            options.settings,
-            connection::wake,
-            Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
+    Logins.open(
+        Objects.requireNonNull(port.routing),
+        options.user,
+        database(),
+        password,
+        options.settings,
+        connection::wake,
+        Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
   }
 
   private String database() {

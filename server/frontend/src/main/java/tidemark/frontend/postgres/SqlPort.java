@@ -5,7 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.routing.Routing;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Parsers;
 import tidemark.frontend.session.Sessions;

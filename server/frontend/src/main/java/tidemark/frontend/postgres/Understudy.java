@@ -13,10 +13,11 @@ import tidemark.core.Reply;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.queries.Tallies;
-import tidemark.frontend.routing.Audits;
-import tidemark.frontend.routing.KeptAnswers;
+import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.Routing;
+import tidemark.frontend.routing.state.Audits;
+import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.session.Identity;
 import tidemark.frontend.session.Sessions;
 import tidemark.frontend.session.Turn;
@@ -69,7 +70,7 @@ public final class Understudy implements Dialogue.Waker {
     }
     List<Router> opened = new ArrayList<>();
     Reply<Router> reply = Reply.of(opened::add, _ -> {});
-    port.routing.open(ROLE, Offstage.LOGIN.database(), "", Map.of(), this::wake, reply);
+    Logins.open(port.routing, ROLE, Offstage.LOGIN.database(), "", Map.of(), this::wake, reply);
     return new RoutedDialogue(port, this, opened.getFirst());
   }
 

@@ -4,6 +4,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Reasons;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
@@ -16,20 +19,6 @@ final class IdleTimeouts {
    * the first part in this many of a timeout, which is as early as the timeout can then strike.
    */
   private static final int UNSEEN_PARTS = 50;
-
-  /** A session's timeouts, each 0 for none. */
-  record Limits(long idleNanos, long idleInTransactionNanos, long transactionNanos) {
-    static Limits of(PostgresSettings settings) {
-      return new Limits(
-          settings.nanosOf("idle_session_timeout"),
-          settings.nanosOf("idle_in_transaction_session_timeout"),
-          settings.nanosOf("transaction_timeout"));
-    }
-
-    boolean isNone() {
-      return (idleNanos | idleInTransactionNanos | transactionNanos) == 0;
-    }
-  }
 
   private final Router router;
   private long activeNanos;
@@ -56,32 +45,32 @@ final class IdleTimeouts {
 
   /** Throws if the next group has to go to PostgreSQL, to show it that the session is not idle. */
   void requireUnmissed() {
-    Limits limits = router.state.settings.timeouts;
+    PostgresSettings.Timeouts limits = router.state.settings.timeouts;
     long limitNanos =
-        router.passage.isInTransaction() ? limits.idleInTransactionNanos : limits.idleNanos;
+        router.passage.isInTransaction() ? limits.idleInTransactionNanos() : limits.idleNanos();
     if (limitNanos != 0
         && router.passage.isOpen()
         && router.routing.nowNanos() - heardNanos > limitNanos / UNSEEN_PARTS) {
-      throw LocalRun.because("its connection to PostgreSQL would time out as idle");
+      throw Reasons.because("its connection to PostgreSQL would time out as idle");
     }
   }
 
   private void watch() {
     State state = router.state;
-    Limits limits = state.settings.timeouts;
+    PostgresSettings.Timeouts limits = state.settings.timeouts;
     if (router.isOver() || router.passage.isInTransaction() || router.passage.isBusy()) {
       return;
     }
     if (state.status != 'I') {
-      expire(state.beganNanos, limits.transactionNanos, "25P04", "transaction");
+      expire(state.beganNanos, limits.transactionNanos(), "25P04", "transaction");
     }
     if (router.isBusy()) {
       return;
     }
     if (state.status == 'I') {
-      expire(activeNanos, limits.idleNanos, "57P05", "idle-session");
+      expire(activeNanos, limits.idleNanos(), "57P05", "idle-session");
     } else {
-      expire(activeNanos, limits.idleInTransactionNanos, "25P03", "idle-in-transaction");
+      expire(activeNanos, limits.idleInTransactionNanos(), "25P03", "idle-in-transaction");
     }
   }
 

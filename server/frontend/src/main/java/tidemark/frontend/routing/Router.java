@@ -2,13 +2,28 @@ package tidemark.frontend.routing;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
+import tidemark.frontend.routing.local.LocalRun;
+import tidemark.frontend.routing.local.Recall;
+import tidemark.frontend.routing.local.Repeats;
+import tidemark.frontend.routing.local.SessionStatements;
+import tidemark.frontend.routing.local.Step;
+import tidemark.frontend.routing.passage.Departure;
+import tidemark.frontend.routing.passage.Descriptions;
+import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.LocalCursor;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
@@ -22,10 +37,7 @@ import tidemark.passthrough.wire.Profile;
  * Passage}. Nothing is answered in the site while PostgreSQL has yet to answer, so answers keep
  * their order and each read has the token of every write before it.
  */
-public final class Router {
-  /** How much is written before the caller is given the chance to send it. */
-  public static final int CHUNK_BYTES = 64 << 10;
-
+public final class Router extends RoutedSession {
   /** How long a statement may wait for home before it is sent. */
   private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
@@ -41,29 +53,16 @@ public final class Router {
   /** A longer group is passed through as it comes. */
   private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
 
-  final Routing routing;
-  final LoginShare admission;
-  final State initial;
-  final Runnable wake;
-  final RoutedNamespace namespace = new RoutedNamespace();
-  final ParameterReporter reporter = new ParameterReporter();
-  final IdleTimeouts timeouts = new IdleTimeouts(this);
+  private final IdleTimeouts timeouts = new IdleTimeouts(this);
   final Passage passage;
-  State state;
-
-  /** When the turn came of the group that is being tried in the site. */
-  long triedNanos;
 
   private final Inbox<WaitingMessage> inbox;
   private Profile followedProfile;
   private List<Step> steps = List.of();
   private int nextStep;
 
-  /** Of the results in {@link #steps}, and of those that queued requests have fetched. */
+  /** Of the results in {@link #steps}. */
   private long unsentBytes;
-
-  private long fetchedBytes;
-  final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
 
   /** When the group at the front began to wait for the site; 0 if it has not. */
   private long waitingSinceNanos;
@@ -77,11 +76,7 @@ public final class Router {
   private @Nullable FramedMessage lastWord;
 
   Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
-    this.routing = routing;
-    this.admission = admission;
-    this.initial = initial;
-    this.wake = wake;
-    state = initial.copy();
+    super(routing, admission, initial, wake);
     followedProfile = initial.settings.profile;
     inbox = new Inbox<>(LIMITS, message -> new WaitingMessage(message, routing));
     passage = new Passage(this);
@@ -143,7 +138,7 @@ public final class Router {
         + namespace.heldBytes()
         + passage.heldBytes()
         + unsentBytes
-        + fetchedBytes
+        + fetchedBytes()
         + state.settings.heldBytes
         + (long) state.cursors.size() * LocalCursor.MAX_BYTES;
   }
@@ -156,16 +151,13 @@ public final class Router {
     }
   }
 
-  static SqlException cancelled(String cause) {
-    return new SqlException("57014", "canceling statement due to " + cause);
-  }
-
   /** Rolls back whatever is open. */
   public void close() {
     end(null);
   }
 
-  void end(@Nullable FramedMessage error) {
+  @Override
+  public void end(@Nullable FramedMessage error) {
     if (!isOver) {
       isOver = true;
       lastWord = error;
@@ -191,7 +183,7 @@ public final class Router {
 
   private void write(Output out) {
     while (nextStep < steps.size()
-        && out.size() < CHUNK_BYTES
+        && out.size() < Step.CHUNK_BYTES
         && steps.get(nextStep).writeTo(out)) {
       nextStep++;
     }
@@ -271,7 +263,7 @@ public final class Router {
 
   private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group, Output out) {
     if (!group.getLast().endsGroup() && !state.skipsToSync) {
-      passThrough(group, LocalRun.because("its pipeline is too long"), null, false);
+      passThrough(group, Reasons.because("its pipeline is too long"), null, false);
       return true;
     }
     followProfile();
@@ -280,13 +272,13 @@ public final class Router {
     if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
-    Repeats plain = Repeats.of(this, inbox);
+    Repeats plain = Repeats.of(this, passage, inbox);
     if (plain != null && waitingSinceNanos == 0 && plain.answer(out)) {
       admission.onAnswered(startNanos);
       finish(group);
       return true;
     }
-    LocalRun run = new LocalRun(this, state, impatience());
+    LocalRun run = new LocalRun(this, passage, state, impatience());
     try {
       timeouts.requireUnmissed();
       run.run(group);
@@ -337,10 +329,10 @@ public final class Router {
         || (failed.current.kind() != Kind.READ && !wantsDescription)) {
       return null;
     }
-    LocalRun run = new LocalRun(this, state, impatience());
+    LocalRun run = new LocalRun(this, passage, state, impatience());
     try {
       if (wantsDescription) {
-        passage.descriptions.answer(group, run, passage);
+        new Recall(routing, run).describe(group, passage);
         run.run(group.subList(group.size() - 1, group.size()));
       } else {
         run.recalling().run(group);
@@ -370,13 +362,13 @@ public final class Router {
     long limitNanos = state.settings.nanosOf("statement_timeout");
     if (isCancelled || (limitNanos > 0 && waitedNanos > limitNanos)) {
       return new SessionStatements.Refusal(
-          cancelled(isCancelled ? "user request" : "statement timeout"));
+          Reasons.cancelled(isCancelled ? "user request" : "statement timeout"));
     }
     boolean isStuck =
         waitedNanos > (routing.backend.isWarming() ? WARMING_WAIT_NANOS : SITE_WAIT_NANOS)
             || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
     return isStuck && routing.gateway.isReachable()
-        ? LocalRun.because("the site could not prove a fresh answer in time")
+        ? Reasons.because("the site could not prove a fresh answer in time")
         : null;
   }
 
@@ -428,9 +420,15 @@ public final class Router {
   }
 
   /** A pipeline shares one allowance of time. */
-  void onGivingUp() {
+  @Override
+  public void onGivingUp() {
     inbox.fill();
     overdue = inbox.requests().size();
+  }
+
+  @Override
+  public void onPostgresReady() {
+    timeouts.onPostgresReady();
   }
 
   private void finish(List<WaitingMessage> group) {

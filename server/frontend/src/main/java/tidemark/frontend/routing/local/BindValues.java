@@ -1,0 +1,65 @@
+package tidemark.frontend.routing.local;
+
+import static tidemark.frontend.routing.text.Reasons.because;
+
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.frontend.routing.state.Verdict;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.wire.ArgumentBounds;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Formats;
+import tidemark.sql.ResultColumn;
+
+/** Reads a Bind's values as one row. It throws {@code Reasons.because} if that takes PostgreSQL. */
+final class BindValues {
+  private static final int LONG_VALUES_BYTES = 16 << 10;
+
+  /** It bounds what one run asks of the event loop. */
+  private static final int MAX_PARSED_BYTES = 256 << 10;
+
+  private BindValues() {}
+
+  static byte[] read(WaitingMessage bind, Fields fields, @Nullable Verdict verdict, ZoneId zone) {
+    if (verdict == null || fields.remaining() < LONG_VALUES_BYTES) {
+      return read(fields, verdict, zone);
+    }
+    if (fields.remaining() > MAX_PARSED_BYTES
+        && verdict.parameterTypes.stream().anyMatch(type -> type.isArray() || type.isJson())) {
+      throw because("it is given over 256 KiB of arrays or JSON");
+    }
+    if (bind.decoded != null && bind.decoded.verdict().equals(verdict)) {
+      fields.skip(bind.decoded.end() - fields.position());
+    } else {
+      bind.decoded =
+          new WaitingMessage.Decoded(verdict, read(fields, verdict, zone), fields.position());
+    }
+    return bind.decoded.arguments();
+  }
+
+  /** Reads what follows the values. */
+  static Formats resultFormats(Fields fields, List<ResultColumn> columns) {
+    Formats formats = Formats.read(fields);
+    fields.end();
+    formats.require(columns.size(), "result columns");
+    return formats;
+  }
+
+  private static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {
+    List<SqlType> types = verdict == null ? List.of() : verdict.parameterTypes;
+    Formats formats = Formats.read(fields);
+    formats.require(types.size(), "parameters");
+    if (fields.count() != types.size()) {
+      throw because("it has the wrong number of values");
+    }
+    try {
+      return ArgumentBounds.read(
+          fields, formats, types, zone, verdict == null ? null : verdict.served);
+    } catch (SqlException quotesTheValue) {
+      throw because("only PostgreSQL can read one of its values");
+    }
+  }
+}

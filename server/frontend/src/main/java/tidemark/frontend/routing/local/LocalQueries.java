@@ -1,0 +1,233 @@
+package tidemark.frontend.routing.local;
+
+import static tidemark.frontend.routing.text.Reasons.because;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.frontend.gateway.LoginShare;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.queries.Place;
+import tidemark.frontend.queries.QueriesView;
+import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.ParameterReporter;
+import tidemark.frontend.routing.state.PinnedRead;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Verdict;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.plan.Latitude;
+import tidemark.sql.plan.Served;
+
+/**
+ * Runs the queries of one {@link LocalRun} at a snapshot that their transaction may see, and
+ * settles on their answers. It throws {@link Reasons#because} if that takes PostgreSQL.
+ */
+final class LocalQueries {
+  /** For so long after one has failed with 40001, transactions get PostgreSQL's snapshots. */
+  private static final long REST_NANOS = 300 * Scheduler.SECONDS;
+
+  private record Answered(String sql, Place place) {}
+
+  private final List<Answered> answered = new ArrayList<>(1);
+
+  /** Whether a later statement of the same transaction would have to share its snapshot or time. */
+  boolean mustBeAlone;
+
+  boolean hasSuspended;
+
+  private final LocalRun run;
+  private final Routing routing;
+  private final State state;
+  private final Passage passage;
+  private final ParameterReporter reporter;
+  private final LoginShare admission;
+
+  LocalQueries(LocalRun run, RoutedSession client) {
+    this.run = run;
+    routing = client.routing;
+    passage = run.passage;
+    reporter = client.reporter;
+    admission = client.admission;
+    state = run.state;
+  }
+
+  @Nullable ResultRows select(
+      Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
+    if (verdict.isOwn() && verdict.query.readsTables()) {
+      List<Figures> figures = run.reads.figures(request, index);
+      return figures == null
+          ? null
+          : new QueriesView(verdict.shape, verdict.query)
+              .run(figures, arguments, verdict.view.zoneName);
+    }
+    if (!verdict.query.readsTables()) {
+      Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
+      if (verdict.query.dependsOnTimeOrChance()) {
+        throw because("it depends on the time, or on chance");
+      }
+      if (!verdict.isOwn()
+          && state.status == 'T'
+          && state.pinnedTs == 0
+          && !run.commands.isInPostgres()
+          && !state.isolation.startsWith("read ")) {
+        throw because(Reasons.CHOOSES_SNAPSHOT);
+      }
+      return verdict.query.executeInSession(call, run.session);
+    }
+    requireSnapshotFor(verdict.served.tables());
+    if (verdict.query.isVolatile() && (state.status != 'I' || state.readsRun > 1)) {
+      // PostgreSQL could not be given the same time, if it had to go on with the transaction.
+      throw because("it reads the clock inside a transaction");
+    }
+    mustBeAlone |= verdict.query.isVolatile();
+    Served served = verdict.served;
+    byte[] all =
+        served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
+    ResultRows rows = run.reads.read(verdict, all, request, index);
+    if (rows != null) {
+      confirmSnapshotFor(served.tables());
+    }
+    return rows;
+  }
+
+  /** Once they have been read, and the session's token has been raised to that read. */
+  void confirmSnapshotFor(List<Integer> tables) {
+    if (run.commands.isInPostgres()) {
+      passage.transaction.requireSameAsSnapshot(tables, state, routing);
+    }
+  }
+
+  /** Throws unless the site has a snapshot that the transaction may see these tables in. */
+  void requireSnapshotFor(List<Integer> tables) {
+    if (run.commands.isInPostgres()) {
+      passage.transaction.requireUnwritten(tables, run.reads.requireCatalog());
+      return;
+    }
+    if (state.sharesSnapshot()) {
+      if (passage.isPinned()) {
+        // A failed check gives up the connection, with whatever it holds.
+        throw because("its session is pinned to a connection");
+      }
+      long lostNanos = routing.snapshotLostNanos;
+      if (state.pinnedTs == 0 && lostNanos != 0 && routing.nowNanos() - lostNanos < REST_NANOS) {
+        throw because("a transaction has lately lost its snapshot, when it needed PostgreSQL");
+      }
+      if (state.pinnedTs != 0 && state.token > state.pinnedTs) {
+        throw because("its token is later than its transaction's snapshot");
+      }
+      return;
+    }
+    // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
+    String isolation = run.session.isolation();
+    boolean isAlone = state.status == 'I' && state.readsRun++ == 0;
+    if (!isolation.startsWith("read ") && !(isAlone && isolation.equals("repeatable read"))) {
+      throw because("its transaction is " + isolation);
+    }
+    mustBeAlone |= !isolation.startsWith("read ");
+  }
+
+  void answer(ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {
+    long maxRows = request.type == 'E' ? request.maxRows : Long.MAX_VALUE;
+    if (rows.count() > maxRows) {
+      throw because("its rows are fetched in parts");
+    }
+    if (format.hasBinaryNan(rows)) {
+      throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
+    }
+    reportLabels();
+    if (request.type == 'Q') {
+      run.steps.add(Step.of(format::describe));
+    }
+    run.steps.add(Step.rows(rows, format));
+    hasSuspended |= rows.count() == maxRows;
+    run.steps.add(
+        rows.count() == maxRows
+            ? Step.signal('s')
+            : Step.of(out -> out.commandComplete(tag, count)));
+  }
+
+  void admitKeptRows(Text text) {
+    state.statementsRun++;
+    reportLabels();
+    answered.add(new Answered(text.shown(), Place.NODE));
+  }
+
+  void reportLabels() {
+    long snapshot = state.snapshot;
+    long token = state.token;
+    String source = state.source;
+    run.steps.add(Step.of(out -> reporter.reportLabels(snapshot, token, source, out)));
+  }
+
+  void count(Verdict verdict) {
+    if (!verdict.isOwn()) {
+      Place place = verdict.query.readsTables() ? Place.named(state.source) : Place.NODE;
+      answered.add(new Answered(verdict.shape.sql(), place));
+    }
+  }
+
+  void pin(
+      String sql,
+      List<Integer> types,
+      @Nullable WaitingMessage bind,
+      Planned planned,
+      Formats formats,
+      ResultRows rows) {
+    Verdict verdict = Objects.requireNonNull(planned.verdict());
+    if (verdict.isOwn()) {
+      return;
+    }
+    RowFormat format = run.format(planned, formats);
+    state.pinnedTs = state.snapshot;
+    state.pinnedReads =
+        new PinnedRead(
+            sql,
+            types,
+            bind,
+            verdict.served.tables(),
+            verdict.served.latitude() != Latitude.ORDER,
+            () -> format.dataRows(rows),
+            PinnedRead.bytesWith(state.pinnedReads, sql, bind, rows.bytes().length),
+            state.pinnedReads);
+  }
+
+  void audit(
+      List<FramedMessage> messages,
+      Planned planned,
+      byte[] arguments,
+      Formats formats,
+      ResultRows rows) {
+    Verdict verdict = Objects.requireNonNull(planned.verdict());
+    byte[] all = verdict.served.withSettings(arguments, state.settings::get);
+    Audit.Question question =
+        new Audit.Question(
+            admission.login(),
+            state.settings,
+            messages,
+            verdict,
+            all,
+            run.format(planned, formats));
+    long label = state.snapshot;
+    run.onCommit.add(() -> Audit.start(routing, question, rows, label));
+  }
+
+  /** Adds its queries to {@code tidemark.queries}. */
+  void tally(long startNanos) {
+    long elapsedNanos = answered.isEmpty() ? 0 : routing.nowNanos() - startNanos;
+    for (Answered read : answered) {
+      routing.tallies.of(read.sql, Kind.READ).add(read.place, elapsedNanos);
+    }
+  }
+}

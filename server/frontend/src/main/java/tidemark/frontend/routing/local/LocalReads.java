@@ -1,0 +1,347 @@
+package tidemark.frontend.routing.local;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Pace;
+import tidemark.frontend.routing.state.Fetch;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Verdict;
+import tidemark.frontend.routing.state.Verdicts;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.session.Parameters;
+import tidemark.origin.LogSight;
+import tidemark.origin.PendingWrites;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * The backend's side of one {@link LocalRun}. What it asks for stays on the messages, so that the
+ * next run finds it there.
+ */
+public final class LocalReads {
+  private static final int MAX_PENDING = 64;
+
+  /**
+   * Giving up may have cost a trip home, so for this long the query goes straight to PostgreSQL.
+   */
+  private static final long REST_NANOS = Scheduler.SECONDS;
+
+  private static final long MAX_BYTES = 128 << 20;
+
+  private final RoutedSession client;
+  private final Routing routing;
+  private final State state;
+  private final Runnable wake;
+  private final @Nullable Catalog catalog;
+
+  /** What a fetch that is still under way fails with, once the session has stopped waiting. */
+  private final @Nullable RuntimeException impatience;
+
+  private int pending;
+  private long bytes;
+  private boolean usesCatalog;
+  private boolean hasProvedCatalog;
+
+  /** Set if the site could have answered, had the log or home kept up. */
+  public boolean hasFallenBack;
+
+  /** Set once the run has gone on to groups whose turn has not come. */
+  public boolean isAhead;
+
+  LocalReads(RoutedSession client, State state, @Nullable RuntimeException impatience) {
+    this.client = client;
+    routing = client.routing;
+    this.state = state;
+    wake = client.wake;
+    this.impatience = impatience;
+    catalog = routing.backend.catalogAt(0);
+  }
+
+  /** Of the results that it has been given. */
+  public long bytes() {
+    return bytes;
+  }
+
+  public boolean waits() {
+    return pending > 0;
+  }
+
+  /** Whether to ask for nothing more until some answers have come. */
+  boolean isSaturated() {
+    return pending >= MAX_PENDING || (waits() && bytes > MAX_BYTES / 8);
+  }
+
+  Catalog requireCatalog() {
+    if (catalog == null) {
+      hasFallenBack = true;
+      throw Reasons.because("the node has not joined the log");
+    }
+    return catalog;
+  }
+
+  /** The group is answered here only if this proves to be as fresh as a read. */
+  Catalog freshCatalog() {
+    usesCatalog = true;
+    return requireCatalog();
+  }
+
+  /** Throws the reason if the site may not answer. */
+  Verdict verdictOn(Statement.Plannable query, @Nullable RoutedStatement statement) {
+    Catalog catalog = requireCatalog();
+    Verdicts.View view = state.settings.view(routing.verdicts);
+    Verdict verdict = statement == null ? null : statement.verdict;
+    if (verdict == null
+        || verdict.catalogVersion != catalog.version()
+        || !verdict.view.equals(view)) {
+      verdict = routing.verdicts.on(query.shape(), view, catalog);
+    }
+    if (statement != null) {
+      verdict.served.requirePreparable();
+    }
+    if (!routing.audits.trusts(verdict.shape)) {
+      throw Reasons.because("an audit found that PostgreSQL answers it differently");
+    }
+    usesCatalog |= verdict.query.readsTables();
+    return verdict;
+  }
+
+  /**
+   * Has a read reflect what its role's other sessions have written to its tables.
+   *
+   * @param earlier what it has asked for already. Later writes must not keep it waiting.
+   */
+  void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
+    if (state.sharesToken && state.pinnedTs == 0) {
+      // A transaction's snapshot has to do for whichever tables it goes on to read.
+      long shared = othersWrites(state.sharesSnapshot() ? null : tables).highestTs();
+      state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
+    }
+  }
+
+  private PendingWrites othersWrites(@Nullable List<Integer> tables) {
+    return client
+        .admission
+        .sharedToken()
+        .forTables(tables, requireCatalog(), routing.isInLog, client.triedNanos);
+  }
+
+  /** The rows, or null if they have not come. */
+  @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
+    if (waits() && state.sharesSnapshot() && state.pinnedTs == 0) {
+      // An earlier read has yet to choose the snapshot.
+      return null;
+    }
+    Fetch<?> fetch = request.fetch(index);
+    // The clock, and a snapshot that later reads share, have to be after every write.
+    boolean mayPassWrites =
+        state.sharesToken
+            && state.pinnedTs == 0
+            && !state.sharesSnapshot()
+            && !verdict.query.isVolatile();
+    if (!mayPassWrites) {
+      shareToken(verdict.tables, fetch);
+    }
+    long token = Math.max(state.token, verdict.catalogVersion);
+    if (fetch == null
+        || (fetch.wasDropped && !isAhead)
+        || !serves(fetch, verdict, token)
+        || fetch.pinnedTs != state.pinnedTs
+        || (verdict.query.isVolatile() && fetch.token < token)) {
+      if (verdict.gaveUpNanos != 0 && routing.nowNanos() - verdict.gaveUpNanos < REST_NANOS) {
+        throw Reasons.because(verdict.whyGaveUp);
+      }
+      verdict.gaveUpNanos = 0;
+      if (!verdict.hasSoughtPace) {
+        // Texts that differ in a literal that cannot be lifted have a verdict each, but one pace.
+        verdict.hasSoughtPace = true;
+        verdict.pace = routing.tallies.knownPaceOf(verdict.shape.sql());
+      }
+      Pace pace = verdict.pace;
+      if (pace != null && pace.isHopeless(verdict.shape, arguments, routing.nowNanos())) {
+        throw Call.tooSlow();
+      }
+      long patienceNanos =
+          pace == null ? Pace.LEAST_PATIENCE_NANOS : pace.patienceNanos(routing.nowNanos());
+      long nowMicros = verdict.query.isVolatile() ? nowMicros(request) : 0;
+      if (nowMicros < 0) {
+        return null;
+      }
+      Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.stalenessNanos());
+      request.keep(index, asked);
+      asked.isEarly = isAhead;
+      asked.pinnedTs = state.pinnedTs;
+      asked.chargeTo(client.onFetchedBytes);
+
+      Call call =
+          new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
+      asked.call = call;
+      Read read =
+          new Read(
+              call, state.token, asked.maxStalenessNanos, state.pinnedTs, verdict.catalogVersion);
+      if (mayPassWrites) {
+        // Later writes must not keep a read waiting that is made again.
+        asked.others =
+            fetch != null && fetch.others != null && fetch.basis.equals(verdict)
+                ? fetch.others
+                : othersWrites(verdict.tables);
+        read = read.after(asked.others);
+      }
+      routing.backend.read(read, 0, asked);
+      fetch = asked;
+    }
+    fetch.isEarly &= isAhead;
+    hasProvedCatalog = true;
+    if (!(outcomeOf(fetch) instanceof ReadResult result)) {
+      return null;
+    }
+    if (result.rest() != null) {
+      // A later page could fail, when it is too late to pass the group through.
+      fetch.isWanted = false;
+      throw Reasons.because("its result is too large for a site to hold");
+    }
+    requireVersion(result.catalogVersion());
+    if (bytes > MAX_BYTES) {
+      throw Reasons.because("the results of its pipeline are too large to hold");
+    }
+    bytes += result.rows().bytes().length;
+    state.snapshot = result.label();
+    state.raiseToken(result.label());
+    state.source = Parameters.nameOf(result.source());
+    return result.rows();
+  }
+
+  /** The rows of {@code tidemark.queries}, or null if they have not come. */
+  @Nullable List<Figures> figures(WaitingMessage request, int index) {
+    record Gathered(List<Figures> figures) {}
+    Fetch<?> fetch = request.fetch(index);
+    if (fetch == null) {
+      Fetch<Gathered> asked = new Fetch<>(request, 0, 0);
+      request.keep(index, asked);
+      routing.tallies.gather(figures -> asked.succeed(new Gathered(figures)));
+      fetch = asked;
+    }
+    pending += fetch.isDoneOr(wake) ? 0 : 1;
+    return fetch.value instanceof Gathered gathered ? gathered.figures : null;
+  }
+
+  /**
+   * PostgreSQL's time, no staler than the read may be and no earlier than any commit that the
+   * session has seen. It is -1 while the run waits for the log.
+   */
+  private long nowMicros(WaitingMessage request) {
+    LogSight sight = routing.backend.sight(0, state.stalenessNanos());
+    if (sight != null && sight.isFloorProved() && sight.closedTs() < state.token) {
+      awaitLog(state.token, request);
+      return -1;
+    }
+    long micros = sight == null || !sight.isFloorProved() ? 0 : sight.microsSince(sight.floorTs());
+    if (micros == 0) {
+      throw Reasons.because(
+          "it reads the clock, and the node has not had PostgreSQL's time lately");
+    }
+    return micros;
+  }
+
+  private boolean serves(Fetch<?> fetch, Object basis, long token) {
+    return fetch.basis.equals(basis)
+        && fetch.maxStalenessNanos <= state.stalenessNanos()
+        && (fetch.token >= token
+            || !(fetch.value instanceof ReadResult result)
+            || result.label() >= token);
+  }
+
+  /** A group that described a query but ran none has yet to show that its catalog is fresh. */
+  void endGroup(WaitingMessage last) {
+    if (usesCatalog && !hasProvedCatalog) {
+      Fetch<?> fetch = last.fetch(0);
+      if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
+        Fetch<Catalog> asked = new Fetch<>(last, state.token, state.stalenessNanos());
+        last.keep(0, asked);
+        routing.backend.catalog(asked.token, asked.maxStalenessNanos, 0, asked);
+        fetch = asked;
+      }
+      if (outcomeOf(fetch) instanceof Catalog fresh) {
+        requireVersion(fresh.version());
+      }
+    }
+    usesCatalog = false;
+    hasProvedCatalog = false;
+  }
+
+  /** Has the run wait for another session's trip, and be tried again in a moment. */
+  void awaitOthers() {
+    if (impatience != null) {
+      throw impatience;
+    }
+    pending++;
+  }
+
+  /** Has the run wait until the node's log has reached a timestamp. */
+  void awaitLog(long ts, WaitingMessage request) {
+    // The first place may hold the outcome of an earlier run's read.
+    Fetch<?> fetch = request.fetch(1);
+    if (fetch == null || fetch.token < ts) {
+      Fetch<Catalog> asked = new Fetch<>(request, ts, state.stalenessNanos());
+      request.keep(1, asked);
+      routing.backend.catalog(ts, asked.maxStalenessNanos, 0, asked);
+      fetch = asked;
+    }
+    if (outcomeOf(fetch) != null) {
+      throw Reasons.because("the site's log is behind");
+    }
+  }
+
+  /** The verdict rests on the rights and names in its catalog. */
+  private void requireVersion(long version) {
+    if (version != Objects.requireNonNull(catalog).version()) {
+      throw Reasons.because("the schema has just changed");
+    }
+  }
+
+  private @Nullable Object outcomeOf(Fetch<?> fetch) {
+    if (!fetch.isDoneOr(wake)) {
+      if (impatience != null) {
+        hasFallenBack = true;
+        throw impatience;
+      }
+      pending++;
+    }
+    SqlException error = fetch.error;
+    if (error == null) {
+      return fetch.value;
+    }
+    // A site sheds to spare home, which passing through would not.
+    if (error.state().equals(SqlState.OVERLOADED)) {
+      throw new SessionStatements.Refusal(error);
+    }
+    if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
+        && fetch.basis instanceof Verdict verdict) {
+      verdict.gaveUpNanos = routing.nowNanos() | 1;
+      verdict.whyGaveUp = "as it ran in the site, " + error.getMessage();
+      throw Reasons.because(verdict.whyGaveUp);
+    }
+    if (error.is(SqlState.TOO_SLOW) && fetch.basis instanceof Verdict verdict) {
+      verdict.pace = routing.tallies.paceOf(verdict.shape.sql());
+      verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), routing.nowNanos());
+      throw error;
+    }
+    hasFallenBack = error.state().equals(SqlState.READ_REFUSED);
+    // The message of an error in running it may quote a row.
+    throw hasFallenBack
+        ? error
+        : Reasons.because("it failed in the site, with SQLSTATE " + error.state());
+  }
+}

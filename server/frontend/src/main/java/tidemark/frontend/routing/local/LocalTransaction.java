@@ -1,0 +1,154 @@
+package tidemark.frontend.routing.local;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.routing.text.Sql;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * Follows a transaction that has only read. Each statement that shapes it is also written down, for
+ * PostgreSQL to run if anything in it is passed through. Methods throw {@link Reasons#because} if
+ * it takes PostgreSQL.
+ */
+final class LocalTransaction {
+  private static final int MAX_DEFERRED_CHARS = 16 << 10;
+  private static final int MAX_SAVEPOINTS = 16;
+
+  private final State state;
+  private final Passage passage;
+
+  LocalTransaction(State state, Passage passage) {
+    this.state = state;
+    this.passage = passage;
+  }
+
+  void begin(Statement.Modes modes) {
+    if (state.status != 'I') {
+      throw Reasons.because("a transaction is open already");
+    }
+    state.status = 'T';
+    state.isolation = state.settings.isolation;
+    state.isReadOnly = "on".equals(state.settings.get("default_transaction_read_only"));
+    state.hasQueried = false;
+    state.beganNanos = state.clock.getAsLong();
+    state.deferred = "BEGIN" + adopt(modes) + ";";
+  }
+
+  void setModes(Statement.Modes modes) {
+    requireOwn();
+    if (state.hasQueried || state.savepoint != null) {
+      throw Reasons.because("it is not at the start of its transaction");
+    }
+    defer("SET TRANSACTION" + adopt(modes));
+  }
+
+  private String adopt(Statement.Modes modes) {
+    Statement.Isolation level = modes.isolation();
+    Boolean readOnly = modes.readOnly();
+    state.isolation = level == null ? state.isolation : PostgresSettings.nameOf(level);
+    state.isReadOnly = readOnly == null ? state.isReadOnly : readOnly;
+    return (level == null ? "" : " ISOLATION LEVEL " + PostgresSettings.nameOf(level))
+        + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
+  }
+
+  /**
+   * Changes a setting, which the site has found to take the value.
+   *
+   * @param sql does the same in PostgreSQL
+   */
+  void set(String name, @Nullable String value, boolean isLocal, String sql) {
+    requireOwn();
+    if (state.pinnedTs != 0) {
+      throw Reasons.because("it changes a setting under which its snapshot has been read");
+    }
+    State.Outcomes before =
+        Objects.requireNonNullElse(
+            state.outcomes, new State.Outcomes(state.settings, state.settings));
+    PostgresSettings rolledBack = before.rolledBack().knowing(name);
+    PostgresSettings committed =
+        before.committed().equals(before.rolledBack())
+            ? rolledBack
+            : before.committed().knowing(name);
+    state.outcomes =
+        new State.Outcomes(isLocal ? committed : with(committed, name, value), rolledBack);
+    state.settings = with(state.settings, name, value);
+    defer(sql);
+  }
+
+  static PostgresSettings with(PostgresSettings settings, String name, @Nullable String value) {
+    PostgresSettings changed = value == null ? settings.without(name) : settings.with(name, value);
+    if (changed == null) {
+      throw Reasons.because("only PostgreSQL can check the setting");
+    }
+    return changed;
+  }
+
+  void save(String name) {
+    requireOwn();
+    int depth = 0;
+    for (State.Savepoint each = state.savepoint; each != null; each = each.before().savepoint) {
+      depth++;
+    }
+    if (depth == MAX_SAVEPOINTS) {
+      throw Reasons.because("its transaction has many savepoints");
+    }
+    state.savepoint = new State.Savepoint(name, state.copy());
+    defer(making(name));
+  }
+
+  void release(String name) {
+    State before = find(name).before();
+    state.savepoint = before.savepoint;
+    if (state.deferred.equals(before.deferred + making(name) + ";")) {
+      state.deferred = before.deferred;
+    } else {
+      defer("RELEASE SAVEPOINT " + Sql.name(name));
+    }
+  }
+
+  void rollBackTo(String name) {
+    State.Savepoint found = find(name);
+    State before = found.before();
+    if (!Objects.equals(state.outcomes, before.outcomes)
+        || !state.settings.equals(before.settings)) {
+      throw Reasons.because("it undoes a setting");
+    }
+    state.savepoint = found;
+    state.portals = before.portals;
+    state.setStaleness(before.stalenessAfterCommit, false);
+    state.setStaleness(before.staleness, true);
+    state.deferred = before.deferred;
+    defer(making(name));
+  }
+
+  private static String making(String savepoint) {
+    return "SAVEPOINT " + Sql.name(savepoint);
+  }
+
+  private State.Savepoint find(String name) {
+    requireOwn();
+    for (State.Savepoint each = state.savepoint; each != null; each = each.before().savepoint) {
+      if (each.name().equals(name)) {
+        return each;
+      }
+    }
+    throw Reasons.because("the site knows no such savepoint");
+  }
+
+  private void requireOwn() {
+    if (state.status != 'T' || passage.isInTransaction()) {
+      throw Reasons.because(state.status == 'I' ? "no transaction is open" : Reasons.GONE);
+    }
+  }
+
+  private void defer(String sql) {
+    if (state.deferred.length() + sql.length() > MAX_DEFERRED_CHARS) {
+      throw Reasons.because("its transaction has changed too many settings");
+    }
+    state.deferred += sql + ";";
+  }
+}

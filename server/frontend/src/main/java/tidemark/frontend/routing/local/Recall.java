@@ -1,0 +1,248 @@
+package tidemark.frontend.routing.local;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.state.KeptAnswers.Answer;
+import tidemark.frontend.routing.state.KeptAnswers.Part;
+import tidemark.frontend.routing.state.KeptAnswers.Question;
+import tidemark.frontend.routing.state.PinnedRead;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.SpentPortal;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.routing.text.Text;
+import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.plan.Footprint;
+
+/**
+ * Answers the queries of a {@link LocalRun} from {@link KeptAnswers}, and leaves it the other
+ * messages. It throws if any reply is missing.
+ */
+public final class Recall {
+  private record Portal(
+      RoutedStatement statement,
+      Footprint footprint,
+      PostgresSettings settings,
+      WaitingMessage bind) {}
+
+  private final Routing routing;
+  private final LocalRun run;
+  private final State state;
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  public Recall(Routing routing, LocalRun run) {
+    this.routing = routing;
+    this.run = run;
+    state = run.state;
+  }
+
+  boolean hasPortals() {
+    return !portals.isEmpty();
+  }
+
+  /** Gives false if the message is not of a query whose answers are kept. */
+  boolean take(WaitingMessage request) {
+    Portal portal = portals.get(request.portal);
+    if (portal != null && (request.type == 'E' || request.isOfPortal)) {
+      takeOfPortal(request, portal);
+      return true;
+    }
+    if (portal != null && request.type == 'B') {
+      throw missing();
+    }
+    boolean namesStatement = request.type == 'B' || (request.type == 'D' && !request.isOfPortal);
+    RoutedStatement statement = namesStatement ? run.statement(request.statement) : null;
+    Text text =
+        request.type == 'Q' || request.type == 'P'
+            ? request.text()
+            : statement == null ? null : statement.text;
+    Footprint footprint =
+        text == null
+            ? null
+            : routing.footprints.on(text, state.settings, sight().catalog()).footprint();
+    if (text == null || footprint == null) {
+      return false;
+    }
+    run.planner.admitQuery(text);
+    if (statement != null) {
+      statement.requireReadAsUnder(state.settings);
+    }
+    if (request.type == 'Q') {
+      run.closeUnnamed();
+      sendRows(find(Part.QUERY, footprint, null, null, request), text, request);
+      run.ready();
+    } else if (statement == null) {
+      send(find(Part.PARSE, footprint, run.prepare(request), null, request));
+    } else if (request.type == 'D') {
+      describe(find(Part.STATEMENT_DESCRIPTION, footprint, statement, null, request), statement);
+    } else {
+      run.admitPortal(request.portal);
+      portals.put(request.portal, new Portal(statement, footprint, state.settings, request));
+      run.steps.add(Step.signal('2'));
+    }
+    return true;
+  }
+
+  private void takeOfPortal(WaitingMessage request, Portal portal) {
+    if (request.type == 'C' || !portal.settings.equals(state.settings)) {
+      throw missing();
+    }
+    RoutedStatement statement = portal.statement;
+    run.planner.admitQuery(statement.text);
+    if (request.type == 'E') {
+      portals.remove(request.portal);
+      state.portals = new SpentPortal(request.portal, null, "SELECT", state.portals);
+      sendRows(
+          find(Part.EXECUTE, portal.footprint, statement, portal.bind, request),
+          statement.text,
+          request);
+      return;
+    }
+    Answer answer =
+        find(Part.PORTAL_DESCRIPTION, portal.footprint, statement, portal.bind, request);
+    if (statement.name.isEmpty()) {
+      send(answer);
+    } else {
+      describe(answer, statement);
+    }
+  }
+
+  /** If the log has yet to come far enough, the run is left waiting, and will be made again. */
+  private Answer find(
+      Part part,
+      Footprint footprint,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind,
+      WaitingMessage request) {
+    run.takeToken(footprint.token());
+    if (part.hasRows()) {
+      run.queries.requireSnapshotFor(footprint.tables());
+      run.reads.shareToken(footprint.tables(), request.fetch(1));
+    }
+    LogSight sight = sight();
+    Answer answer =
+        routing.kept.get(Question.of(part, state.settings, footprint, statement, bind), sight);
+    if (answer == null || !sight.isFloorProved()) {
+      throw missing();
+    }
+    long closedTs = sight.closedTs();
+    long neededTs = Math.max(sight.floorTs(), answer.tokenTs());
+    if (closedTs < neededTs) {
+      run.reads.awaitLog(neededTs, request);
+    } else if (part.hasRows() && !run.reads.waits()) {
+      if (state.pinnedTs != 0 && !sight.isUntouchedSince(footprint.tables(), state.pinnedTs)) {
+        throw missing();
+      }
+      state.snapshot = state.pinnedTs != 0 ? state.pinnedTs : closedTs;
+      state.raiseToken(state.snapshot);
+      run.queries.confirmSnapshotFor(footprint.tables());
+      state.source = "node";
+      if (state.sharesSnapshot()) {
+        pin(answer, statement == null ? request.text() : statement.text, statement, bind);
+      }
+    }
+    return answer;
+  }
+
+  private void pin(
+      Answer answer,
+      Text text,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind) {
+    state.pinnedTs = state.snapshot;
+    state.pinnedReads =
+        new PinnedRead(
+            text.sql,
+            statement == null ? List.of() : statement.types(),
+            bind,
+            answer.tables(),
+            true,
+            () ->
+                messagesOf(answer).stream()
+                    .filter(each -> each.type() == 'D')
+                    .map(each -> ByteBuffer.wrap(each.bytes()))
+                    .toList(),
+            PinnedRead.bytesWith(state.pinnedReads, text.sql, bind, answer.messages().length),
+            state.pinnedReads);
+  }
+
+  private static List<FramedMessage> messagesOf(Answer answer) {
+    List<FramedMessage> messages = new ArrayList<>();
+    for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
+      byte[] bytes = new byte[lengthOfNext(rest)];
+      rest.get(bytes);
+      messages.add(new FramedMessage((char) bytes[0], bytes, true, true));
+    }
+    return messages;
+  }
+
+  private LogSight sight() {
+    LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
+    if (sight == null) {
+      throw missing();
+    }
+    return sight;
+  }
+
+  public void describe(Answer answer, RoutedStatement statement) {
+    send(answer);
+    run.onCommit.add(() -> messagesOf(answer).forEach(statement::remember));
+  }
+
+  private void sendRows(Answer answer, Text text, WaitingMessage request) {
+    if (request.type == 'E' && answer.rows() >= request.maxRows) {
+      throw missing();
+    }
+    run.queries.admitKeptRows(text);
+    run.onCommit.add(routing.kept.hits::increment);
+    send(answer);
+  }
+
+  private void send(Answer answer) {
+    ByteBuffer rest = ByteBuffer.wrap(answer.messages());
+    run.steps.add(
+        out -> {
+          while (rest.hasRemaining() && out.size() < Step.CHUNK_BYTES) {
+            int length = lengthOfNext(rest);
+            out.raw(answer.messages(), rest.position(), length);
+            rest.position(rest.position() + length);
+          }
+          return !rest.hasRemaining();
+        });
+  }
+
+  private static int lengthOfNext(ByteBuffer messages) {
+    return 1 + messages.getInt(messages.position() + 1);
+  }
+
+  private static SqlException missing() {
+    return Reasons.because("no answer to it is kept");
+  }
+
+  /** Answers all but the last message of a group that only asks for a description, or throws. */
+  public void describe(List<WaitingMessage> group, Passage passage) {
+    WaitingMessage parse = group.getFirst();
+    LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
+    KeptAnswers.Answer answer = passage.descriptions.find(group, state, sight, passage);
+    if (answer == null || sight == null) {
+      run.reads.awaitOthers();
+      return;
+    }
+    if (sight.closedTs() < sight.floorTs()) {
+      run.reads.awaitLog(sight.floorTs(), parse);
+    }
+    state.hasQueried = true;
+    describe(answer, run.prepare(parse));
+  }
+}

@@ -1,0 +1,29 @@
+package tidemark.frontend.routing.local;
+
+import java.util.Map;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Origin;
+
+/** Decides whether the site may follow {@code SET LOCAL ROLE} without PostgreSQL. */
+final class RoleChanges {
+  private RoleChanges() {}
+
+  static void requireAllowed(String wanted, boolean isLocal, State state, LocalReads reads) {
+    Origin origin = reads.freshCatalog().origin();
+    Map<String, Role> roles = origin == null ? Map.of() : origin.definitions().roles();
+    Role login = roles.get(String.valueOf(state.settings.get("session_authorization")));
+    // PostgreSQL tells the client whenever it becomes a superuser, or ceases to be one.
+    boolean isAllowed =
+        isLocal
+            && login != null
+            && login.mayBecome().contains(wanted)
+            && login.mayBecome().stream()
+                .map(roles::get)
+                .noneMatch(role -> role == null || role.readsAll());
+    if (!isAllowed) {
+      throw Reasons.because("only PostgreSQL can check this change of role");
+    }
+  }
+}

@@ -1,0 +1,419 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.routing.state.LocalCursor;
+import tidemark.frontend.routing.state.ParameterReporter;
+import tidemark.frontend.routing.state.RoutedNamespace;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.SpentPortal;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.LiteralSettings;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Note.Prepare.Use;
+
+/** Writes a session's messages for home, with the notes that let any connection run them. */
+final class Outbound {
+  private static final int MAX_PORTALS = 1_000;
+
+  /**
+   * What is known of a message that awaits its answer.
+   *
+   * @param text what it runs, if it runs anything
+   * @param described the statement that it describes, if that has to be remembered. If it is ours,
+   *     the one whose {@link LiteralSettings} it shows.
+   * @param leavesOpen whether a transaction is open after it, if all goes well
+   * @param changes what it does to prepared statements
+   * @param onAnswer counts the statement that it runs
+   * @param isOurs whether the client knows nothing of it
+   */
+  record Sent(
+      @Nullable Text text,
+      @Nullable RoutedStatement described,
+      boolean leavesOpen,
+      List<RoutedNamespace.Change> changes,
+      @Nullable Runnable onAnswer,
+      boolean isOurs) {
+    boolean mayCommit() {
+      return !leavesOpen || (text != null && text.traits().commits);
+    }
+  }
+
+  private final Routing routing;
+  private final RoutedNamespace namespace;
+  private final Awaited<Sent> awaited;
+  private final ParameterReporter reporter;
+  private final OwnSettings ownSettings;
+  private final Map<String, RoutedStatement> portals = new HashMap<>();
+
+  /** The statements that this group has had the connection hold. */
+  private final Set<RoutedStatement> ensured = new HashSet<>();
+
+  /** Whether the settings may differ by now from those that PostgreSQL last reported. */
+  private boolean areSettingsInDoubt;
+
+  /** The last Parse of an unnamed statement among those at hand. The others are gone at once. */
+  private @Nullable WaitingMessage lastUnnamed;
+
+  /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
+  private boolean hasFailed;
+
+  private final ByteWriter bytes = new ByteWriter();
+
+  /** Whether a transaction is open once all that was sent has run. */
+  boolean expectsTransaction;
+
+  Outbound(
+      Routing routing,
+      RoutedNamespace namespace,
+      ParameterReporter reporter,
+      Awaited<Sent> awaited) {
+    this.reporter = reporter;
+    this.routing = routing;
+    this.namespace = namespace;
+    this.awaited = awaited;
+    ownSettings = new OwnSettings(routing::tokenOffset);
+  }
+
+  /** PostgreSQL has answered all that was sent. */
+  void onAnswered() {
+    // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
+    areSettingsInDoubt &= expectsTransaction;
+  }
+
+  /** Takes the requests that are about to be sent. */
+  void foresee(List<WaitingMessage> requests) {
+    for (WaitingMessage request : requests) {
+      lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
+    }
+  }
+
+  /** Takes all that has been written. */
+  byte[] take() {
+    byte[] taken = bytes.toBytes();
+    bytes.clear();
+    return taken;
+  }
+
+  void check(SnapshotCheck check) {
+    check.writeTo(bytes);
+  }
+
+  void note(Note note) {
+    bytes.raw(note.message().bytes());
+  }
+
+  /** Brings PostgreSQL up to date with what the site has answered since the last group. */
+  void beginGroup(List<WaitingMessage> group, State state) {
+    ensured.clear();
+    hasFailed = state.status == 'E';
+    boolean namesOurs =
+        group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
+    String settings = ownSettings.beginGroup(namesOurs, state);
+    if (settings != null) {
+      note(new Note.Replay(settings, Note.Replay.ANY));
+    }
+    if (!state.deferred.isEmpty()) {
+      areSettingsInDoubt |= !state.settings.literals().equals(reporter.literals());
+      note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
+      expectsTransaction = true;
+    }
+    if ((state.hasMetQuery || (state.status == 'I' && state.statementsRun > 0))
+        && group.stream().map(this::textOf).anyMatch(it -> it != null && !it.traits().isData)) {
+      // After the query that came before a Flush, PostgreSQL refuses another isolation level.
+      // After any statement it refuses those that must run alone, and UNLISTEN takes no snapshot.
+      runUnseen(state.hasMetQuery ? "SELECT WHERE false" : "UNLISTEN \"tidemark nothing\"");
+    }
+    state.statementsRun = 0;
+    state.hasMetQuery = false;
+    namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
+  }
+
+  /** Gives a connection that the session has just taken the cursors that the site holds. */
+  void handOver(Map<String, LocalCursor> cursors) {
+    cursors.forEach(
+        (name, cursor) ->
+            note(
+                new Note.Replay(
+                    FramedMessage.fromText(cursor.declaration(name, routing.formats)), 'I')));
+  }
+
+  /** The text that a message parses or binds. */
+  @Nullable Text textOf(WaitingMessage request) {
+    if (request.type == 'Q' || request.type == 'P') {
+      return request.text();
+    }
+    RoutedStatement statement = request.type == 'B' ? namespace.get(request.statement) : null;
+    return statement == null ? null : statement.text;
+  }
+
+  /**
+   * @param why it is not answered in the site
+   */
+  void send(WaitingMessage request, Departure why, State state) {
+    switch (request.type) {
+      case 'Q' -> query(request, why, state);
+      case 'P' -> parse(request);
+      case 'B' -> bind(request);
+      case 'D' -> describe(request);
+      case 'E' -> execute(request, why, state);
+      case 'C' -> close(request);
+      case 'F' -> pass(request, new Text("call", null), null, List.of());
+      case 'S' -> pass(request, null, null, List.of());
+      case 'd' -> bytes.raw(copyData(request.message).bytes());
+      default -> bytes.raw(request.message.bytes());
+    }
+  }
+
+  /** Where one CopyData ends means nothing, so each piece can be a message of its own. */
+  private static FramedMessage copyData(FramedMessage piece) {
+    int start = piece.isFirst() ? FramedMessage.HEADER_BYTES : 0;
+    return piece.isFirst() && piece.isLast()
+        ? piece
+        : FramedMessage.of('d', out -> out.raw(piece.bytes(), start, piece.bytes().length - start));
+  }
+
+  private void pass(
+      WaitingMessage request,
+      @Nullable Text text,
+      @Nullable RoutedStatement described,
+      List<RoutedNamespace.Change> changes) {
+    bytes.raw(request.message.bytes());
+    awaited.add(request.type, new Sent(text, described, expectsTransaction, changes, null, false));
+  }
+
+  private void query(WaitingMessage request, Departure why, State state) {
+    Text text = request.text();
+    namespace.settle(namespace.propose("", null), true);
+    List<RoutedNamespace.Change> changes = prepareFor(text);
+    foresee(text.traits());
+    String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
+    bytes.raw((sql.equals(text.sql) ? request.message : FramedMessage.query(sql)).bytes());
+    awaited.add('Q', running(text, changes, why));
+  }
+
+  private void parse(WaitingMessage request) {
+    ensureExecuted(request.text());
+    RoutedStatement statement = namespace.create(request.statement, request.text());
+    List<RoutedNamespace.Change> changes = List.of();
+    if (statement.name.isEmpty() || !occupy(statement.name)) {
+      changes = List.of(namespace.propose(statement.name, statement));
+      ensured.add(statement);
+    }
+    statement.wasSent = true;
+    note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
+    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
+    boolean mayBeParsedAgain = !statement.name.isEmpty() || request.equals(lastUnnamed);
+    lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
+    if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
+      runUnseen(LiteralSettings.show(), statement);
+    } else {
+      statement.literals = reporter.literals();
+    }
+  }
+
+  private void bind(WaitingMessage request) {
+    RoutedStatement statement = ensureAsPrepared(request.statement, Use.BOUND);
+    if (portals.size() >= MAX_PORTALS) {
+      portals.clear();
+    }
+    portals.remove(request.portal);
+    if (statement != null) {
+      portals.put(request.portal, statement);
+    }
+    pass(request, null, null, List.of());
+  }
+
+  private void describe(WaitingMessage request) {
+    RoutedStatement statement =
+        request.isOfPortal
+            ? portals.get(request.portal)
+            : ensureAsPrepared(request.statement, Use.BOUND);
+    // Nobody relies on the description of an unnamed statement's portal for the next.
+    boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
+    pass(request, null, matters ? statement : null, List.of());
+  }
+
+  private void execute(WaitingMessage request, Departure why, State state) {
+    RoutedStatement statement = portals.get(request.portal);
+    if (statement == null) {
+      pass(request, new Text("fetch", null), null, List.of());
+      return;
+    }
+    Traits traits = statement.text.traits();
+    String update = ownSettings.before(traits, state);
+    if (update != null) {
+      runUnseen(update);
+    }
+    List<RoutedNamespace.Change> changes = prepareFor(statement.text);
+    foresee(traits);
+    bytes.raw(request.message.bytes());
+    awaited.add('E', running(statement.text, changes, why));
+  }
+
+  /** Has PostgreSQL refuse a Bind to the name of a portal that the site has run. */
+  void handOverPortal(WaitingMessage request, State state) {
+    if (request.type == 'B'
+        && !request.portal.isEmpty()
+        && SpentPortal.find(state.portals, request.portal) != null) {
+      sendUnseen("", request.portal, List.of(), null);
+    }
+    state.portals = SpentPortal.after(state.portals, request, textOf(request));
+  }
+
+  private void runUnseen(String sql) {
+    runUnseen(sql, null);
+  }
+
+  private void runUnseen(String sql, @Nullable RoutedStatement described) {
+    String name = OwnSettings.UPDATE;
+    sendUnseen(
+        sql,
+        name,
+        List.of(
+            FramedMessage.of('E', out -> FramedMessage.put(out, name).bigEndian(0, Integer.BYTES)),
+            FramedMessage.about('C', 'P', name)),
+        described);
+  }
+
+  /** It closes its statement first as well, since an error skips the closing afterwards. */
+  private void sendUnseen(
+      String sql,
+      String portal,
+      List<FramedMessage> afterBind,
+      @Nullable RoutedStatement described) {
+    String name = OwnSettings.UPDATE;
+    FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
+    List<FramedMessage> messages = new ArrayList<>(List.of(closeStatement));
+    messages.add(FramedMessage.parse(name, sql, List.of()));
+    messages.add(
+        FramedMessage.of(
+            'B', out -> FramedMessage.put(FramedMessage.put(out, portal), name).raw(new byte[6])));
+    messages.addAll(afterBind);
+    messages.add(closeStatement);
+    for (FramedMessage message : messages) {
+      bytes.raw(message.bytes());
+      awaited.add(
+          message.type(), new Sent(null, described, expectsTransaction, List.of(), null, true));
+    }
+  }
+
+  private Sent running(Text text, List<RoutedNamespace.Change> changes, Departure why) {
+    // A token that is handed in beside a write reads nothing in PostgreSQL.
+    boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
+    (isRead ? routing.passedReads : routing.passedOthers).increment();
+    return new Sent(
+        text,
+        null,
+        expectsTransaction,
+        changes,
+        () -> why.count(text, routing.tallies, routing.nowNanos()),
+        false);
+  }
+
+  private void close(WaitingMessage request) {
+    pass(
+        request,
+        null,
+        null,
+        request.isOfPortal ? List.of() : List.of(namespace.propose(request.statement, null)));
+  }
+
+  /** Readies the prepared statements that a text names, and gives what it does to them. */
+  private List<RoutedNamespace.Change> prepareFor(Text text) {
+    Traits traits = text.traits();
+    expectsTransaction = traits.leavesOpen(expectsTransaction);
+    namespace.hasPreparedBySql |= traits.prepares;
+    ensureExecuted(text);
+    hasFailed = false;
+    // A trigger, a view or a policy can change a setting too.
+    areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;
+    traits.deallocated.forEach(this::occupy);
+    return (traits.deallocatesAll ? namespace.names() : traits.deallocated)
+        .stream().map(name -> namespace.propose(name, null)).toList();
+  }
+
+  /** Whether a group has to wait for the answers to earlier ones. */
+  boolean isInDoubt(List<WaitingMessage> group) {
+    for (WaitingMessage request : group) {
+      Text text = textOf(request);
+      boolean namesStatement = "PBD".indexOf(request.type) >= 0 && !request.isOfPortal;
+      if ((namesStatement && namespace.isInDoubt(request.statement, request.type != 'P'))
+          || (text != null && (!text.traits().deallocated.isEmpty() || text.traits().showsOurs))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Its literals keep the values that they had when the client prepared it. */
+  private @Nullable RoutedStatement ensureAsPrepared(String name, Use use) {
+    RoutedStatement statement = namespace.get(name);
+    if (statement == null
+        || statement.literals == null
+        || hasFailed
+        || (use == Use.BOUND && ensured.contains(statement))
+        || !(areSettingsInDoubt
+            ? statement.text.hasOpenLiterals()
+            : statement.isReadOtherwise(reporter.literals()))) {
+      return ensure(name, use);
+    }
+    runUnseen(FramedMessage.fromText(statement.literals.enter()));
+    ensure(name, Use.NAMED);
+    runUnseen(LiteralSettings.leave());
+    return statement;
+  }
+
+  /** PostgreSQL looks for what an {@code EXECUTE} names as soon as it parses that. */
+  private void ensureExecuted(Text text) {
+    Traits traits = text.traits();
+    (traits.listsPrepared ? namespace.names() : traits.executed)
+        .forEach(name -> ensureAsPrepared(name, Use.NAMED));
+  }
+
+  private @Nullable RoutedStatement ensure(String name, Use use) {
+    RoutedStatement statement = namespace.get(name);
+    if (statement != null && (ensured.add(statement) || use == Use.NAMED)) {
+      if (use == Use.BOUND) {
+        ensureExecuted(statement.text);
+      }
+      statement.wasSent = true;
+      note(new Note.Prepare(statement.id, statement.parse().bytes(), use, statement.resultType));
+    }
+    return statement;
+  }
+
+  /**
+   * If the session has a statement of this name, gives the connection one too, by a Parse that
+   * cannot fail. That is enough for PostgreSQL to drop it, or to say that the name is taken.
+   */
+  private boolean occupy(String name) {
+    RoutedStatement taken = namespace.get(name);
+    if (taken != null) {
+      RoutedStatement empty = namespace.create(name, new Text("", List.of()));
+      note(new Note.Prepare(empty.id, empty.parse().bytes(), Use.NAMED, 0));
+      taken.wasSent = true;
+      ensured.remove(taken);
+    }
+    return taken != null;
+  }
+
+  private void foresee(Traits traits) {
+    if (traits.copies() || traits.setsStaleness) {
+      note(new Note.Foresee(traits.copies(), traits.setsStaleness));
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.session.Setting;
+import tidemark.passthrough.wire.FramedMessage;
+
+/**
+ * Keeps Tidemark's settings current in PostgreSQL, which takes any name with a dot and so can
+ * answer for them in the midst of other SQL. They are set before a group. Where its statements
+ * change them, an <i>update</i> runs before the one that shows them, unseen by the client.
+ */
+final class OwnSettings {
+  /** Names an update's statement, portal and column. */
+  static final String UPDATE = "tidemark settings";
+
+  private static final String STALENESS = Setting.MAX_STALENESS.sqlName();
+
+  /** What is added to a WAL position to make it a token. */
+  private final LongSupplier offset;
+
+  // Of the group that is being sent.
+  private boolean wereSet;
+  private boolean hasRead;
+  private boolean hasWritten;
+  private boolean hasEnded;
+  private boolean hasCommitted;
+  private boolean wasHandedAny;
+  private boolean isLabelOfCommit;
+
+  OwnSettings(LongSupplier offset) {
+    this.offset = offset;
+  }
+
+  /**
+   * Gives the SQL to run before a group, if any.
+   *
+   * @param areNamed whether the part of the group that has come names one of the settings
+   */
+  @Nullable String beginGroup(boolean areNamed, State state) {
+    wereSet = areNamed && state.status != 'E';
+    hasRead = false;
+    hasWritten &= state.status != 'I';
+    hasEnded = false;
+    hasCommitted = false;
+    wasHandedAny = false;
+    isLabelOfCommit = false;
+    return !wereSet
+        ? null
+        : Stream.of(Parameters.TOKEN, Parameters.SNAPSHOT, Parameters.SOURCE, STALENESS)
+            .map(name -> "SET %s = '%s';".formatted(name, state.own(name)))
+            .collect(Collectors.joining());
+  }
+
+  /** Takes the next statement, and gives the update that has to run before it, if any. */
+  @Nullable String before(Traits statement, State state) {
+    wasHandedAny |= statement.givenToken != 0;
+    boolean isBehind = !wereSet || hasRead || hasEnded || wasHandedAny;
+    String update = statement.showsOurs && isBehind ? update(state) : null;
+    wereSet &= !statement.rollsBack;
+    hasRead |= statement.reads;
+    isLabelOfCommit &= !statement.reads;
+    hasWritten |= statement.writes;
+    wasHandedAny |= statement.namesOurs && !statement.showsOurs;
+    if (!statement.leavesOpen(true)) {
+      hasEnded = true;
+      hasCommitted |= statement.commits;
+      isLabelOfCommit |= statement.commits && hasWritten;
+      hasWritten = false;
+    }
+    return update;
+  }
+
+  /** The text of a Query, with the updates that its statements need. */
+  String withUpdates(String sql, Traits traits, State state) {
+    if (!traits.showsOurs || !state.settings.readsAsWeDo) {
+      hasWritten = (hasWritten || traits.writes) && traits.leavesOpen(true);
+      return sql;
+    }
+    StringBuilder changed = new StringBuilder();
+    int start = 0;
+    for (int end : traits.statementEnds) {
+      String statement = sql.substring(start, end);
+      String update = before(Traits.of(statement), state);
+      changed.append(update == null ? "" : update + ";").append(statement);
+      start = end;
+    }
+    return changed.append(sql, start, sql.length()).toString();
+  }
+
+  /** Whether a reply is the first to an update in a Query. */
+  static boolean beginsUpdate(FramedMessage reply) {
+    return reply.type() == 'T'
+        && reply.body().getShort() == 1
+        && FramedMessage.string(reply.body().position(FramedMessage.HEADER_BYTES + Short.BYTES))
+            .equals(UPDATE);
+  }
+
+  /** A query of no rows. The WAL's end covers every commit, and every token that is handed in. */
+  private String update(State state) {
+    String token =
+        hasCommitted || wasHandedAny
+            ? ("GREATEST(%d, (pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(),"
+                    + " '0/0') OPERATOR(pg_catalog.+) %d))::pg_catalog.text")
+                .formatted(state.token, offset.getAsLong())
+            : "'" + state.token + "'";
+    String snapshot = "'" + (hasRead ? "" : state.own(Parameters.SNAPSHOT)) + "'";
+    List<String> calls = new ArrayList<>();
+    calls.add(setting(Parameters.TOKEN, token));
+    calls.add(setting(Parameters.SNAPSHOT, isLabelOfCommit ? token : snapshot));
+    calls.add(setting(Parameters.SOURCE, "'" + (hasRead ? State.POSTGRES : state.source) + "'"));
+    if (!wasHandedAny) {
+      State.Staleness staleness =
+          hasCommitted
+              ? state.stalenessAfterCommit
+              : hasEnded ? state.stalenessAfterRollback : state.staleness;
+      calls.add(setting(STALENESS, "'" + staleness.text() + "'"));
+    }
+    return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL"
+        .formatted(UPDATE, String.join(", ", calls));
+  }
+
+  private static String setting(String name, String expression) {
+    return "pg_catalog.set_config('%s', %s, false)".formatted(name, expression);
+  }
+}

@@ -1,0 +1,184 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.SqlException;
+import tidemark.frontend.gateway.Committed;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Phrase;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.session.Setting;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * What has come of a session's statements since PostgreSQL was last outside a transaction, and what
+ * that makes of its token, its labels and its settings.
+ */
+final class Reckoning {
+  private static final int MAX_QUERIES = 64;
+
+  /** The most that a transaction has done. It only ever moves down this list. */
+  private enum Deed {
+    /** Nothing but the {@link #queries}. */
+    QUERIES,
+    /** Something that may have written, but that is labelled as a read. */
+    UNKNOWN,
+    WRITE
+  }
+
+  final SentWrites writes = new SentWrites();
+  final Presumptions presumptions;
+  private final RoutedSession client;
+
+  /** Those that look harmless. Only a failure makes it worth proving that they are. */
+  private final Set<Text> queries = new HashSet<>(0);
+
+  private Deed deed = Deed.QUERIES;
+  private boolean hasFailed;
+
+  /** The token for the commit that the next reply tells of; 0 if it tells of none. */
+  private long coveredToken;
+
+  Reckoning(RoutedSession client) {
+    this.client = client;
+    presumptions = new Presumptions(client);
+  }
+
+  /** Whether all that has run is proved to have left the database as it was. */
+  boolean isHarmless() {
+    return deed == Deed.QUERIES && queries.stream().allMatch(presumptions::isHarmless);
+  }
+
+  void onError() {
+    hasFailed = true;
+  }
+
+  /** Takes a reply to a statement. A read's labels come before its first row. */
+  void onReply(Text text, FramedMessage reply, Output out) {
+    State state = client.state;
+    Traits traits = text.traits();
+    String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
+    if (traits.reads && !traits.writes && isOfRows(traits, reply, tag)) {
+      state.snapshot = State.NO_SNAPSHOT;
+      state.source = State.POSTGRES;
+      client.reporter.reportLabels(state, out);
+    }
+    // A write whose rows are fetched in parts has run before it has a tag.
+    if (!tag.isEmpty() || reply.type() == 's') {
+      noteRun(text);
+    }
+    if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
+      state.source = State.POSTGRES;
+    } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
+      hasFailed = tag.equals("ROLLBACK");
+    } else if (tag.equals("DISCARD ALL")) {
+      state.token = 0;
+      state.sharesToken = client.initial.sharesToken;
+      state.setStaleness(client.initial.staleness, false);
+    }
+  }
+
+  void noteRun(Text text) {
+    if (text.traits().writes) {
+      deed = Deed.WRITE;
+    } else if (deed == Deed.QUERIES && queries.add(text) && queries.size() > MAX_QUERIES) {
+      deed = isHarmless() ? Deed.QUERIES : Deed.UNKNOWN;
+      queries.clear();
+    }
+  }
+
+  private boolean isOfRows(Traits traits, FramedMessage reply, String tag) {
+    // Among other statements, a read must not replace the label of an earlier write's commit.
+    return (traits.onlyReads || deed != Deed.WRITE)
+        && (reply.type() == 'T' || reply.type() == 'D' || tag.startsWith("SELECT"));
+  }
+
+  void onCovered(long token) {
+    coveredToken = token;
+  }
+
+  /** Before each reply, in case a {@link Note.Covered} has come for it. */
+  void cover(FramedMessage reply, Output out) {
+    if (coveredToken == 0) {
+      return;
+    }
+    State state = client.state;
+    boolean isNotification = reply.type() == 'A';
+    state.raiseToken(coveredToken);
+    if (!isNotification && deed == Deed.WRITE) {
+      state.snapshot = coveredToken;
+    }
+    // Nothing says yet what the transaction wrote.
+    share(coveredToken, Doings.ANYTHING);
+    coveredToken = 0;
+    // While it waits for a notification, JDBC fails on a ParameterStatus.
+    if (!isNotification) {
+      client.reporter.reportLabels(state, out);
+    }
+  }
+
+  void settle(Note.Settled settled, Output out) {
+    State state = client.state;
+    state.raiseToken(settled.token());
+    share(settled.token(), settled.doings());
+    if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
+      state.snapshot = settled.token();
+    }
+    if (settled.settings() != null) {
+      adopt(settled.settings(), state);
+    }
+    client.reporter.reportLabels(state, out);
+  }
+
+  private void share(long token, Doings doings) {
+    if (client.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
+      Committed write = writes.committed(token, doings, client.routing);
+      client.admission.sharedToken().share(write, client.routing.nowNanos());
+    }
+  }
+
+  private void adopt(Map<String, String> found, State state) {
+    Map<String, String> changed = new HashMap<>(client.initial.settings.changed);
+    // A reset undoes what a login trigger has set, but not the name that the client has given.
+    changed.keySet().retainAll(List.of("application_name"));
+    changed.putAll(found);
+    String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
+    changed.keySet().removeIf(Phrase::isOwn);
+    if (!changed.equals(state.settings.changed)) {
+      state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
+    }
+    if (staleness != null) {
+      state.setStaleness(stalenessOf(staleness), false);
+    }
+  }
+
+  /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
+  private State.Staleness stalenessOf(String value) {
+    try {
+      return value.isEmpty() ? client.initial.staleness : State.Staleness.of(value);
+    } catch (SqlException _) {
+      return State.Staleness.of("0");
+    }
+  }
+
+  /** PostgreSQL is outside a transaction again. */
+  void endTransaction() {
+    client.state.endTransaction(!hasFailed);
+    clear();
+  }
+
+  void clear() {
+    deed = Deed.QUERIES;
+    queries.clear();
+    hasFailed = false;
+  }
+}

@@ -1,0 +1,191 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Phrase;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.Note;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.plan.Parsed;
+import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * Follows a transaction that has gone to PostgreSQL, so that the site can go on answering in it.
+ *
+ * <p>At {@code READ COMMITTED} each statement has a snapshot of its own. So a read of tables that
+ * the transaction has not written may be the site's, if it is no older than PostgreSQL's last
+ * reply, which may have waited for a lock. A {@link Note.SoFar} gives both the tables and the
+ * token.
+ *
+ * <p>At {@code REPEATABLE READ} PostgreSQL's snapshot has every commit that the site had heard of
+ * before it sent the transaction, and none beyond that token. A table that the log shows untouched
+ * from the one to the other is therefore the same in the snapshot as in the site.
+ */
+public final class RemoteTransaction {
+  /** Besides the steady ones, these leave nothing for a commit to do. */
+  private static final Set<String> IDLE_FUNCTIONS =
+      Set.of("random", "gen_random_uuid", "clock_timestamp", "current_setting", "version");
+
+  private static final Pattern MAY_LOCK = Pattern.compile("(?i)\\bshare\\b");
+
+  /** Whether all that was sent is known to leave the settings and the isolation level alone. */
+  private boolean isFollowed;
+
+  /** Null until it has begun. */
+  private @Nullable String isolation;
+
+  /** With its {@code SET LOCAL}s, if the site answered any before it went. */
+  private @Nullable PostgresSettings localSettings;
+
+  /** The log just before it was sent. Null if the node had none. */
+  private @Nullable LogSight before;
+
+  /** Whether a statement has been sent that fixes its snapshot, unless it fails. */
+  private boolean hasQueried;
+
+  private boolean hasSnapshot;
+  private boolean hasOnlyRead;
+
+  /** Null unless it came with the last reply. */
+  private Note.@Nullable SoFar soFar;
+
+  private @Nullable Set<Integer> written;
+  private long writtenVersion;
+
+  /**
+   * Before a session with no transaction in PostgreSQL sends its next group.
+   *
+   * @param isWanted false if the site has nothing to gain
+   */
+  void begin(State state, boolean isWanted, Routing routing) {
+    before = isWanted ? routing.backend.sight(0, state.stalenessNanos()) : null;
+    hasQueried = false;
+    hasSnapshot = false;
+    State.Outcomes outcomes = state.outcomes;
+    // A rollback to a savepoint could undo a setting unseen.
+    boolean keepsSettings =
+        outcomes == null
+            || (outcomes.committed().equals(outcomes.rolledBack()) && state.savepoint == null);
+    isFollowed = isWanted && state.status != 'E' && keepsSettings;
+    localSettings = outcomes == null ? null : state.settings;
+    isolation = state.status == 'I' ? null : state.isolation;
+    hasOnlyRead = true;
+  }
+
+  /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
+  void onRun(@Nullable Text text, PostgresSettings settings) {
+    if (!isFollowed || text == null) {
+      isFollowed = false;
+      return;
+    }
+    Traits traits = text.traits();
+    hasQueried |= isolation != null && traits.isData;
+    hasOnlyRead =
+        hasOnlyRead
+            && !traits.writes
+            && traits.routines.stream()
+                .allMatch(
+                    name -> SteadyFunctions.NAMES.contains(name) || IDLE_FUNCTIONS.contains(name))
+            && !MAY_LOCK.matcher(text.sql).find();
+    try {
+      isFollowed = (traits.isData && traits.statementEnds.size() == 1) || follow(text, settings);
+    } catch (SqlException _) {
+      isFollowed = false;
+    }
+  }
+
+  private boolean follow(Text text, PostgresSettings settings) {
+    List<Parsed> statements = text.statements();
+    for (int i = 0; i < statements.size(); i++) {
+      Statement statement = statements.get(i).statement();
+      Phrase phrase = text.phrase(i);
+      if (statement instanceof Statement.Begin begin && isolation == null) {
+        Statement.Isolation level = begin.modes().isolation();
+        isolation = level == null ? settings.isolation : PostgresSettings.nameOf(level);
+      } else if (phrase == null
+          ? !(statement instanceof Statement.Plannable && text.traits().isData)
+          : !(phrase instanceof Phrase.Savepoint
+              || phrase instanceof Phrase.Release
+              || phrase instanceof Phrase.RollBackTo)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether a {@link Note.SoFar} would be of use after what has been sent. */
+  boolean wantsNews() {
+    return isFollowed && isolation != null && !isolation.equals("serializable");
+  }
+
+  void onFailed() {
+    hasQueried = false;
+  }
+
+  void onNews(Note.@Nullable SoFar news) {
+    soFar = news;
+    hasSnapshot |= news != null && hasQueried;
+    writtenVersion = 0;
+  }
+
+  /** Null unless the site may answer in it, under settings that are not the session's. */
+  public @Nullable PostgresSettings localSettings() {
+    return soFar != null && isFollowed ? localSettings : null;
+  }
+
+  public boolean allowsReads() {
+    return soFar != null && wantsNews() && (hasSnapshot || !hasOneSnapshot());
+  }
+
+  private boolean hasOneSnapshot() {
+    return "repeatable read".equals(isolation);
+  }
+
+  /** Throws unless what the site has just read of these tables is what its snapshot has. */
+  public void requireSameAsSnapshot(List<Integer> tables, State state, Routing routing) {
+    if (!hasOneSnapshot()) {
+      return;
+    }
+    LogSight now = routing.backend.sight(0, state.stalenessNanos());
+    if (before == null
+        || now == null
+        || now.closedTs() < state.token
+        || !now.history().equals(before.history())
+        || now.catalog().version() != before.catalog().version()
+        || !now.isUntouchedSince(tables, before.closedTs())) {
+      throw Reasons.because("its tables may have changed since its transaction took its snapshot");
+    }
+  }
+
+  /** Throws unless the transaction sees in these tables what everyone else does. */
+  public void requireUnwritten(List<Integer> tables, Catalog catalog) {
+    if (soFar != null && writtenVersion != catalog.version()) {
+      writtenVersion = catalog.version();
+      written =
+          soFar.written().isEmpty() ? Set.of() : WrittenTables.idsOf(soFar.written(), catalog);
+    }
+    if (soFar == null || written == null || !Collections.disjoint(written, tables)) {
+      throw Reasons.because("its transaction may have written to one of its tables");
+    }
+  }
+
+  /** Whether its end cannot fail, and changes nothing that a client could wait for. */
+  boolean endsUnnoticed() {
+    return soFar != null
+        && wantsNews()
+        && hasOnlyRead
+        && soFar.written().isEmpty()
+        && !soFar.ranRoutines();
+  }
+}

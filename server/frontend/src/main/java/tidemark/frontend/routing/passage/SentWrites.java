@@ -1,0 +1,166 @@
+package tidemark.frontend.routing.passage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlType;
+import tidemark.frontend.gateway.Committed;
+import tidemark.frontend.routing.state.RoutedNamespace;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Formats;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.Limits;
+import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Imprints;
+import tidemark.sql.imprint.Targets;
+import tidemark.sql.plan.Parsed;
+import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Statement;
+
+/**
+ * The writes that a session has passed through since it was last idle. Home says which tables a
+ * transaction may have changed, and these say which rows. It errs wide.
+ */
+final class SentWrites {
+  private static final int MAX_STATEMENTS = 32;
+  private static final int MAX_IMPRINTS = 32;
+  private static final int MAX_MESSAGE_BYTES = 8 << 10;
+
+  /**
+   * @param bind null for a Query
+   */
+  private record Sent(Text text, List<Integer> types, @Nullable WaitingMessage bind) {}
+
+  private final List<Sent> sent = new ArrayList<>(0);
+  private boolean isComplete = true;
+
+  void clear() {
+    sent.clear();
+    isComplete = true;
+  }
+
+  /** Notes a Query, a Bind or a FunctionCall. */
+  void add(WaitingMessage request, RoutedNamespace namespace) {
+    RoutedStatement prepared = request.type == 'B' ? namespace.get(request.statement) : null;
+    Text text = request.type == 'Q' ? request.text() : prepared == null ? null : prepared.text;
+    if (text != null && !text.traits().writes && text.sql.length() <= Limits.STATEMENT_CHARS) {
+      return;
+    }
+    // What a backslash means depends on settings that the transaction may have changed.
+    if (text == null
+        || text.isUnreadableWrite
+        || sent.size() == MAX_STATEMENTS
+        || Math.max(text.sql.length(), request.message.bytes().length) > MAX_MESSAGE_BYTES
+        || text.sql.contains("\\")) {
+      isComplete = false;
+    } else {
+      sent.add(
+          prepared == null
+              ? new Sent(text, List.of(), null)
+              : new Sent(text, prepared.types(), request));
+    }
+  }
+
+  Committed committed(long token, Doings doings, Routing routing) {
+    Set<String> names = doings.written();
+    for (Doings.Basis basis : doings.bases()) {
+      Targets targets = routing.targetsAt(basis.ts());
+      if (names != null && targets != null && isComplete) {
+        Set<String> wholeTables = new HashSet<>(names);
+        List<Imprint> imprints = new ArrayList<>();
+        if (sent.stream()
+            .allMatch(write -> addImprints(write, targets, basis, imprints, wholeTables))) {
+          return new Committed(token, wholeTables, imprints);
+        }
+      }
+    }
+    return new Committed(token, names, List.of());
+  }
+
+  /** Gives false if it may have changed any row of some table. */
+  private static boolean addImprints(
+      Sent write,
+      Targets targets,
+      Doings.Basis basis,
+      List<Imprint> imprints,
+      Set<String> wholeTables) {
+    try {
+      for (Parsed parsed : statementsOf(write)) {
+        switch (parsed.statement()) {
+          case Statement.Plannable mutation when mutation.kind() == Statement.Kind.MUTATION -> {
+            String name = Imprints.targetOf(mutation.shape());
+            List<Targets.Target> tables = targets.named(name);
+            if (tables.isEmpty()) {
+              return false;
+            }
+            List<?> values = write.bind == null ? parsed.literals() : valuesOf(write.bind);
+            long altered = basis.alteredColumns().getOrDefault(name, 0L);
+            for (Targets.Target table : tables) {
+              List<Imprint> found = Imprints.of(mutation.shape(), values, table, altered);
+              if (found == null || imprints.size() + found.size() > MAX_IMPRINTS) {
+                return false;
+              }
+              imprints.addAll(found);
+            }
+            wholeTables.remove(name);
+          }
+          case Statement.Plannable query when query.kind() != Statement.Kind.DEFINITION -> {}
+          case Statement.Begin _, Statement.Commit _, Statement.SetParameter _ -> {}
+          default -> {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (SqlException outsideOurSql) {
+      return false;
+    }
+  }
+
+  private static List<Parsed> statementsOf(Sent write) {
+    String sql = FramedMessage.toText(write.text.sql);
+    try {
+      return write.bind == null
+          ? Statements.simple(sql)
+          : List.of(
+              Statements.prepared(sql, write.types.stream().map(SentWrites::typeOf).toList()));
+    } catch (SqlException outsideOurSql) {
+      write.text.isUnreadableWrite = true;
+      throw outsideOurSql;
+    }
+  }
+
+  private static SqlType typeOf(int oid) {
+    return Objects.requireNonNullElse(SqlType.ofOid(oid), SqlType.OPAQUE);
+  }
+
+  private static List<@Nullable Object> valuesOf(WaitingMessage bind) {
+    byte[] message = bind.message.bytes();
+    Fields fields = new Fields(message, bind.valuesStart, message.length);
+    Formats formats = Formats.read(fields);
+    @Nullable Object[] values = new Object[fields.count()];
+    formats.require(values.length, "parameters");
+    for (int i = 0; i < values.length; i++) {
+      int length = fields.int32();
+      if (length != -1) {
+        int start = fields.skip(length);
+        values[i] =
+            formats.isBinary(i)
+                ? Arrays.copyOfRange(message, start, start + length)
+                : new String(message, start, length, StandardCharsets.ISO_8859_1);
+      }
+    }
+    return Arrays.asList(values);
+  }
+}

@@ -1,0 +1,36 @@
+package tidemark.frontend.routing.passage;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Origin;
+
+/** Finds the site's tables among those that a transaction may have changed. It errs wide. */
+final class WrittenTables {
+  /** A name is looked for in every schema. */
+  private static final int MAX_SCHEMAS = 32;
+
+  private WrittenTables() {}
+
+  /** Null stands for any. */
+  static @Nullable Set<Integer> idsOf(@Nullable Set<String> names, @Nullable Catalog catalog) {
+    Origin origin = catalog == null ? null : catalog.origin();
+    if (names == null
+        || catalog == null
+        || origin == null
+        || origin.definitions().schemas().size() > MAX_SCHEMAS) {
+      return null;
+    }
+    Set<Integer> tables = new HashSet<>();
+    for (Definitions.Schema schema : origin.definitions().schemas().values()) {
+      for (String name : names) {
+        if (schema.relations().get(name) instanceof Definitions.Mirrored mirrored) {
+          tables.add(catalog.requireTable(mirrored.name()).primaryKey().id());
+        }
+      }
+    }
+    return tables;
+  }
+}

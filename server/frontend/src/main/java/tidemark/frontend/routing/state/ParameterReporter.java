@@ -1,0 +1,121 @@
+package tidemark.frontend.routing.state;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.frontend.routing.text.LiteralSettings;
+import tidemark.frontend.wire.LabelReporter;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Profile;
+
+/**
+ * Sends what a client has not asked for: a ParameterStatus for each reported parameter whose value
+ * it has not been told, and notifications.
+ */
+public final class ParameterReporter extends LabelReporter {
+  /** These follow from the role, which only PostgreSQL changes. */
+  private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
+
+  private static final int MAX_WITHHELD_BYTES = 256 << 10;
+
+  private @Nullable ByteWriter withheld;
+  private @Nullable PostgresSettings settings;
+  private @Nullable LiteralSettings literals;
+
+  /** Shared with the login's profile until the first change. */
+  private Map<String, String> told = Map.of();
+
+  public void greet(Profile profile, Output out) {
+    told = profile.reported();
+    told.forEach((name, value) -> send(name, value, out));
+  }
+
+  /** Passes on a ParameterStatus of PostgreSQL's. */
+  public void pass(FramedMessage status, PostgresSettings initial, Output out) {
+    ByteBuffer body = status.body();
+    String name = FramedMessage.string(body);
+    String value = FramedMessage.string(body);
+    // A reset returns the connection to its own name, which is not the one the session began with.
+    boolean isReset =
+        name.equals("application_name") && value.equals(initial.profile.reported().get(name));
+    report(name, isReset ? initial.changed.getOrDefault(name, value) : value, out);
+  }
+
+  /** As they were at the last ReadyForQuery. */
+  public LiteralSettings literals() {
+    if (literals == null) {
+      literals =
+          LiteralSettings.of(
+              name ->
+                  told.containsKey(name)
+                      ? FramedMessage.toText(told.get(name))
+                      : settings == null ? null : settings.get(name));
+    }
+    return literals;
+  }
+
+  public void reportLabels(State state, Output out) {
+    reportLabels(state.snapshot, state.token, state.source, out);
+  }
+
+  /** Inside a transaction, PostgreSQL may have told the client of changes that the site lacks. */
+  public void ready(State state, Output out) {
+    reportLabels(state, out);
+    boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
+    if (isTheSites && !state.settings.equals(settings)) {
+      settings = state.settings;
+      literals = null;
+      state
+          .settings
+          .profile
+          .reported()
+          .forEach(
+              (name, initial) -> {
+                String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
+                String value = changed == null ? initial : FramedMessage.fromText(changed);
+                if (!OF_ROLE.contains(name)) {
+                  report(name, value, out);
+                }
+              });
+    }
+    if (state.status == 'I') {
+      releaseNotifications(out);
+    }
+    out.readyForQuery(state.status);
+  }
+
+  /** It waits for the end of a transaction that PostgreSQL may not know of, unless many do. */
+  public void notify(FramedMessage notification, State state, Output out) {
+    withheld = (withheld == null ? new ByteWriter() : withheld).raw(notification.bytes());
+    if (state.status == 'I' || withheld.size() > MAX_WITHHELD_BYTES) {
+      releaseNotifications(out);
+    }
+  }
+
+  private void releaseNotifications(Output out) {
+    if (withheld != null) {
+      out.raw(withheld.toBytes());
+      withheld = null;
+    }
+  }
+
+  private void report(String name, String value, Output out) {
+    if (!value.equals(told.get(name))) {
+      Map<String, String> more = new HashMap<>(told);
+      more.put(name, value);
+      told = Map.copyOf(more);
+      literals = null;
+      send(name, value, out);
+    }
+  }
+
+  private static void send(String name, String value, Output out) {
+    FramedMessage.put(FramedMessage.put(out.begin('S').body(), name), value);
+    out.end();
+  }
+}

@@ -1,0 +1,151 @@
+package tidemark.frontend.routing.state;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Metrics;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.queries.Tallies;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.Backend;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Origin;
+import tidemark.sql.imprint.Targets;
+import tidemark.sql.syntax.GivenToken;
+
+/** What the sessions of one event loop share. */
+public final class Routing {
+  private static final int TEXT_SLOTS = 4_096;
+  private static final int MAX_SHARED_CHARS = 4_096;
+
+  public final EventExecutor loop;
+  public final Backend backend;
+  public final Gateway gateway;
+  public final Tallies tallies;
+  public final LongAdder passedReads;
+  public final LongAdder passedOthers;
+  public final Audits audits;
+  public final KeptAnswers kept;
+  public final RowFormat.Recent formats = new RowFormat.Recent();
+  public final Verdicts verdicts = new Verdicts(formats);
+  public final Footprints footprints = new Footprints(verdicts);
+  public final RandomGenerator random;
+
+  /** Whether the node's log has reached a timestamp. */
+  public final LongPredicate isInLog = this::isInLog;
+
+  private @Nullable Targets targets;
+
+  /** The least time in which PostgreSQL has answered a group. */
+  public long leastTripNanos = Long.MAX_VALUE;
+
+  /** When a transaction last failed its {@code SnapshotCheck}; 0 if none has. */
+  public long snapshotLostNanos;
+
+  /** Recent texts, by hash. A collision only costs time. */
+  private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
+
+  public Routing(
+      EventExecutor loop,
+      Backend backend,
+      Gateway gateway,
+      Tallies tallies,
+      Metrics metrics,
+      Audits audits,
+      KeptAnswers kept,
+      RandomGenerator random) {
+    this.random = random;
+    this.loop = loop;
+    this.backend = backend;
+    this.gateway = gateway;
+    this.tallies = tallies;
+    String name = "tidemark_passed_through_total";
+    String help = "Queries and Executes that were sent to PostgreSQL";
+    passedReads = metrics.counter(name, help, "kind", "read");
+    passedOthers = metrics.counter(name, help, "kind", "other");
+    this.audits = audits;
+    this.kept = kept;
+  }
+
+  public Gateway gateway() {
+    return gateway;
+  }
+
+  /** The gateway's clock, by which the writes in a shared token age too. */
+  public long nowNanos() {
+    return gateway.nowNanos();
+  }
+
+  public Gateway.Mode mode() {
+    return gateway.mode();
+  }
+
+  /** The database that Tidemark follows; null until the node knows. */
+  public @Nullable String database() {
+    Origin origin = origin();
+    return origin == null ? null : origin.database();
+  }
+
+  public @Nullable Origin origin() {
+    Catalog catalog = backend.catalogAt(0);
+    return catalog == null ? null : catalog.origin();
+  }
+
+  Text textOf(String sql, @Nullable List<Integer> declaredTypes) {
+    if (sql.length() > MAX_SHARED_CHARS) {
+      return new Text(sql, declaredTypes);
+    }
+    int slot = sql.hashCode() & (TEXT_SLOTS - 1);
+    Text text = texts[slot];
+    if (text == null
+        || !text.sql.equals(sql)
+        || !Objects.equals(text.declaredTypes, declaredTypes)) {
+      text = new Text(sql, declaredTypes);
+      texts[slot] = text;
+    }
+    return text;
+  }
+
+  /** A decimal timestamp or a position of PostgreSQL's log. Throws 22023 if it is neither. */
+  public long parseToken(String text, State session) {
+    return resolve(GivenToken.parse(text), text, session);
+  }
+
+  /** What is added to a WAL position to make it a token, as far as the node knows. */
+  public long tokenOffset() {
+    Origin origin = origin();
+    return origin == null ? 0 : origin.token(0);
+  }
+
+  /**
+   * A position on a server that the site does not know of tells it nothing. But the write was
+   * confirmed before now, so any later proof covers it.
+   *
+   * @param text in which the token was given
+   */
+  public long resolve(long givenToken, String text, State session) {
+    if (GivenToken.isOfUnknownServer(givenToken, text, this::origin)) {
+      session.demandProofFromNow();
+      return Math.max(session.token, 1);
+    }
+    return GivenToken.resolve(givenToken, this::origin);
+  }
+
+  private boolean isInLog(long ts) {
+    return backend.catalogAt(ts) != null;
+  }
+
+  /** Of the newest catalog; null if the log has not reached this timestamp. */
+  public @Nullable Targets targetsAt(long ts) {
+    Catalog catalog = backend.catalogAt(ts);
+    if (catalog != null && (targets == null || targets.catalog().version() != catalog.version())) {
+      targets = new Targets(catalog);
+    }
+    return catalog == null ? null : targets;
+  }
+}

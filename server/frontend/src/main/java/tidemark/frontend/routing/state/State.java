@@ -1,0 +1,235 @@
+package tidemark.frontend.routing.state;
+
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.frontend.session.Parameters;
+import tidemark.frontend.session.Setting;
+
+/** What a session is in the site. A group is tried on a copy, which replaces it on success. */
+public final class State {
+  /** The snapshot of a read that was passed through. */
+  public static final long NO_SNAPSHOT = -1;
+
+  public static final String POSTGRES = "postgres";
+
+  /** Fails a transaction in PostgreSQL, and says why in its log. */
+  private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
+
+  /**
+   * {@code tidemark.max_staleness} as {@code SHOW} gives it. It follows its transaction.
+   *
+   * @param sinceNanos if not 0, no proof from before this time counts
+   */
+  public record Staleness(String text, long limitNanos, long sinceNanos) {
+    public static final Staleness DEFAULT = of("2s");
+
+    /** Throws 22023 if it is no duration, or is too long. */
+    public static Staleness of(String value) {
+      String text = Setting.MAX_STALENESS.accept(value);
+      return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS, 0);
+    }
+
+    Staleness since(long nanos) {
+      return nanos == sinceNanos ? this : new Staleness(text, limitNanos, nanos);
+    }
+  }
+
+  /** What the settings become at the end of a transaction in which the site has changed some. */
+  public record Outcomes(PostgresSettings committed, PostgresSettings rolledBack) {}
+
+  /**
+   * A savepoint that PostgreSQL has not been told of.
+   *
+   * @param before the session just before it was made
+   */
+  public record Savepoint(String name, State before) {}
+
+  public final LongSupplier clock;
+
+  public long token;
+
+  /** Whether it shares a token with its role's other sessions, as it does until it is given one. */
+  public boolean sharesToken = true;
+
+  public long snapshot;
+  public String source = "node";
+  public PostgresSettings settings;
+  public Staleness staleness;
+  public Staleness stalenessAfterCommit;
+  public Staleness stalenessAfterRollback;
+
+  /** As ReadyForQuery gives it. */
+  public char status = 'I';
+
+  /** What brings PostgreSQL's transaction to that status. Empty if it has it. */
+  public String deferred = "";
+
+  /** The isolation level of a transaction that the site has begun. */
+  public String isolation = "";
+
+  // Of a transaction that PostgreSQL has not been told of.
+  public @Nullable Outcomes outcomes;
+  public @Nullable Savepoint savepoint;
+  public boolean hasQueried;
+  public boolean isReadOnly;
+
+  /** The snapshot that all its reads share; 0 if each has its own, or it has had none. */
+  public long pinnedTs;
+
+  public @Nullable PinnedRead pinnedReads;
+
+  /** When the site began its transaction. */
+  public long beganNanos;
+
+  // Of what has run in the site since the last transaction, which a Flush does not end.
+  public int statementsRun;
+  public int readsRun;
+  public boolean hasMetQuery;
+  public @Nullable SpentPortal portals;
+
+  /** By name. It is replaced, never changed. */
+  public Map<String, LocalCursor> cursors = Map.of();
+
+  /** Whether the site has reported an error, and ignores messages until a Sync. */
+  public boolean skipsToSync;
+
+  public State(PostgresSettings settings, Staleness staleness, LongSupplier clock) {
+    this.clock = clock;
+    this.settings = settings;
+    this.staleness = staleness;
+    stalenessAfterCommit = staleness;
+    stalenessAfterRollback = staleness;
+  }
+
+  public State copy() {
+    State copy = new State(settings, staleness, clock);
+    copy.token = token;
+    copy.sharesToken = sharesToken;
+    copy.snapshot = snapshot;
+    copy.source = source;
+    copy.stalenessAfterCommit = stalenessAfterCommit;
+    copy.stalenessAfterRollback = stalenessAfterRollback;
+    copy.status = status;
+    copy.deferred = deferred;
+    copy.isolation = isolation;
+    copy.outcomes = outcomes;
+    copy.savepoint = savepoint;
+    copy.hasQueried = hasQueried;
+    copy.isReadOnly = isReadOnly;
+    copy.pinnedTs = pinnedTs;
+    copy.pinnedReads = pinnedReads;
+    copy.beganNanos = beganNanos;
+    copy.statementsRun = statementsRun;
+    copy.readsRun = readsRun;
+    copy.hasMetQuery = hasMetQuery;
+    copy.portals = portals;
+    copy.cursors = cursors;
+    copy.skipsToSync = skipsToSync;
+    return copy;
+  }
+
+  /** Whether no transaction has begun, not even one that a Flush has left open. */
+  public boolean isBetweenTransactions() {
+    return status == 'I' && statementsRun == 0 && !hasMetQuery && portals == null && !skipsToSync;
+  }
+
+  /** How stale a read may be now. */
+  public long stalenessNanos() {
+    return staleness.sinceNanos == 0
+        ? staleness.limitNanos
+        : Math.min(staleness.limitNanos, clock.getAsLong() - staleness.sinceNanos);
+  }
+
+  public void raiseToken(long ts) {
+    token = Math.max(token, ts);
+  }
+
+  /** Takes the token of a statement's comment, which is 0 if it has none. */
+  public void takeToken(long ts) {
+    sharesToken &= ts == 0;
+    raiseToken(ts);
+  }
+
+  public void setStaleness(Staleness value, boolean isLocal) {
+    staleness = value.since(staleness.sinceNanos);
+    stalenessAfterCommit = isLocal ? stalenessAfterCommit : staleness;
+  }
+
+  /** Like a token, this outlasts a rollback. */
+  void demandProofFromNow() {
+    long nowNanos = clock.getAsLong();
+    staleness = staleness.since(nowNanos);
+    stalenessAfterCommit = stalenessAfterCommit.since(nowNanos);
+    stalenessAfterRollback = stalenessAfterRollback.since(nowNanos);
+  }
+
+  /** Leaves a transaction failed, as PostgreSQL does after an error. */
+  public void fail(boolean isOpenAtHome) {
+    beganNanos = status == 'I' || beganNanos == 0 ? clock.getAsLong() : beganNanos;
+    status = 'E';
+    portals = null;
+    // A rollback to a savepoint could not bring a snapshot back.
+    boolean mayGoOn = savepoint != null && pinnedTs == 0;
+    deferred = (isOpenAtHome ? "" : mayGoOn ? deferred : "BEGIN;") + FAIL;
+    pinnedTs = 0;
+    pinnedReads = null;
+  }
+
+  /** Whether the site gives its transaction one snapshot, rather than each read its own. */
+  public boolean sharesSnapshot() {
+    return status == 'T'
+        && isReadOnly
+        && !deferred.isEmpty()
+        && isolation.equals("repeatable read");
+  }
+
+  /** The settings with which its transaction began, if that is still the site's. */
+  public PostgresSettings settingsOutside() {
+    return outcomes == null ? settings : outcomes.rolledBack;
+  }
+
+  /** Leaves the transaction to PostgreSQL, and gives what brings it about there. */
+  public String handOver() {
+    // After a query, PostgreSQL refuses another isolation level.
+    String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
+    forgetTransaction(false);
+    return sql;
+  }
+
+  private void forgetTransaction(boolean committed) {
+    if (outcomes != null) {
+      settings = committed ? outcomes.committed : outcomes.rolledBack;
+    }
+    outcomes = null;
+    savepoint = null;
+    hasQueried = false;
+    pinnedTs = 0;
+    pinnedReads = null;
+    deferred = "";
+  }
+
+  public void endTransaction(boolean committed) {
+    status = 'I';
+    statementsRun = 0;
+    readsRun = 0;
+    beganNanos = 0;
+    hasMetQuery = false;
+    portals = null;
+    forgetTransaction(committed);
+    staleness = committed ? stalenessAfterCommit : stalenessAfterRollback;
+    stalenessAfterCommit = staleness;
+    stalenessAfterRollback = staleness;
+  }
+
+  /** The value of one of Tidemark's own settings; null if it has none of that name. */
+  public @Nullable String own(String name) {
+    return switch (name) {
+      case Parameters.TOKEN -> Long.toString(token);
+      case Parameters.SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
+      case Parameters.SOURCE -> source;
+      default -> name.equals(Setting.MAX_STALENESS.sqlName()) ? staleness.text : null;
+    };
+  }
+}

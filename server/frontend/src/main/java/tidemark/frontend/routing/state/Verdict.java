@@ -1,0 +1,74 @@
+package tidemark.frontend.routing.state;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
+import tidemark.frontend.queries.Pace;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.Shape;
+import tidemark.sql.plan.Query;
+import tidemark.sql.plan.Served;
+
+/** That the site answers a query exactly as PostgreSQL would, for one catalog and one view. */
+public final class Verdict {
+  static final long NO_CATALOG = -1;
+
+  public final Verdicts.View view;
+  public final long catalogVersion;
+  public final Served served;
+  public final Shape shape;
+  public final Query query;
+  public final List<Integer> parameterOids;
+  public final List<SqlType> parameterTypes;
+
+  /** The {@link FramedMessage#resultType} of its rows. */
+  public final long resultType;
+
+  /** The ids of the primary indexes of its tables; null if they are not known. */
+  public @Nullable List<Integer> tables;
+
+  /** When it last met data that only PostgreSQL can compute on; 0 if it has not lately. */
+  public long gaveUpNanos;
+
+  public String whyGaveUp = "";
+
+  /** Null until a call has been too slow. */
+  public @Nullable Pace pace;
+
+  public boolean hasSoughtPace;
+
+  Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat.Recent formats) {
+    this.view = view;
+    this.catalogVersion = catalogVersion;
+    this.served = served;
+    shape = served.shape();
+    query = served.plan();
+    parameterOids = served.parameterOids();
+    parameterTypes = List.copyOf(query.parameterTypes().subList(0, parameterOids.size()));
+    Output description = new Output(256);
+    formats.of(query.columns(), Formats.TEXT, ZoneOffset.UTC).describe(description);
+    resultType = new FramedMessage('T', description.since(0), true, true).resultType();
+  }
+
+  /** A copy that has met nothing yet. */
+  Verdict(Verdict other, long catalogVersion) {
+    view = other.view;
+    this.catalogVersion = catalogVersion;
+    served = other.served;
+    shape = other.shape;
+    query = other.query;
+    parameterOids = other.parameterOids;
+    parameterTypes = other.parameterTypes;
+    resultType = other.resultType;
+    tables = other.tables;
+  }
+
+  /** Whether the query is about Tidemark or the session, and not about the database. */
+  public boolean isOwn() {
+    return catalogVersion == NO_CATALOG;
+  }
+}

@@ -1,0 +1,74 @@
+package tidemark.frontend.routing.state;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.wire.Fields;
+import tidemark.frontend.wire.Request;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** A client's message that waits for its turn, with whatever has been fetched for it meanwhile. */
+public final class WaitingMessage extends Request {
+  /** Unlike other messages, a Parse is held whole at home. */
+  private static final int MAX_PARSE_BYTES = 64 << 20;
+
+  private static final @Nullable Fetch<?>[] NO_FETCHES = {};
+
+  /** A Bind's values as they were last read, since a run that waits is made many times. */
+  public @Nullable Decoded decoded;
+
+  public record Decoded(Verdict verdict, byte[] arguments, int end) {}
+
+  private @Nullable Text text;
+  private @Nullable Fetch<?>[] fetches = NO_FETCHES;
+
+  /** Throws 08P01 if the message is malformed. */
+  public WaitingMessage(FramedMessage message, Routing routing) {
+    super(message, StandardCharsets.ISO_8859_1);
+    if (type == 'P' && message.bytes().length > MAX_PARSE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a prepared statement has 64 MiB of text at most");
+    }
+    if (type == 'P' || type == 'Q') {
+      Fields fields = rest();
+      text = routing.textOf(fields.rawString(), type == 'P' ? fields.oids() : null);
+      fields.end();
+    }
+  }
+
+  public Text text() {
+    return Objects.requireNonNull(text);
+  }
+
+  public @Nullable Fetch<?> fetch(int index) {
+    return index < fetches.length ? fetches[index] : null;
+  }
+
+  public void keep(int index, Fetch<?> fetch) {
+    if (index >= fetches.length) {
+      fetches = Arrays.copyOf(fetches, 2 * index + 1);
+    }
+    Fetch<?> replaced = fetches[index];
+    if (replaced != null) {
+      replaced.release();
+    }
+    fetches[index] = fetch;
+  }
+
+  @Override
+  protected void onRemoved() {
+    for (Fetch<?> fetch : fetches) {
+      if (fetch != null) {
+        fetch.release();
+        if (fetch.value == null) {
+          fetch.isWanted = false;
+        }
+      }
+    }
+    fetches = NO_FETCHES;
+  }
+}

@@ -1,0 +1,194 @@
+package tidemark.frontend.routing.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * A statement that the built-in store lacks, and that a site can follow in front of PostgreSQL.
+ * Only the forms that frameworks write are known.
+ */
+public sealed interface Phrase {
+  /** Its rows are fixed at once, and it can only go forward. */
+  record Declare(String cursor, String query) implements Phrase {}
+
+  record FetchRows(String cursor, long count) implements Phrase {}
+
+  record Close(String cursor) implements Phrase {}
+
+  record Savepoint(String name) implements Phrase {}
+
+  record Release(String name) implements Phrase {}
+
+  record RollBackTo(String name) implements Phrase {}
+
+  /**
+   * Sets the role, the search path, a name with a dot or a fixed time zone, which the parser would
+   * blur.
+   */
+  record Assign(String name, List<String> values, boolean isLocal) implements Phrase {}
+
+  /** Null if the statement is anything else. */
+  static @Nullable Phrase of(String sql) {
+    Lexer lexer = new Lexer(sql);
+    lexer.next();
+    if (lexer.isWord("declare")) {
+      for (int i = 0; i < 7; i++) {
+        lexer.next();
+      }
+      Words words = new Words(sql.substring(0, lexer.end()));
+      String cursor = words.take("declare") ? words.name() : null;
+      return cursor != null && words.take("no scroll cursor with hold for")
+          ? new Declare(cursor, sql.substring(lexer.end()))
+          : null;
+    }
+    if (Words.VERBS.stream().noneMatch(lexer::isWord)) {
+      return null;
+    }
+    Words words = new Words(sql);
+    Phrase phrase = words.phrase();
+    return words.isOver() ? phrase : null;
+  }
+
+  /** The words of a short statement. */
+  final class Words {
+    private static final Set<String> VERBS =
+        Set.of("fetch", "close", "savepoint", "release", "rollback", "set");
+
+    private final List<Lexeme> lexemes;
+    private int next;
+
+    private Words(String sql) {
+      lexemes = Lexeme.of(sql);
+    }
+
+    private @Nullable Phrase phrase() {
+      if (take("set")) {
+        return assignment();
+      }
+      if (take("fetch")) {
+        take("forward");
+        long count = count();
+        String cursor = take("from") || take("in") ? name() : null;
+        return cursor == null || count == 0 ? null : new FetchRows(cursor, count);
+      }
+      String verb = lexemes.get(next++).value();
+      if (verb.equals("rollback") && !take("to")) {
+        return null;
+      }
+      if (verb.startsWith("r")) {
+        take("savepoint");
+      }
+      String name = name();
+      if (name == null) {
+        return null;
+      }
+      return switch (verb) {
+        case "close" -> new Close(name);
+        case "savepoint" -> new Savepoint(name);
+        case "release" -> new Release(name);
+        default -> new RollBackTo(name);
+      };
+    }
+
+    private long count() {
+      if (take("all")) {
+        return Long.MAX_VALUE;
+      }
+      return isNumber() ? Long.parseLong(lexemes.get(next++).value()) : 1;
+    }
+
+    private @Nullable Phrase assignment() {
+      boolean isLocal = take("local");
+      if (!isLocal) {
+        take("session");
+      }
+      if (lexemes.size() == next + 2 && take("role")) {
+        String role = isNumber() ? null : value();
+        return role == null ? null : new Assign("role", List.of(role), isLocal);
+      }
+      if (take("time zone interval")) {
+        String offset = String.valueOf(value());
+        return take("hour to minute") && offset.matches("(?!-00:00)[+-](0\\d|1[0-4]):[0-5]\\d")
+            ? new Assign("timezone", List.of(zoneAt(offset.replace(":00", ""))), isLocal)
+            : null;
+      }
+      String name = name();
+      while (name != null && take(".")) {
+        String part = name();
+        name = part == null ? null : name + "." + part;
+      }
+      if (name == null || isOwn(name)) {
+        return null;
+      }
+      List<String> values = new ArrayList<>();
+      for (boolean more = take("to") || take("="); more; more = take(",")) {
+        String value = value();
+        if (value == null) {
+          return null;
+        }
+        values.add(value);
+      }
+      boolean isKnown = name.contains(".") ? values.size() == 1 : name.equals("search_path");
+      return isKnown && !values.isEmpty() ? new Assign(name, List.copyOf(values), isLocal) : null;
+    }
+
+    /** As PostgreSQL names it, with POSIX's opposite sign. */
+    private static String zoneAt(String offset) {
+      return "<" + offset + ">" + (offset.startsWith("+") ? "-" : "+") + offset.substring(1);
+    }
+
+    private @Nullable String value() {
+      return isNumber() || (!isOver() && isA(Lexeme.Kind.STRING))
+          ? lexemes.get(next++).value()
+          : name();
+    }
+
+    private boolean isNumber() {
+      return !isOver()
+          && isA(Lexeme.Kind.NUMBER)
+          && lexemes.get(next).value().matches("0|[1-9]\\d{0,8}");
+    }
+
+    /** PostgreSQL judges a name that is long, or may be a keyword. */
+    private @Nullable String name() {
+      if (isOver()) {
+        return null;
+      }
+      String name = lexemes.get(next).value();
+      boolean isName =
+          isA(Lexeme.Kind.QUOTED_NAME) || (isA(Lexeme.Kind.WORD) && !Keywords.contains(name));
+      if (!isName || !name.matches("[ -~]{1,62}")) {
+        return null;
+      }
+      next++;
+      return name;
+    }
+
+    private boolean take(String words) {
+      int at = next;
+      for (String word : words.split(" ", -1)) {
+        if (at == lexemes.size() || !lexemes.get(at++).is(word)) {
+          return false;
+        }
+      }
+      next = at;
+      return true;
+    }
+
+    private boolean isA(Lexeme.Kind kind) {
+      return lexemes.get(next).kind() == kind;
+    }
+
+    private boolean isOver() {
+      return next == lexemes.size();
+    }
+  }
+
+  static boolean isOwn(@Nullable String name) {
+    return name != null && name.startsWith("tidemark.");
+  }
+}

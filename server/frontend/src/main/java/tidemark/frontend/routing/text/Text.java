@@ -1,0 +1,176 @@
+package tidemark.frontend.routing.text;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.core.TextFormat;
+import tidemark.frontend.queries.Kind;
+import tidemark.frontend.wire.Formats;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.Shape;
+import tidemark.sql.plan.Parsed;
+import tidemark.sql.plan.Statements;
+import tidemark.sql.syntax.Redaction;
+
+/** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */
+public final class Text {
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /** A byte to a character, as {@link FramedMessage} reads it. */
+  public final String sql;
+
+  /** The types that a Parse declares; null for a Query. */
+  public final @Nullable List<Integer> declaredTypes;
+
+  /** Whether the site could not answer it the last time that it tried. */
+  public boolean wasPassedThrough;
+
+  /** Whether it has proved to be a write outside the SQL that sites know. */
+  public boolean isUnreadableWrite;
+
+  // For Presumptions: what Harm found in one version of the catalog, and whether home has
+  // disagreed.
+  public long weighedVersion = -1;
+  public boolean isHarmless;
+  public boolean metObjection;
+
+  private @Nullable Traits traits;
+  private @Nullable String shown;
+  private @Nullable Boolean hasOpenLiterals;
+  private @Nullable List<Parsed> statements;
+  private List<@Nullable Phrase> phrases = List.of();
+  private @Nullable SqlException failure;
+
+  public Text(String sql, @Nullable List<Integer> declaredTypes) {
+    this.sql = sql;
+    this.declaredTypes = declaredTypes;
+  }
+
+  public Traits traits() {
+    if (traits == null) {
+      traits = Traits.of(sql);
+    }
+    return traits;
+  }
+
+  public Kind kind() {
+    return traits().writes ? Kind.WRITE : traits().isData ? Kind.READ : Kind.OTHER;
+  }
+
+  /** Its shape, for {@code tidemark.queries}. Clients number their cursors and savepoints. */
+  public String shown() {
+    if (shown == null) {
+      shown = Redaction.shapeOf(FramedMessage.toText(sql));
+      shown = kind() == Kind.OTHER ? DIGITS.matcher(shown).replaceAll("?") : shown;
+    }
+    return shown;
+  }
+
+  /** Whether it is a query or a write to which the {@link LiteralSettings} may matter. */
+  public boolean hasOpenLiterals() {
+    if (hasOpenLiterals == null) {
+      try {
+        hasOpenLiterals = traits().isData && LiteralSettings.bearOn(FramedMessage.toText(sql));
+      } catch (SqlException _) {
+        hasOpenLiterals = true;
+      }
+    }
+    return hasOpenLiterals;
+  }
+
+  public boolean isParsed() {
+    return statements != null || failure != null;
+  }
+
+  /** Throws if it is outside the SQL that sites know. */
+  public List<Parsed> statements() {
+    if (statements == null && failure == null) {
+      try {
+        statements = parse();
+      } catch (SqlException error) {
+        failure = error;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return Objects.requireNonNull(statements);
+  }
+
+  /** What one of its {@link #statements} is, if that is empty or a cursor's query. */
+  public @Nullable Phrase phrase(int index) {
+    return phrases.isEmpty() ? null : phrases.get(index);
+  }
+
+  private List<Parsed> parse() {
+    if (writes()) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, Reasons.WRITES);
+    }
+    byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
+    String text = TextFormat.utf8(bytes, 0, bytes.length);
+    if (text.length() > Shape.LONG_WEIGHT) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
+    }
+    if (traits().onlyReads || traits().isMalformed) {
+      return parse(text);
+    }
+    List<String> parts =
+        IntStream.range(0, traits().statementEnds.size())
+            .mapToObj(i -> FramedMessage.toText(traits().statement(sql, i)))
+            .toList();
+    List<@Nullable Phrase> found = new ArrayList<>();
+    parts.forEach(part -> found.add(Phrase.of(part)));
+    if (found.stream().allMatch(Objects::isNull) || (declaredTypes != null && parts.size() > 1)) {
+      return parse(text);
+    }
+    List<Parsed> all = new ArrayList<>();
+    for (int i = 0; i < parts.size(); i++) {
+      String part = parts.get(i);
+      Parsed parsed =
+          switch (found.get(i)) {
+            case null -> parse(part).getFirst();
+            case Phrase.Declare declare -> parse(declare.query()).getFirst();
+            default -> parse("").getFirst();
+          };
+      all.add(new Parsed(parsed.statement(), parsed.literals(), traits().givenToken));
+    }
+    phrases = found;
+    return all;
+  }
+
+  private List<Parsed> parse(String text) {
+    return declaredTypes == null
+        ? Statements.simple(text)
+        : List.of(
+            Statements.prepared(text, declaredTypes.stream().map(Formats::parameterType).toList()));
+  }
+
+  /** Spares the commonest writes, which may be long, the parser. */
+  private boolean writes() {
+    return sql.regionMatches(true, 0, "insert ", 0, 7)
+        || sql.regionMatches(true, 0, "update ", 0, 7)
+        || sql.regionMatches(true, 0, "delete ", 0, 7);
+  }
+
+  /**
+   * The text for PostgreSQL, which lacks {@code tidemark.use_token}. A function that gives back its
+   * argument will do, since the token that comes back from PostgreSQL covers every other.
+   */
+  public String forPostgres() {
+    if (traits().tokenCalls.isEmpty()) {
+      return sql;
+    }
+    StringBuilder changed = new StringBuilder(sql);
+    for (int start : traits().tokenCalls) {
+      int end = sql.indexOf('(', start);
+      changed.replace(start, end, String.format("%-" + (end - start) + "s", "pg_catalog.btrim"));
+    }
+    return changed.toString();
+  }
+}

@@ -1,0 +1,20 @@
+package tidemark.frontend.routing.text;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraitsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN; SELECT current_setting($1), true",
+    "SHOW ALL, true",
+    "BEGIN; SELECT f(), false",
+    "BEGIN; DELETE FROM t, false",
+    "SELECT 1; COMMIT, false"
+  })
+  void onlyWhatCannotWriteIsHarmless(String sql, boolean isHarmless) {
+    assertEquals(isHarmless, Traits.of(sql).looksHarmless());
+  }
+}
