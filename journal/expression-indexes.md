@@ -21,11 +21,23 @@ expression is. That lets one fold serve `lower` and `upper` in every collation, 
 works a character at a time, so `LIKE 'abc%'` and `ILIKE` use the index too, though PostgreSQL's `ILIKE` does not.
 
 The fold is not trusted. Sites have PostgreSQL's own mapping of each character, and use the index only if no character's
-fold changes under it. Capitals without accents, as ICU has them for Greek, fail that check, and leave the query to PostgreSQL.
+fold changes under it. A mapping that drops accents fails that check, and leaves the query to PostgreSQL.
 
 The first idea was to keep only ASCII, which no version of Unicode can change. All Russian or Japanese names would then
 have had one key. Java's whole mapping depends on the JDK, since old letters still gain capitals. So the fold keeps the
 ranges that are settled, and drops other characters.
+
+## What it gave
+
+A million users, a site 250 ms away with the table pinned, one client and a random user for each call, on a VM of 8 cores.
+Every answer was checked.
+
+| Median, ms | PostgreSQL | Site, before | Site, after |
+|---|---|---|---|
+| `lower(email) = ?` | 0.14 to 0.19 | 260 | 0.10 |
+| `doc ->> 'k' = ?` | 0.13 to 0.16 | 259 | 0.10 |
+
+Each such index is one more copy of its table, at home and in the sites that read it.
 
 ## Traps
 

@@ -117,6 +117,35 @@ constant makes each call a new statement, as literals stay in the select list of
 found its shape's pace only once it had run out itself. It now looks at its first call, which is not timed.
 If so, the times above include planning, and no race's winner was remembered.
 
+## At larger sizes
+
+On a VM of 8 cores, with PostgreSQL 18 and a site 250 ms away that had every table pinned. TPC-H was at scale 0.5 (3M line
+items). The Join Order Benchmark had 7M made-up, skewed rows, a tenth of its own size. Sixteen of its queries were left out,
+as PostgreSQL took over 6 s on those rows. Each call had a new `LIMIT` around it, so no result was kept. The site's time is the median of
+the last three of five or six calls, and PostgreSQL's the better of two. No answer differed. PostgreSQL's own time for one
+query varied twofold, by its log, so only large differences mean anything.
+
+| | Geometric mean of the ratios | Over three times | Passed through at the last call |
+|---|---|---|---|
+| TPC-H, 22 queries: before; after | 0.63; 0.74 | 1; 2 | 4; 4 |
+| Join Order Benchmark, 97 queries: before; after | 0.34; 0.20 | 3; 2 | 14; 3 |
+
+Of those now over three times, one takes 97 ms in the site against 18. The other three are passed through, and cost PostgreSQL's time and a
+trip. A shape's first call still pays for a try of 60 ms, and its second for one of up to 1.5 s.
+
+| Change | What it gave |
+|---|---|
+| A whole try that runs out is followed by a rest of 16 times its length | The rest began at 1 s, so a query of seconds was tried at nearly every call. One that takes PostgreSQL 2.6 s took 4.7; with the rest, 1.4 s took 1.2. |
+| A join drops rows that repeat another in all that is still to be read, under `DISTINCT`, `min` and `max` (`Thinned`) | Three queries that take PostgreSQL 1.8, 1.2 and 5.2 s had been passed through. They take 134, 93 and 17 ms. |
+| Groups are not hashed if the driving index keeps them together | TPC-H 18 no longer outgrows 32 MB: 0.6 to 1.1 s in the site, against a try and a trip. |
+
+Turning such joins into semi-joins would need no memory, but covers only a relation that nothing later reads. `Thinned` also
+covers a chain of them, and stops hashing for a while when it finds no repeats. The made-up rows favour it: the same few ids are
+popular in every table. The planner's costs do not know of it.
+
+A first run at scale 1 ended with the kernel killing a node, as two caches had pinned everything on one machine. Its figures were not used.
+
 ## Not done
 
-Planning itself, and the race's cost to the standard workloads, are not timed. Indexes on expressions, and full-text search, are still left to PostgreSQL and to kept answers.
+Planning itself, and the race's cost to the standard workloads, are not timed. Full-text search is left to PostgreSQL and to kept
+answers. So is TPC-H 20, for its `date('1994-01-01')`, and queries 1, 8 and 21 are slower in a site than a trip.

@@ -71,7 +71,7 @@ WebAssembly schema engine fails in `db push` even straight at PostgreSQL, so the
 
 MediaWiki 1.39 (200 articles, with APCu as Debian recommends) and Tryton 6.0 ran twice on one VM of 8 cores: straight
 at PostgreSQL 18, and through a site 250 ms away. Requests alternated, and the answers were compared. Times are medians of
-the later half of 30 views, or of 6 calls, in one run with no time stolen.
+the later half of 30 views, or of 6 calls, in one run each. The first column is of the later run; in the earlier one it was up to a fifth lower.
 
 | ms | Beside PostgreSQL | Site, before | Site, after |
 |---|---|---|---|
@@ -98,6 +98,9 @@ FULL` by hand. Without that, every page but the API's costs one round trip.
 
 The search had seemed to be kept already. It was, but only because the read of `user_newtalk` held the client for another
 round trip: mending one cause uncovered the other.
+
+DAViCal 1.1, a calendar server whose rights are worked out in PL/pgSQL, was new to us. Five kinds of warm request made 12 to 20
+round trips each, and 6 to 12 once its keyless tables had a replica identity. They now make none. Those counts come from times on a busy machine.
 
 Comments stay outside kept answers, so each Rails process still pays a trip for each model's columns. Hashing the users' rows
 of `pg_description` at each seal would mostly be cheap, but could not see a comment that came and went between two.
