@@ -47,8 +47,8 @@ final class RowFetcher {
   private final Stock stock;
   private final Runnable onOtherHistory;
 
-  /** What home has just sent, which the neighbours of a cold site will ask for next. */
-  private final RecentSlices fromHome;
+  /** What home has just sent, or this node has packed, which other cold nodes will ask for next. */
+  private final RecentSlices recent;
 
   private long linkFullUntilNanos;
 
@@ -62,7 +62,7 @@ final class RowFetcher {
     this.stock = stock;
     this.onOtherHistory = onOtherHistory;
     parts.neighbours().handle(Neighbours.Ask.ROWS, this::serve);
-    fromHome = new RecentSlices(parts.scheduler(), parts.settings().logBytes());
+    recent = new RecentSlices(parts.scheduler(), parts.settings().logBytes());
     planned =
         new FetchWindow(parts.scheduler(), parts.route(), FIRST_PLANNED_RANGES, this::leastPlanned);
     unplanned = new FetchWindow(parts.scheduler(), parts.route(), FIRST_UNPLANNED_RANGES, () -> 1);
@@ -138,7 +138,7 @@ final class RowFetcher {
                       if (round != HeldRows.UNPLANNED
                           && packed.history().equals(history.id())
                           && parts.placement().size() > 1) {
-                        packed.slices().forEach(fromHome::add);
+                        packed.slices().forEach(recent::add);
                       }
                       reply.succeed(packed);
                     })));
@@ -157,7 +157,7 @@ final class RowFetcher {
     boolean forRead = oldestTs == FetchRequest.UNSHARED;
     List<KeyRange> ranges = in.list(KeyRange::readFrom);
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
-    PackedSlice ready = ranges.size() == 1 ? fromHome.find(ranges.getFirst(), oldestTs) : null;
+    PackedSlice ready = ranges.size() == 1 ? recent.find(ranges.getFirst(), oldestTs) : null;
     if (ready != null) {
       reply.succeed(new PackedFetch(history.id(), List.of(ready), false)::writeTo);
       return;
@@ -169,7 +169,10 @@ final class RowFetcher {
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
           if (!forRead) {
-            onWorker(fetched::pack, reply.after(packed -> reply.succeed(packed::writeTo)));
+            onWorker(fetched::pack, reply.after(packed -> {
+packed.slices().forEach(recent::add);
+reply.succeed(packed::writeTo);
+}));
           } else {
             reply.succeed(fetched::writeTo);
           }
