@@ -22,6 +22,38 @@ SIGTERM means a restart to a named cache, and it stays listed. To an unnamed one
 not bring back the same address. It stops reporting and asks the leader to forget it. Reports take a slower lane than that
 request, so the leader ignores its name for 3 s, or a late report would list it again.
 
+## Growing and shrinking
+
+A new node owned its share of the blocks from the moment that it joined. Reads were passed to it before it had their rows. It asked only the next in rank for a block, so nodes that
+joined together asked each other, and then home, for what their warm neighbours held. And a node that stopped took the only copy of its share with it.
+
+| option | |
+|---|---|
+| The relay's list of members gives each one's state | It is the one list that all agree on, but the log's tree would be rebuilt at each change, and placement needs no agreement. |
+| Always keep two copies | It halves the room, and does nothing for two that join at once. |
+| **Two rankings at each node** | One says who is to hold a block, and leaves out those that are leaving. The other says who has it, and leaves out those that are joining. |
+
+Rows move from the second ranking to the first, and reads follow the second. A node repeats that it is joining or leaving twice a second, and is believed for 1.2 s, so a lost message or
+a death needs no handling. One that leaves waits until each neighbour has its new share, or for 20 s. It does not wait at all where every node holds everything.
+
+The first version still fetched from home during a handover. A node stops asking neighbours once they have usually lacked its blocks, as they do in a site with one copy.
+
+On separate machines, two caches with three cores each had 32,000 reads a second, and four more with two cores each and no disk joined at once, and later left one by one.
+
+| | reads that failed | reads that went home | p99, ms |
+|---|---|---|---|
+| the first run | 12,000 | up to 7% | over 5,000 |
+| the second, before the four joined | 0 | 0 | 5 to 8 |
+| while they copied 1.2 GB each, for 21 s | 0 | 0 | 9 to 27, and 61 once |
+| as they took clients, 51 to 56 s after their start | 0 | 0 | 110 to 260, for 5 s |
+| with six | 0 | 0 | 8 to 22 |
+| while they left | 0 | 0 | 7 to 17, and 75 to 200 in every other second |
+
+The first run found two ways in which an empty node could pass `/readyz`. In the instant that its plan came it had found nothing missing yet, and so called itself warm. And one reply from its
+warm neighbour that came half a second late made it think that it had none. The network between those machines has a p99 of 7 ms, so 5 ms could not be shown there. The stalls of 200 ms came every 2.2 s, from
+the first stop until the last of the four had gone. We suspected the virtual machine handing back the freed memory, but freeing 4 GB there stalled nothing, so they are not explained.
+Every node held everything in that run. A site that divides its rows has grown and shrunk only under a simulated clock.
+
 ## Not done
 
 The default for memory is tested as arithmetic only, and not under a real limit. No container engine was at hand, so
