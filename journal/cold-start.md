@@ -123,3 +123,11 @@ capacity anew, and a busy machine's delay called for a cut in each round trip, s
 | after, three runs with up to 5% stolen | 4 | 17, 16, 15 | 4,187, 17, 217 | 4.6 to 5.3 |
 
 So the mend is shown only by a modelled link: no run since has had as much time stolen. The cache refused nothing in any of them.
+
+**The link is the roofline here.** With no reads at all, a new site took in 364 MB for its 1.2 GB of rows and was warm 16 s after its start command, of which 3 s were the start. The
+best second brought 40 MB, which is about what these machines' network carries. So 10 s is the floor for all the rows, and 95% of reads were local with three quarters of them. The aim of 5 s would need
+four times this link. Home's own floor is close behind: it spends 37 s of CPU on a copy, three quarters of that in walking RocksDB row by row, and has four threads for it. We
+changed neither. Under this traffic the reads that go home meanwhile take two and a half of its cores.
+
+Five new sites at once, sharing one machine and its link, were warm after 33 to 54 s, which is again 34 MB/s in all. Home read 40% of their ranges from the store. A warm site with 24,000 reads a second
+noticed nothing: its p99 was 3 to 6 ms in every second but one, which had 13.

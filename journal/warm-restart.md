@@ -68,7 +68,7 @@ The machines have eight slow cores.
 ### What held up a killed site
 
 One cache with four loops was killed under 24,000 reads a second and started again. The generator had its own machine. We had
-suspected the compiler and the claim on the heap, so each was taken away in turn. Times are from the start command, and each line is one run unless it says otherwise.
+suspected the compiler and the claim on the heap, so each was changed in turn. Times are from the start command, and each line is one run unless it says otherwise.
 
 | | first answer, s | at the full rate, s | backlog gone, s | worst p99, s |
 |---|---|---|---|---|
@@ -83,7 +83,7 @@ suspected the compiler and the claim on the heap, so each was taken away in turn
 | **loading threads, and [the block file](rows-on-disk.md) for RocksDB** | 4 | 6 | 10 | 1.3 |
 | that, with four compiler threads, as eight loops get | 4 | 6 | 9 | 1.2 |
 
-Neither suspect mattered. Each thread's time showed what did: memory filled at 30 MB/s, because each block waited in one queue with hundreds of
+With eight cores, neither suspect mattered. Each thread's time showed what did: memory filled at 30 MB/s, because each block waited in one queue with hundreds of
 queries that were reading the disk for want of it. A query on RocksDB cost 300 µs or more, so those took three cores and starved the one thread that installs blocks.
 Nearly every answer was local in all of these runs, so the share of local reads had hidden the fault.
 
@@ -104,7 +104,8 @@ the routing were met for the first time with real clients, and what the rehearsa
 
 | at 24,000 reads a second | p99 of a node's first seconds with clients, ms |
 |---|---|
-| a second of practice (at 32,000, with the old practice, two nodes: 1,010 and 2,500, for 6 and 11 s) | 840, and over 100 for 5 s |
+| the old practice, at 32,000, two nodes | 1,010 and 2,500, for 6 and 11 s |
+| the new one, when a fault ended it after a second | 840, for 5 s |
 | the neighbour's reads through real sockets until the compiler rests, five nodes | 10, 56, 83, 93 and 124, for one second or two |
 | **that, and the code for imprints loaded first**, four nodes | 5, 7, 8 and 39 |
 
@@ -114,11 +115,31 @@ the routing were met for the first time with real clients, and what the rehearsa
   would have been simpler, and wrong: its tidying would have dropped the tokens of real roles.
 - A log of class loading showed the last stall. The node's first *write* linked some sixty lambdas on a loop.
 
-It costs 11 to 21 s before `/readyz` passes, and ends at once if the neighbour goes. Its reads count in `tidemark_reads_total`. In two of the four stops the surviving node had one
-second of 28 to 52 ms and in a third two, as its load doubled and it became the relay. We did not find out which of those it was.
+It costs 11 to 27 s before `/readyz` passes, and ends at once if the neighbour goes. Its reads count in `tidemark_reads_total`. At three of four stops there were one or two
+seconds of 27 to 52 ms, as the other node's load doubled. We did not find out why.
 
 ### Leaving before the balancer knows
 
 The old scenario took a node's clients away and then stopped it. A real balancer learns of a stop from `/readyz`, and the node closed its connections in the same instant
 that this failed: 421 reads were lost at each stop. A fixed wait would be too short for some balancers, and would slow every stop where there is none. So the node times the probes that it gets,
-and serves on for three of their periods. No read failed in twelve stops since.
+and serves on for three of their periods. No read has failed at a stop since, of more than a dozen.
+
+### On small machines it is the compiler after all
+
+The same two caches of three cores were both killed under 32,000 reads a second, which keeps them three fifths busy when all is well. Each line is one run.
+
+| | backlog gone, s | reads that waited 5 s for a connection |
+|---|---|---|
+| as it is, two runs | 30 and 39 | 40,000 and 173,000 |
+| the compiler not lowered after 20 s | 34 | 80,000 |
+| that, with less profiling while the compiler has a queue | 41 | 188,000 |
+| that, with four compiler threads instead | over 40 | 230,000 |
+| only the first compiler | 23 | 0 |
+
+Three cores cannot load the rows, compile, and serve from code that profiles itself, all at once. The first compiler alone would do, but a JVM cannot be told to take up the second one later, and it left no room
+to spare. This is the case in which an AOT cache might pay, and we did not try it here. A rolling restart of these two under the same load had no error, and 20 to 64 ms in its worst seconds.
+
+### Catching up
+
+A cache that had been away for 8 minutes and 1.5M writes had its disk current 25 s after it joined, which is 20 times the rate of writes. After 10 s it stopped waiting for the disk, and it had copied its rows from its
+neighbours by the same time. An hour away would thus take the disk three minutes, and the node no longer than a new one.

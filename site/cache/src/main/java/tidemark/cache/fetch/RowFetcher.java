@@ -169,10 +169,13 @@ final class RowFetcher {
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
           if (!forRead) {
-            onWorker(fetched::pack, reply.after(packed -> {
-packed.slices().forEach(recent::add);
-reply.succeed(packed::writeTo);
-}));
+            onWorker(
+                fetched::pack,
+                reply.after(
+                    packed -> {
+                      packed.slices().forEach(recent::add);
+                      reply.succeed(packed::writeTo);
+                    }));
           } else {
             reply.succeed(fetched::writeTo);
           }
