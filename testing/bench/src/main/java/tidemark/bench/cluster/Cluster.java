@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -26,8 +27,16 @@ public record Cluster(List<Node> nodes) {
    * host}.
    */
   public static Cluster read(Path file) throws IOException {
+    try {
+      return parse(Files.readString(file));
+    } catch (JacksonException e) {
+      throw new IOException(file + " does not describe a cluster: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private static Cluster parse(String json) {
     List<Node> nodes = new ArrayList<>();
-    for (JsonNode node : JsonMapper.shared().readTree(Files.readString(file)).required("nodes")) {
+    for (JsonNode node : JsonMapper.shared().readTree(json).required("nodes")) {
       String role = node.required("role").asString();
       if (role.equals("db") || role.equals("cache")) {
         nodes.add(
