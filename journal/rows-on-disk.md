@@ -224,6 +224,12 @@ The comparison flatters us in one way. The hot table happens to be narrow number
 With `--memory 2000m` at 16,000 reads a second, the p99 was 1.71 ms with a disk and 1.78 without, and the loops used 1.32 and 1.38 cores. The disk's writer took 0.07 of a core, and its
 shelves 21 MB. That is one pair. The disk stays off by default all the same, since it puts the database's rows on a machine unencrypted, and only an operator can say where.
 
+### Catching up
+
+Dearer writes show after an absence. A node that had missed 271,000 writes took 7.3 s over them, with its writer busy all the while, and some 900,000 took about 30 s. While a step
+has over a thousand changes and memory allows, a shelf now keeps six times as many before it folds any. The 271,000 then took 3.5 s, which is 26 times the rate of 3,000 a second. A long absence outgrows
+that allowance, and we expect it to go at the earlier 11 or 12 times. RocksDB was not timed here.
+
 ### What went wrong, and what is weak
 
 - The fault check, with 1 MB of memory, grew a file of 500 KB of rows to 4 GB. Two busy shelves did not fit together and were written at each change, and their space was

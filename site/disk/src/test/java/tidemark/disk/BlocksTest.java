@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -209,6 +210,17 @@ class BlocksTest {
 
     assertTrue(lastSeen > 20 && lastSeen < 99);
     assertTrue(disk.slots().size() < 2 * mostSlots);
+  }
+
+  @Test
+  void aBacklogReadsRightAndSoDoTheChangesThatFoldItIn() {
+    writer.setMemory(1 << 24);
+    KeyRange all = fill();
+
+    for (int frames : new int[] {100, 1, 1, 1}) {
+      writer.run(Stream.generate(this::changes).limit(frames).toList(), false);
+      assertReadsRight(all, false, Integer.MAX_VALUE);
+    }
   }
 
   @Test

@@ -27,6 +27,11 @@ public final class TreeWriter {
    */
   private static final int CHANGE_BYTES_PER_BLOCK = 192;
 
+  /** So many changes at once are a backlog, and folding less until it is gone clears it sooner. */
+  private static final int HURRIED_PUTS = 1000;
+
+  private static final int HURRIED_ALLOWANCE = 6;
+
   /** Readers walk a block's changes, and each new one copies them. */
   private static final int MAX_CHANGE_BYTES = 2048;
 
@@ -55,6 +60,7 @@ public final class TreeWriter {
 
   private Map<Integer, List<Node<Shelf>>> indexes = new HashMap<>();
   private long unwrittenBytes;
+  private int putsSinceTree;
 
   TreeWriter(Slots slots, NodeCache cache) {
     this.slots = slots;
@@ -76,6 +82,7 @@ public final class TreeWriter {
       }
       return;
     }
+    putsSinceTree++;
     List<Node<Shelf>> shelves = ownList(indexId);
     int at = Node.find(shelves, key, false);
     Shelf shelf = load(shelves.get(at));
@@ -89,11 +96,16 @@ public final class TreeWriter {
             && 2 * Changes.count(changes) >= changed.rows;
     if (freesSpace || changes.length > MAX_CHANGE_BYTES) {
       shelf = fold(indexId, shelf, block);
-    } else if (shelf.changeBytes()
-        > Math.max(MAX_CHANGE_BYTES, CHANGE_BYTES_PER_BLOCK * shelf.blocks().size())) {
+    } else if (shelf.changeBytes() > changeBytesAllowed(shelf)) {
       shelf = fold(indexId, shelf, shelf.mostChanged());
     }
     install(indexId, at, shelf);
+  }
+
+  private int changeBytesAllowed(Shelf shelf) {
+    int usual = Math.max(MAX_CHANGE_BYTES, CHANGE_BYTES_PER_BLOCK * shelf.blocks().size());
+    boolean isHurried = putsSinceTree > HURRIED_PUTS && unwrittenBytes < cache.budgetBytes() / 3;
+    return isHurried ? HURRIED_ALLOWANCE * usual : usual;
   }
 
   /** Afterwards the range has these rows and no others. */
@@ -269,6 +281,7 @@ public final class TreeWriter {
   }
 
   Tree toTree(long version) {
+    putsSinceTree = 0;
     ownLists.clear();
     unseen.clear();
     cache.setUnwritten(unwrittenBytes);
