@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import tidemark.cache.rehearsal.RehearsalBackend;
 import tidemark.frontend.postgres.Understudy;
 
-/** Has the JVM load and compile what reads and bulk updates need, before a cache takes clients. */
+/** Has the JVM load and compile what reads, migrations and bulk updates need, before a cache takes clients. */
 final class Rehearsal {
   /** The first compiler has taken every method on the way long before this many. */
   private static final int READS = 20_000;
@@ -20,14 +20,17 @@ final class Rehearsal {
   static void run(Duration limit, Consumer<byte[]> replies) {
     long startNanos = System.nanoTime();
     // A node learns only from home which kind of database it has.
+    RehearsalBackend mirror = new RehearsalBackend(Understudy.ROLE);
     List<Understudy> clients =
-        Stream.of(new RehearsalBackend(Understudy.ROLE), new RehearsalBackend(null))
+        Stream.of(mirror, new RehearsalBackend(null))
             .map(backend -> new Understudy(backend, RehearsalBackend.QUERIES))
             .toList();
     for (int read = 0; read < READS && System.nanoTime() - startNanos < limit.toNanos(); read++) {
       Understudy client = clients.get(read / READS_PER_CONNECTION % clients.size());
       replies.accept(client.ask(read, RehearsalBackend.argumentOf(read)));
-      if (read % READS_PER_CONNECTION == READS_PER_CONNECTION - 1) {
+      if (read % READS_PER_CONNECTION == READS_PER_CONNECTION / 2) {
+        mirror.migrate();
+      } else if (read % READS_PER_CONNECTION == READS_PER_CONNECTION - 1) {
         client.reconnect(RehearsalBackend.WRITE);
       }
     }

@@ -1,5 +1,7 @@
 package tidemark.cache.rehearsal;
 
+import tidemark.sql.catalog.CatalogPatch;
+import tidemark.log.SchemaChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -99,6 +101,16 @@ final class MadeUpRows {
     }
     log.apply(Frame.of(afterTs, ts, records), held::apply);
     held.catchUpBusyPages(WRITES_PER_FRAME);
+  }
+
+  /** A new version of a mirror's catalog, which differs in nothing else. */
+  void applyMigration() {
+    byte[] patch = CatalogPatch.between(log.catalog(), log.catalog());
+    if (patch != null) {
+      long afterTs = ts++;
+      List<LogRecord> records = List.of(new SchemaChange(ts, patch, true, List.of()));
+      log.apply(Frame.of(afterTs, ts, records), held::apply);
+    }
   }
 
   private BulkChange raiseAll() {

@@ -67,6 +67,11 @@ public final class RehearsalBackend implements Backend {
     return (Keys.mix(turn) >>> 1) % (turn % 2 == 0 ? MadeUpRows.GROUPS : MadeUpRows.PARENTS);
   }
 
+  /** Only between reads, since one that meets a new catalog is passed through. */
+  public void migrate() {
+    rows.applyMigration();
+  }
+
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     if (++reads % READS_PER_FRAME == 0) {
