@@ -7,7 +7,10 @@ import java.util.stream.Stream;
 import tidemark.cache.rehearsal.RehearsalBackend;
 import tidemark.frontend.postgres.Understudy;
 
-/** Has the JVM load and compile what reads, migrations and bulk updates need, before a cache takes clients. */
+/**
+ * Has the JVM load and compile what reads, migrations and bulk updates need, before a cache takes
+ * clients.
+ */
 final class Rehearsal {
   /** The first compiler has taken every method on the way long before this many. */
   private static final int READS = 20_000;

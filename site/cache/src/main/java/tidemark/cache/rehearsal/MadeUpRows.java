@@ -1,7 +1,5 @@
 package tidemark.cache.rehearsal;
 
-import tidemark.sql.catalog.CatalogPatch;
-import tidemark.log.SchemaChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,11 +14,13 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowEdits;
 import tidemark.log.RowEdits.Difference;
+import tidemark.log.SchemaChange;
 import tidemark.origin.Slice;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.CatalogPatch;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.MemoryTables;
 
