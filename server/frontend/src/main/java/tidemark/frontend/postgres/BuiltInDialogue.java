@@ -45,7 +45,7 @@ final class BuiltInDialogue implements Dialogue {
         port.sessions.open(
             identity, waker::wake, new Courtesy(() -> waker.wakeAfter(0), port.parsers, loop));
     longTexts = new LongTexts(port.parsers, loop, session, this::onParsed);
-    conversation = new Conversation(session, inbox, out, port.rowFormats);
+    conversation = new Conversation(session, inbox, port);
   }
 
   Parameters parameters() {

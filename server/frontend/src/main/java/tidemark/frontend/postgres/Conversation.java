@@ -2,6 +2,8 @@ package tidemark.frontend.postgres;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.session.Answer;
 import tidemark.frontend.session.Execution;
 import tidemark.frontend.session.Prepared;
@@ -40,6 +42,7 @@ final class Conversation implements Script {
 
   private final Session session;
   private final Inbox<Message> inbox;
+  private final SqlPort port;
   private final Output out;
   private final RowFormat.Recent rowFormats;
   private final StatusReporter status;
@@ -65,11 +68,12 @@ final class Conversation implements Script {
 
   private long statementsStarted;
 
-  Conversation(Session session, Inbox<Message> inbox, Output out, RowFormat.Recent rowFormats) {
+  Conversation(Session session, Inbox<Message> inbox, SqlPort port) {
     this.session = session;
     this.inbox = inbox;
-    this.out = out;
-    this.rowFormats = rowFormats;
+    this.port = port;
+    out = port.output;
+    rowFormats = port.rowFormats;
     status = new StatusReporter(session.parameters());
   }
 
@@ -178,7 +182,7 @@ final class Conversation implements Script {
       lastWord = error;
       return;
     }
-    SqlException reported = session.abort(error);
+    SqlException reported = session.abort(unlessPremature(error));
     status.reportChanges(out);
     out.error(reported);
     transfer = null;
@@ -194,6 +198,13 @@ final class Conversation implements Script {
       execute = null;
       skipsToSync = true;
     }
+  }
+
+  /** The session may turn out to be meant for PostgreSQL, which has more SQL and other tokens. */
+  private SqlException unlessPremature(SqlException error) {
+    return port.mode() != Gateway.Mode.BUILT_IN && error.state().matches("0A000|22023|42...")
+        ? new SqlException(SqlState.READ_REFUSED, "this node has only just started")
+        : error;
   }
 
   boolean isInSimpleQuery() {

@@ -216,7 +216,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
    */
   private void chooseDatabase(StartupOptions options, int looksLeft) {
     awaitsHome =
-        looksLeft > 0 && mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
+        looksLeft > 0 && port.mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
     if (!awaitsHome) {
       authenticate(options);
       return;
@@ -255,13 +255,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     send(out);
   }
 
-  private Gateway.Mode mode() {
-    return port.routing == null ? Gateway.Mode.BUILT_IN : port.routing.mode();
-  }
-
   /** A node that has not heard from home goes by the database's name. */
   private boolean isForPostgres(StartupOptions options) {
-    Gateway.Mode mode = mode();
+    Gateway.Mode mode = port.mode();
     return mode == Gateway.Mode.POSTGRES
         || (mode == Gateway.Mode.UNKNOWN && !options.asksForBuiltInDatabase());
   }
@@ -407,10 +403,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   /** A session of the wrong database would give errors for as long as its client kept it. */
   private void endIfMistaken(Connection connection) {
-    if (mode() == Gateway.Mode.POSTGRES) {
+    if (port.mode() == Gateway.Mode.POSTGRES) {
       connection.evict(
           new SqlException("57P01", "this node has now heard from home: connect again"));
-    } else if (mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
+    } else if (port.mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
       var _ =
           channel
               .eventLoop()

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.session.Parsers;
@@ -57,6 +58,10 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     channel.pipeline().addLast(new Handshake(this, channel));
+  }
+
+  Gateway.Mode mode() {
+    return routing == null ? Gateway.Mode.BUILT_IN : routing.mode();
   }
 
   static byte[] fatal(SqlException reason) {
