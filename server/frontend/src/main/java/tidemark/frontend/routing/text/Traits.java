@@ -37,6 +37,10 @@ public final class Traits {
               + " from group having in join lateral like limit lower max min not now nullif offset"
               + " on or over returning row select set sum then union upper using values when where");
 
+  /** Their values vary, but they change nothing. */
+  private static final Set<String> UNSTEADY_READS =
+      words("age clock_timestamp current_setting gen_random_uuid random statement_timestamp transaction_timestamp");
+
   private static final Set<String> OF_SET_CONFIG =
       words("select pg_catalog set_config true false as text ( ) , . : ::");
 
@@ -155,7 +159,7 @@ public final class Traits {
     return onlyBeginsAndReads
         && routines.stream()
             .allMatch(
-                name -> SteadyFunctions.NAMES.contains(name) || name.equals("current_setting"));
+                name -> SteadyFunctions.NAMES.contains(name) || UNSTEADY_READS.contains(name));
   }
 
   private static Set<String> words(String list) {

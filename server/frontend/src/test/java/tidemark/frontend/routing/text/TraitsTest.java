@@ -10,6 +10,8 @@ class TraitsTest {
   @CsvSource({
     "BEGIN; SELECT current_setting($1), true",
     "SHOW ALL, true",
+    "SELECT age(born) FROM t ORDER BY random(), true",
+    "SELECT nextval($1), false",
     "BEGIN; SELECT f(), false",
     "BEGIN; DELETE FROM t, false",
     "SELECT 1; COMMIT, false"
