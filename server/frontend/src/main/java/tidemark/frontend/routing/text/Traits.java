@@ -39,7 +39,8 @@ public final class Traits {
 
   /** Their values vary, but they change nothing. */
   private static final Set<String> UNSTEADY_READS =
-      words("age clock_timestamp current_setting gen_random_uuid random statement_timestamp transaction_timestamp");
+      words(
+          "age clock_timestamp current_setting gen_random_uuid random statement_timestamp transaction_timestamp");
 
   private static final Set<String> OF_SET_CONFIG =
       words("select pg_catalog set_config true false as text ( ) , . : ::");

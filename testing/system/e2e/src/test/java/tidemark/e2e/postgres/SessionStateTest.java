@@ -1,10 +1,12 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -173,6 +175,9 @@ class SessionStateTest {
         RawClient other = connect("app")) {
       one.exchange(RawClient.parse("mine", write), FramedMessage.SYNC);
       other.exchange(RawClient.parse("theirs", write), FramedMessage.SYNC);
+      // The site answers the second Parse, so the connection still has the first as a session's
+      // own.
+      askOnce("app", "SELECT 1" + ELSEWHERE);
       List<String> replies = new ArrayList<>();
       for (int i = 0; i < 20; i++) {
         replies.addAll(run(one, "mine"));
@@ -294,6 +299,11 @@ class SessionStateTest {
               early.add(
                   new Session(
                       Fronted.connect(fronted.port(Fronted.FAR), "tidemark", "app", "secret"))));
+      for (String sql : List.of("DO 'BEGIN END'", "SELECT tidemark.use_token('0/1')")) {
+        assertEquals(
+            "72000",
+            assertThrows(SQLException.class, () -> early.getFirst().read(sql)).getSQLState());
+      }
     } finally {
       fronted.cluster().fault("resume", "db-1");
     }
