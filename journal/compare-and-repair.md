@@ -136,12 +136,13 @@ Corrections are drafted on the comparison's own threads, several ranges at a tim
 |---|---|
 | Before | 72 |
 | With the horizon, and one wait for a seal in each 24 MB | 22 |
-| With eight neighbouring keys in one cache line of the set of seen keys, which had been 56% of the time | 18 |
-| With eight threads for large tables, and the small ones apart | 12.4 |
+| With eight neighbouring keys in one cache line of the set of seen keys, which had been 56% of the time, and small tables on threads of their own | 18 |
+| With eight threads for large tables | 12.4, and 11.9 |
+| The same with no horizon, after a restart of home and without load | 31 |
 
 The small tables are now back in a second, where they had waited three behind the large ones. What remains is about 0.3 µs a key in PostgreSQL, as much to receive it, and 0.6 µs to sweep it.
 
-`MirrorBenchmark repair 4000000`, with PostgreSQL on the same 8 cores and every bulk change given up, gave these. The second column is of one run, and the third of two.
+`MirrorBenchmark repair 4000000`, with PostgreSQL on the same 8 cores and every bulk change given up, gave these. The earlier build ran once, and this one twice.
 
 | served again after, in seconds | before | now |
 |---|---|---|

@@ -77,18 +77,23 @@ Its blocks are now 1 MB and not 4, so that a heartbeat waits for less and less i
 
 **Cold code.** Of twelve updates in a row, the first cost 785 ms after its commit, and the next two 79 and 55. The cache was worse: its rehearsal at start-up covered only the built-in database's
 statements, so the first edits halved its rate for three seconds, and the backlog took four more. With edits in that rehearsal, and keys taken from the page, the same
-first update had a p99 of 540 ms for two seconds. Home now rehearses a draft too, which helped less than we hoped: its first commit still took 400 to 530 ms.
+first update had a p99 of 540 ms for two seconds. Home's own rehearsal of a draft at first helped little, and its first commit still took 400 to 530 ms. It then used
+only neighbouring keys. With gaps between them, and other changes that were not timed apart, that update had one slow second, of 78 ms.
 
 **Giving up early.** One update of 300,000 rows in three or four left the sender 0.9 s behind before the delay above, and its table was then out for 35 s. A transaction may now
 fall 1.4 s behind during its first two seconds.
 
 ## Measured
 
-| the update | before | now |
+The last column is of 548d1ddf, with at most 9% of the time stolen. No answer was wrong in any run.
+
+| the update | before | at the end |
 |---|---|---|
-| 300,000 rows, six nights of every hotel, a node's first | 568 reads refused; p99 of 0.5 to 3.2 s for 7 s | none refused; p99 of 540 ms for 2 s |
-| 300,000 rows, every night of 1,000 hotels, twelve times 10 s apart | not run | none refused; the worst second's p99 was 570, 350, 150 and 97 ms in four rounds, and under 16 ms in eight |
-| 3M rows | the table was out for 72 s, with PostgreSQL taking 24 | followed in two runs, at about 300,000 rows a second; given up in two with a faster writer, and back 22 to 24 s later |
+| 300,000 rows, six nights of every hotel, a node's first | 568 reads refused; p99 of 0.5 to 3.2 s for 7 s | None refused. p99 was 78 ms in one second, and 2.3 ms over 75 s. |
+| 300,000 rows, every night of 1,000 hotels, twelve times 10 s apart | not run | None refused. p99 was 2.4 ms, and 208 ms in the worst second. |
+| 3M rows | The table was out for 72 s, with PostgreSQL taking 24. | PostgreSQL took 9 s and outran the sender. The table was back 17 s after the commit, and the site got 1.6 MB more than usual. |
+
+Earlier builds with drafts followed those 3M rows in two runs, where the writer made about 300,000 a second, and gave the table up in three. Three home nodes were not timed.
 
 ## What is left
 
@@ -96,4 +101,5 @@ A writer that outruns the sender for long still costs its table a [repair](compa
 so the oldest proof then reaches 2 s for a moment. Those that were sent after the unpublishing could be kept.
 
 While an update holds the locks of popular rows, their writers fill the pool. In our runs the site then answered almost nothing until they timed out, although the
-mirror was 0.1 to 0.5 s behind and the table was served. We did not find what else held the connections.
+mirror was 0.1 to 0.5 s behind and the table was served. `VACUUM FULL`, which costs the mirror nothing, did the same for its 8 s. Yet a lock of 4 s left the reads alone once the
+application had all its 600 connections open. So we suspect that new connections wait behind the full pool.
