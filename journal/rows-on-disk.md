@@ -204,8 +204,16 @@ The new store by itself only took the p99 at 24,000 reads a second from 109 ms t
 We were sure that the readers' low priority made the tail, since they waited for a core three times as long as they ran. Switching it every 10 s within one run showed nothing:
 the median second had 4.0, 4.0 and 4.4 ms for low, low with preemption, and normal. One earlier pair of runs had seemed to halve the p99.
 
-The final code had a p99 of 2.7 ms at 8,000 reads a second and 4.6 ms at 16,000, and nearly the same code 9.0 ms at 20,000. No read went home. With all rows in memory these cores give 1.7 ms at 16,000. The difference is
-some 0.9 of a core: half in the searches' ranges, and the rest in the misses and the collector.
+| p99 in ms, at so many reads a second | 8,000 | 12,000 | 16,000 | 20,000 |
+|---|---|---|---|---|
+| RocksDB, at 92468ef7 | 8.0 | | 12.1 | |
+| **blocks** | **2.7** | 2.9 | **4.6** | 9.0 |
+| every row in memory | | | 1.7 | |
+
+No read went home in any of these. At 16,000 the blocks take some 0.8 of a core more than rows in memory do: most of it in the searches' ranges, and the rest in the misses and the collector.
+
+Our first figure for RocksDB was 23 ms at 8,000, and it misled us. That run kept 3,000 writes a second, so reads after their own writes were 2% of all and set the p99 by themselves. The generator was
+also on the cache's cores.
 
 ### Against a standby
 
@@ -238,6 +246,9 @@ that allowance, and we expect it to go at the earlier 11 or 12 times. RocksDB wa
 - A save writes every shelf that has changed. If writes are spread evenly over far more shelves than change in 15 s, each costs a shelf of up to 20 KB, much as it costs PostgreSQL a page.
   A log of changes would mend that. The root's list is also copied at each step, so a disk is limited to 1 TB. Nothing over 520 MB has been measured.
 - The shelves take 3% of the disk's size in memory when all are in use.
+
+`check` now tears, fills and slows down caches' disks too. In front of PostgreSQL, with 1 MB of memory, it broke no promise in 15 faults and 143,000 results. Only the simulator and
+a test of the file give a cache a disk from another history.
 
 The machine's power was cut twice under load with every answer checked, once while the disk was filling. Both times it went back to a save and caught up, and none of 719,000 answers was wrong.
 
