@@ -82,10 +82,16 @@ suspected the compiler and the claim on the heap, so each was changed in turn. T
 | that, and three threads for queries on the disk instead of 32 | 3 | 8 | 13 | 2.7 |
 | **loading threads, and [the block file](rows-on-disk.md) for RocksDB** | 4 | 6 | 10 | 1.3 |
 | that, with four compiler threads, as eight loops get | 4 | 6 | 9 | 1.2 |
+| 45 minutes of other changes later, eight loops, three runs | 4 | 9 to 10 | 13 to 15 | 2.3 to 3.1 |
+| that build with four loops, two runs | 4 to 5 | 11 to 12 | 17 | 3.9 to 4.2 |
+| that again, on a disk filled a minute before | 4 | 11 | 14 | 2.7 |
 
 With eight cores, neither suspect mattered. Each thread's time showed what did: memory filled at 30 MB/s, because each block waited in one queue with hundreds of
 queries that were reading the disk for want of it. A query on RocksDB cost 300 µs or more, so those took three cores and starved the one thread that installs blocks.
 Nearly every answer was local in all of these runs, so the share of local reads had hidden the fault.
+
+**Most of that gain was gone in the last three lines.** Memory filled more slowly in the first seconds, and the loops did half as many reads in the same time. The age of the disk explains
+only a part. We did not run the two builds in turn, so we cannot say whether it is the changes between them or the machine.
 
 **The AOT cache is still not worth having.** Its first run was so good that we began to design the training, and three more runs of the same file
 did not repeat it. The usual gain was about a fifth, all of it from the profiles. And those need real traffic. A node can record its own, but was much slower
