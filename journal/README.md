@@ -54,6 +54,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [A cold site under full traffic](cold-start.md)
 - [Packing a block once](packing-once.md)
 - [What a hit costs](hit-path.md)
+- [What a read costs in front of PostgreSQL](cost-of-a-routed-read.md)
 - [Where a cache's processor time goes](cache-cpu.md)
 - [One process to a machine](threads.md)
 - [What makes the tail](tail.md)

@@ -22,9 +22,9 @@ An empty statement measures this floor. The rest is reckoned at 100 ns for a dep
 | µs | kernel | least other work | roofline | measured, by pgbench |
 |---|---|---|---|---|
 | An empty statement | 10 to 12 | | | 13 to 18 |
-| A hit | 12 | 2, which is what [Valkey takes](hit-path.md#the-first-profile) | 14 | 19 to 22, or 1.4 to 1.6 times |
+| A hit | 12 | 2, which is what [Valkey takes](hit-path.md#the-first-profile) | 14 | 17 to 22, or 1.2 to 1.6 times |
 | A recompute of four rows | 12 | 2, seven reads to find the page, and the rows: 3 | 15 | 25 to 27, or 1.7 times |
-| A search of 100 hotels | 12 | 2, 700 overlapped reads, and 500 rows: 21 | 33 | 255, or 8 times |
+| A search of 100 hotels | 12 | 2, 700 overlapped reads, and 500 rows: 21 | 33 | 185 to 255, or 6 to 8 times |
 
 The search's figure is from a cache that was still filling with results, and an eighth of its time was the collector's and the compiler's. In the travel workload, where many searches are
 patched or kept, one takes about 100 µs. Its profile is flat: a quarter goes to fetching ahead, a third to the scans of nights, and the rest to ranges, groups and the sort.
@@ -54,10 +54,10 @@ If that has to wait or fails, nothing has been written, and the general path fin
 | Brokerage, the loops alone, three samples | 22.6, 24.9, 23.9 | 21.9, 22.8, 21.8 |
 | A single hit | 10.3 | 9.7 |
 | A single recompute | 13.9 | 13.0 |
-| Hits in pipelines of 16 | 4.2 | 4.0 |
+| Hits in pipelines of 16, three samples | 4.2, 4.4, 2.8 | 4.0, 2.9, 2.3 |
 | Recomputes in pipelines of 16 | 7.1 | 5.7 |
 
-That is 3% of a single read, where the built-in database's shortcut had doubled pipelined hits. The general path had been made cheap already, and waits for memory only move to whatever touches the object next.
+That is 3% of a single read and about a fifth of a pipelined one, where the built-in database's shortcut had doubled pipelined hits. The general path had been made cheap already, and waits for memory only move to whatever touches the object next.
 
 ## What did not pay
 
@@ -65,6 +65,7 @@ That is 3% of a single read, where the built-in database's shortcut had doubled 
 |---|---|
 | Huge pages for compiled code | 22.8 against 23.2 µs in the loops |
 | The JVM's usual inlining | 21.2 against 21.2 µs, and more compiling |
+| One shared mark for equal row formats, to spare a hit the comparison of columns that led a cold profile | 2.6 against 2.4 µs for a pipelined hit, and no better while cold. Not committed. |
 | Huge pages for ZGC's heap, alone | 39 against 41 µs, within the noise |
 | Generational Shenandoah with huge pages, alone | 44 against 41 µs |
 
@@ -73,6 +74,24 @@ That is 3% of a single read, where the built-in database's shortcut had doubled 
 Once warm, the JDK's TLS takes a tenth of a cache's time, or about 7 µs a read, and under half of that is the cipher. With `netty-tcnative` and BoringSSL on the class path,
 it was 8%, and the loops took 30.7, 32.7 and 30.9 µs against 31.9, 35.9 and 32.0. That is 2 to 3% of a read. We left it out: it is another native library for each platform, it would
 become the default for home's links and the pool too, and direct TLS would need its ALPN set up anew. No code was changed to try it. Handshakes were not timed.
+
+## The rate
+
+These are the highest rates with a p99 under 5 ms, on two cores, in two rounds. The cache was 80 ms from home and had its tables pinned, and the standby ran straight after it with 16 connections.
+The two cannot run at once, so each ratio has the machine's changes of speed in it. No answer was wrong.
+
+| Reads a second | cache | standby | ratio |
+|---|---|---|---|
+| Travel | 37,500; 22,300 | 3,500; 4,500 | 10.7; 5.0 |
+| Brokerage | 43,700; 25,100 | 27,400; 16,100 | 1.6; 1.6 |
+| Tracker | 13,600; 11,000 | 7,900; 7,700 | 1.7; 1.4 |
+| Brokerage with TLS and no delay to home, against the same standby without TLS | 12,700; 20,600 | none at that time; 16,100 | 1.3 |
+
+**Four times a standby holds only for the travel workload**, whose searches PostgreSQL has to run anew each time.
+
+- The brokerage's reads are short. At its best the standby took 67 µs for one, so four times would leave 17, of which the kernel takes 12 and following the log 4.
+- The tracker was limited by waiting, with half of the processor idle. Flat out it served 49,000 to 68,000 a second. Its users reopen tickets of the projects that are read most, so
+  about one read in a hundred waited for the log. Home's three cores were overloaded, with commits at a median of 17 to 21 ms, and those reads took over 5 ms. A faster home would show more, but we had none.
 
 ## A compiler that overload starves
 

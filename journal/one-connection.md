@@ -46,6 +46,12 @@ Routing read the system's clock in thirty places. It now asks the gateway's sche
 ban covers it. A clock of its own would not do, since the writes in a shared token are stamped by one part and aged by the other.
 It still schedules on Netty's executor, which a simulator would have to stand in for.
 
+## Routing in layers
+
+Routing was one package of 56 classes, most of them in one cycle, because every part held the `Router` and threw `LocalRun`'s reasons. The session's data is now a class below the router,
+and the reasons are at the bottom. That leaves four layers, `text`, `state`, `passage` and `local`, each of which uses only those before it. The price is some 280 lines of imports, and members
+that had to become public. We let the compiler name those, so that nothing else was opened.
+
 ## What is still written twice
 
 - **Namespaces and settings.** They share a name more than a job. The built-in namespace forks for a look ahead and holds portals, while the routed one
