@@ -15,8 +15,9 @@ import tidemark.core.Scheduler;
 final class ReadLimit {
   private static final long STEP_NANOS = 10 * Scheduler.MILLIS;
   private static final long LAGGING_NANOS = 300 * Scheduler.MILLIS;
-  private static final long LATE_NANOS = Scheduler.MILLIS;
-  private static final long LATE_WHILE_LAGGING_NANOS = LATE_NANOS / 2;
+
+  /** The kernel favours a process that has slept, so writes wait far longer than the probe. */
+  private static final long LATE_NANOS = Scheduler.MILLIS / 4;
 
   /** A probe that takes this much longer than its round trip counts as late until it is back. */
   private static final long OVERDUE_NANOS = 20 * Scheduler.MILLIS;
@@ -26,7 +27,10 @@ final class ReadLimit {
 
   private static final double AT_FIRST = 4;
   private static final double ALONE_UP_TO = 8;
-  private static final double KEPT = 0.8;
+
+  // These balance when one probe in six is late, or more at a small limit.
+  private static final double GROWTH = 0.03;
+  private static final double KEPT = 0.85;
 
   private final Scheduler scheduler;
   private final Consumer<LongConsumer> probe;
@@ -92,10 +96,10 @@ final class ReadLimit {
     isProbing = false;
     long tookNanos = scheduler.nowNanos() - probedNanos;
     quickestProbeNanos = Math.min(tookNanos, quickestProbeNanos + STEP_NANOS / 100);
-    if (delayNanos > (isMirrorLagging() ? LATE_WHILE_LAGGING_NANOS : LATE_NANOS)) {
+    if (delayNanos > LATE_NANOS) {
       shrink();
     } else if (wasReached) {
-      limit += Math.max(0.5, limit / 16);
+      limit += Math.max(1 / limit, GROWTH * limit);
     }
     wasReached = false;
   }
