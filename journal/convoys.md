@@ -34,7 +34,8 @@ collects the locks of many reads, out of a deadlock with a migration.
 A read may go along only if the catalog's graph shows that it does nothing but read, and cannot tell whose transaction it is in. That rules out users' routines,
 `current_setting` (and so most policies for tenants), volatile functions and PostgreSQL's own views. Reads inside a transaction do not go either. All those still take a connection each.
 
-The limit counts a convoy as one read, since it uses one core. It may have the square of the limit in seats, so a small server gets short ones, and as many as have lately taken 40 ms.
+The limit counts a convoy as one read, since it uses one core. It has as many seats as have lately taken 40 ms, but no more than the fourth power of an eighth of the limit. So there are none until
+PostgreSQL has stayed prompt under ten reads at once.
 
 ## Measured
 
@@ -58,6 +59,26 @@ In the last, PostgreSQL was 62% busy, home shed nothing, no write failed, and al
 - **Success filled the application's pool.** Once PostgreSQL took all that 600 connections could send, home had no reason to ration. The site kept a quarter free only while it was
   answering other reads, and in a stall it answers none. So requests queued in the application for 5 s, and 2,500 of its writes were never sent. The quarter is now also kept on any connection that has written.
   It counts everything that waits for PostgreSQL, and not only the reads that fall back.
+
+- **Convoys hurt a small server.** At first the seats were the square of the limit. On two cores a convoy then kept a core for tens of milliseconds, and direct writes' p99 went from 4 to 15 ms.
+  With the fourth power, eight cores still got 15,200 reads a second through. The other rows above were measured before this change, and before [the limit became stricter](falling-back.md#direct-writes-on-two-cores).
+
+## The next read on that connection
+
+One pool of 100 connections read two tables, 3,000 times a second each, while one of them was being copied. A quarter of the connections were kept free, and yet reads of the other table had a p99 of 5 s, and many
+were never sent. Each took 10 to 30 ms in the site, so together they held 40 connections. A read that falls back gives its session a token at the end of the WAL, and the next read on that connection has to wait for the log to
+get there. During a copy that took up to 0.3 s.
+
+The wait cannot be dropped, or a session could see one table's past after another's present. But it can be moved. Home now keeps back the answer of a read that fell back until the log has been sent up to its token, so the wait falls on a connection that
+is counted as away.
+
+| home waits | reads of the other table |
+|---|---|
+| Not at all | p99 5 s, and up to half never sent |
+| Up to 0.1 s, if the mirror lags by less | p99 2 to 5 s |
+| **Up to 0.5 s, if the mirror lags by less** | p99 7 to 21 ms, and none failed |
+
+Each is one run of 16 to 24 s, with the nodes, the copy and a Python client on five cores, where a calm p99 was 2.5 ms. The first had 180 writes a second and the others 18. The aim of 5 ms is missed there. The reads that fall back pay for it: about 340 a second got through, where 460 had.
 
 ## What is left
 

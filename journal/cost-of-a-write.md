@@ -66,6 +66,10 @@ So what the pool loses is peak rate, about half on two cores. A connection idles
 in its profile above the kernel's sends. Lending fewer connections does warm the backends, but it makes the batches smaller, and the seals and looks then cost more than was saved. Having the stream's reader
 pause from 3,000 commits a second, and not from 15,000, saved about 3 µs, and would delay every seal. Neither was kept. Against direct writes flat out, the target of 1.3 is still missed.
 
+Lending the connection that was used last, and not the one idle longest, was tried at 3,000 writes a second. Backends took 137 to 156 µs a write with it and 140 to 168 without, so it was dropped. At that rate nearly every write has its own
+look, and every few their own seal. With overlapping heartbeats those cost 55 and 110 µs a write, and the whole was 1.1 to 1.6 times a direct write at the same rate. All these figures count a heartbeat as a write, which flatters the
+pool by a few percent when it is busy, and by about 15% at 3,000 a second.
+
 ## `COPY` with a message for each row
 
 Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have

@@ -21,8 +21,8 @@ the application's connections, also those that reads of other tables needed.
 | **How late a backend wakes from `pg_sleep`, by the server's clock** | Built. It waits for a core in the same way, and for nothing else. |
 
 The first three were reasoned about. The limit counts reads that run at once, and not reads a second, because that is what decides
-the sender's share of a core, however much each read costs. Every 10 ms it grows by a half or a sixteenth if it was reached and the probe
-was prompt, and loses a fifth if the probe was 1 ms late. The lag only halves that 1 ms, and puts the reads that only PostgreSQL
+the sender's share of a core, however much each read costs. Every 10 ms it grows a little if it was reached and the probe
+was prompt, and shrinks if the probe was late; the constants are [below](#direct-writes-on-two-cores). The lag only puts the reads that only PostgreSQL
 can answer under the limit too. While the mirror keeps up those are the application's ordinary load, which we have no business refusing.
 
 ## Refusing at the site
@@ -87,6 +87,28 @@ That is still only 2 or 3% of what was wanted, and the rest is refused until the
 its round trip and its look too, which cost PostgreSQL nothing, and a probe that takes over 10 ms in all still shrinks the limit. A probe is now overdue only
 against its own round trip, and [convoys](convoys.md) lifted the rest.
 
+## Direct writes on two cores
+
+The aim is that their p99 at most doubles. On one machine that could not be told: with the clients and nodes on its other cores, a calm second's p99 ranged from 1 to 9 ms. So we gave
+PostgreSQL two cores of a machine of its own, 3 ms from home, with 1,000 direct writes a second and 500 through us. Its WAL sender was stopped for 11 to 14 s at a time, under 24,000 reads a second. The figures are
+medians of each second's p99, which was 3 to 4 ms when calm.
+
+| a probe is late from | the limit grows by, and loses | probes late | limit | reads a second | direct writes' p99 | on eight cores, reads a second |
+|---|---|---|---|---|---|---|
+| 0.5 ms, as it was | a half or a sixteenth; 20% | | 7 to 19 | 4,200 | 22 ms | 15,200 |
+| 1 ms | 1.5%; 15% | 7% | 9 | 1,500 | 13 ms | 16,500 |
+| 0.5 ms | 1.5%; 15% | 8% | 6 | 900 | 9 ms | 15,000 |
+| 1 ms | 0.5%; 15% | 3% | 5 | 600 | 7 ms | 10,000 |
+| 0.25 ms | 3%; 15% | 12% | 7 | 800 | 6 ms | 15,000 |
+| **0.25 ms** | **3% or its reciprocal; 15%** | | | 700 | 8 ms | not run |
+
+Each row is one stall, but the first has two and the last four. We had believed that the probe waits as the writes do. It does not: with twelve reads on two cores, most probes were still prompt. We take it that
+the kernel favours a process that has slept, and a commit has to wake several times. A low threshold that is often crossed gave a steadier limit than a high one that seldom is. Growth of 3% alone left
+the simulation's two cores stuck at one read and a third idle, hence the reciprocal.
+
+So the p99 a little more than doubles, which just misses the aim, and that much cost five sixths of the reads. No direct write failed, and all reads were local again within 2 s. On eight cores the direct p99 went from 2 or 3 ms to about 10 under
+every one of these rules, with a third of the processor idle. We did not find out why.
+
 ## Long transfers
 
 Forty exports of 10 MB put 160 MB into a queue that holds 128. The tunnel took what was only queued for lost, and sent it again every
@@ -112,6 +134,9 @@ so after one the sessions go by themselves. A session with a transaction in Post
 With 100 writing roles and 50 connections, half the writes need a new connection. The pool made those one at a time, and everyone waited
 behind them: about 110 writes a second. It now replaces eight at once, and meanwhile lends idle connections to whoever in the queue can use
 them. On a busy machine 200 clients then got 3,700 to 3,900 writes through in 8 s, with 1,800 to 2,100 new connections.
+
+On a quiet server of two cores the limit is PostgreSQL's: a new connection costs it about 15 ms. With 200 clients 80 ms away, the hundred roles got 600 writes a second. With 800 they got only 340, because once everyone
+had waited long, each free connection was replaced at once. Now a connection first serves those of its role who were waiting when it was made, and the 800 get 1,400 to 1,600. About 4% of their writes are still refused after 3 s.
 
 Sessions of another database keep their connections, because what a statement does to a session is judged by the mirrored database's catalog.
 Eighty idle ones took the whole pool. Now 55 of them got a connection, 25 were refused, and writes to the mirrored database went on.

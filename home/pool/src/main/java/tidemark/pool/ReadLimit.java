@@ -9,7 +9,7 @@ import tidemark.core.Scheduler;
  * How many reads PostgreSQL has room to run at once. That is not a matter of connections: reads
  * that take the processor from its WAL sender leave the sites without proofs, so that they send it
  * still more. The limit grows while a trivial statement is answered promptly, and shrinks when it
- * has had to wait. A lagging mirror makes it stricter, but does not shrink it alone, since the lag
+ * has had to wait. A lagging mirror puts more reads under it, but does not shrink it, since the lag
  * may have another cause. See journal/falling-back.md.
  */
 final class ReadLimit {
