@@ -34,8 +34,8 @@ collects the locks of many reads, out of a deadlock with a migration.
 A read may go along only if the catalog's graph shows that it does nothing but read, and cannot tell whose transaction it is in. That rules out users' routines,
 `current_setting` (and so most policies for tenants), volatile functions and PostgreSQL's own views. Reads inside a transaction do not go either. All those still take a connection each.
 
-The limit counts a convoy as one read, since it uses one core. It has as many seats as have lately taken 40 ms, but no more than the fourth power of an eighth of the limit. So there are none until
-PostgreSQL has stayed prompt under ten reads at once.
+The limit counts a convoy as one read, since it uses one core. It has as many seats as have lately taken 40 ms, but no more than the fourth power of an eighth of the limit. So long ones form only once
+PostgreSQL has stayed prompt under many reads at once. It may always have a seat for each millisecond of the round trip to PostgreSQL.
 
 ## Measured
 
@@ -62,6 +62,8 @@ In the last, PostgreSQL was 62% busy, home shed nothing, no write failed, and al
 
 - **Convoys hurt a small server.** At first the seats were the square of the limit. On two cores a convoy then kept a core for tens of milliseconds, and direct writes' p99 went from 4 to 15 ms.
   With the fourth power, eight cores still got 15,200 reads a second through. The other rows above were measured before this change, and before [the limit became stricter](falling-back.md#direct-writes-on-two-cores).
+- **Then a busy server got none.** A comparison makes probes late by itself, so after a lost slot the limit stood at 6, no convoy formed, and about 100 reads a second got through for 6 s. Most of a loan is spent on the way, hence the
+  seats for the round trip. The same event then gave 440 to 3,000 a second with 600 connections, about 1,300 at the median. That is well under the 3,200 in the table, which the lenient limit allowed.
 
 ## The next read on that connection
 
@@ -83,6 +85,6 @@ Each is one run of 16 to 24 s, with the nodes, the copy and a Python client on f
 ## What is left
 
 A comparison at full speed can fill the way between home and PostgreSQL. Here it raised a round trip from 4 to 9 ms, and since a write holds its connection for two and a half of them,
-the pool did only 1,900 writes a second meanwhile.
+the pool did only 1,900 writes a second meanwhile. In a later run the others waited for up to 4 s.
 
 When the log stops, reads wait for it for up to 1.5 s before they fall back, and for that time they do fill the application's pool. Refusing them sooner would turn every slow seal into errors.

@@ -100,13 +100,14 @@ medians of each second's p99, which was 3 to 4 ms when calm.
 | 0.5 ms | 1.5%; 15% | 8% | 6 | 900 | 9 ms | 15,000 |
 | 1 ms | 0.5%; 15% | 3% | 5 | 600 | 7 ms | 10,000 |
 | 0.25 ms | 3%; 15% | 12% | 7 | 800 | 6 ms | 15,000 |
-| **0.25 ms** | **3% or its reciprocal; 15%** | | | 700 | 8 ms | not run |
+| 0.25 ms | 3% or its reciprocal; 15% | | | 700 | 8 ms | not run |
+| **The same, with [short convoys](convoys.md#what-was-wrong-at-first)** | | | | 1,900 | 7 ms, and 2 to 3 when calm | not run |
 
-Each row is one stall, but the first has two and the last four. We had believed that the probe waits as the writes do. It does not: with twelve reads on two cores, most probes were still prompt. We take it that
+Each row is one stall, but the first has two, and the last two have four. We had believed that the probe waits as the writes do. It does not: with twelve reads on two cores, most probes were still prompt. We take it that
 the kernel favours a process that has slept, and a commit has to wake several times. A low threshold that is often crossed gave a steadier limit than a high one that seldom is. Growth of 3% alone left
 the simulation's two cores stuck at one read and a third idle, hence the reciprocal.
 
-So the p99 a little more than doubles, which just misses the aim, and that much cost five sixths of the reads. No direct write failed, and all reads were local again within 2 s. On eight cores the direct p99 went from 2 or 3 ms to about 10 under
+So the p99 rises two to three times, which misses the aim, and that much cost half of the reads. No direct write failed, and all reads were local again within 2 s. On eight cores the direct p99 went from 2 or 3 ms to about 10 under
 every one of these rules, with a third of the processor idle. We did not find out why.
 
 ## Long transfers

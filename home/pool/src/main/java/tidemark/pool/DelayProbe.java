@@ -23,7 +23,7 @@ final class DelayProbe implements AutoCloseable {
       "SELECT (extract(epoch FROM clock_timestamp() - now()) * 1e9)::int8 FROM pg_sleep(0.0005)";
 
   /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
-  private static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
+  static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
 
   /** The best time is forgotten slowly, in case the server has moved to a slower machine. */
   private static final double DRIFT = 1.001;

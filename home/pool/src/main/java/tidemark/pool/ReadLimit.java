@@ -27,6 +27,7 @@ final class ReadLimit {
 
   private static final double AT_FIRST = 4;
   private static final double ALONE_UP_TO = 8;
+  private static final int MOST_SEATS_FOR_THE_WAY = 16;
 
   // These balance when one probe in six is late, or more at a small limit.
   private static final double GROWTH = 0.03;
@@ -39,6 +40,10 @@ final class ReadLimit {
   private long usedUntilNanos = Long.MIN_VALUE;
   private long probedNanos;
   private long quickestProbeNanos = STEP_NANOS;
+
+  /** The round trip to PostgreSQL lately. */
+  private long wayNanos;
+
   private boolean isProbing;
   private boolean wasReached;
 
@@ -61,7 +66,9 @@ final class ReadLimit {
    * long, which writes would wait for unless there are cores to spare.
    */
   int seats() {
-    return (int) Math.max(1, Math.pow(limit / ALONE_UP_TO, 4));
+    // Most of a loan is spent on the way, so a long way is no reason to get fewer reads through.
+    long forTheWay = Math.clamp(wayNanos / Scheduler.MILLIS, 1, MOST_SEATS_FOR_THE_WAY);
+    return (int) Math.max((double) forTheWay, Math.pow(limit / ALONE_UP_TO, 4));
   }
 
   /** More reads would have run but for the limit. */
@@ -95,6 +102,7 @@ final class ReadLimit {
   private void onDelay(long delayNanos) {
     isProbing = false;
     long tookNanos = scheduler.nowNanos() - probedNanos;
+    wayNanos += (tookNanos - delayNanos - DelayProbe.LEAST_NAP_NANOS - wayNanos) / 8;
     quickestProbeNanos = Math.min(tookNanos, quickestProbeNanos + STEP_NANOS / 100);
     if (delayNanos > LATE_NANOS) {
       shrink();
