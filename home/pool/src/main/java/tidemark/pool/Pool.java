@@ -111,6 +111,7 @@ final class Pool {
   private long nextDialNanos;
   private long nextComplaintNanos;
   private boolean isPacingSeals;
+  private boolean willServe;
 
   /**
    * @param fixedSize 0 for half of PostgreSQL's {@code max_connections}
@@ -215,7 +216,7 @@ final class Pool {
       shed(borrower);
     } else {
       queue.add(borrower, scheduler.nowNanos());
-      scheduler.execute(this::serve);
+      serveSoon();
     }
   }
 
@@ -254,7 +255,7 @@ final class Pool {
     idle.add(connection);
     connection.handOver(new Idle(connection));
     connection.resume();
-    scheduler.execute(this::serve);
+    serveSoon();
   }
 
   /** The connection stays with its session between groups, and so is no longer a mere read's. */
@@ -262,7 +263,7 @@ final class Pool {
     Queue.Line line = lent.get(connection);
     if (line != null && line.need() != Note.Need.WRITE) {
       end(lent.put(connection, start(new Queue.Line(Note.Need.WRITE, line.site()))));
-      scheduler.execute(this::serve);
+      serveSoon();
     }
     if (isPinned) {
       pinned.add(connection);
@@ -306,6 +307,13 @@ final class Pool {
       queue.remove(borrower);
       aside.putIfAbsent(borrower, scheduler.nowNanos());
     }
+  }
+
+  private @Nullable Borrower nextBorrower() {
+    if (!aside.isEmpty()) {
+      recallOne();
+    }
+    return queue.next();
   }
 
   /** Puts the first of those aside who can now be served back in the queue. */
@@ -383,15 +391,23 @@ final class Pool {
 
   private void onGone() {
     count--;
-    serve();
+    serveSoon();
+  }
+
+  /** A pass may search the whole queue, so all that happens in one turn of the loop shares one. */
+  private void serveSoon() {
+    if (!willServe) {
+      willServe = true;
+      scheduler.execute(this::serve);
+    }
   }
 
   private void serve() {
+    willServe = false;
     if (!timeline.canMakeTokens()) {
       return; // A commit would get a token that does not cover it.
     }
-    recallOne();
-    for (Borrower next; (next = queue.next()) != null; ) {
+    for (Borrower next; (next = nextBorrower()) != null; ) {
       ServerConnection free = freeFor(next);
       if (mustStandAside(next)) {
         standAside(next);
@@ -420,15 +436,22 @@ final class Pool {
       return false;
     }
     Map<String, Long> madeNanos = new HashMap<>();
-    idle.forEach(each -> madeNanos.merge(each.login.user(), each.madeNanos, Math::max));
+    Set<@Nullable Long> owners = new HashSet<>();
+    for (ServerConnection each : idle) {
+      if (each.isPrivate()) {
+        owners.add(each.residue().session);
+      } else {
+        madeNanos.merge(each.login.user(), each.madeNanos, Math::max);
+      }
+    }
     Borrower lucky =
         queue.any(
             (each, sinceNanos) -> {
               Long made = madeNanos.get(each.opening().login().user());
-              return made != null
-                  && (!onlyEarlier || sinceNanos < made)
-                  && freeFor(each) != null
-                  && !mustStandAside(each);
+              boolean mayHaveOne =
+                  (made != null && (!onlyEarlier || sinceNanos < made))
+                      || (!onlyEarlier && owners.contains(each.opening().session()));
+              return mayHaveOne && freeFor(each) != null && !mustStandAside(each);
             });
     if (lucky != null) {
       lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
@@ -456,7 +479,8 @@ final class Pool {
     ServerConnection best = null;
     int bestFit = -1;
     for (ServerConnection each : idle) {
-      if (external.areAlike(each.login, opening.login())) {
+      if ((!each.isPrivate() || each.isLastOf(opening.session()))
+          && external.areAlike(each.login, opening.login())) {
         if (each.isLastOf(opening.session())) {
           return each;
         }
@@ -527,7 +551,7 @@ final class Pool {
             connection -> {
               if (stopsDialling(borrower)) {
                 lend(connection, borrower);
-                serve();
+                serveSoon();
               } else {
                 giveBack(connection, false);
               }
