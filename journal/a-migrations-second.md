@@ -19,9 +19,10 @@ second of each event. The first two lines had 3,000 writes a second and the othe
 | And the planner compiled beforehand | 31 | 55 | 20 | 13 | 42 | 55 | 9 |
 | And proofs shared by a node's loops | 47 | 7.0 | under 2.5 | 6.6 | 39 | 4.4 | 15 |
 | **And a new catalog in the rehearsal** | **10.7** | **8.3** | **5.4** | **31** | **26** | **5.2** | **9.5** |
+| **The same, in a new process** | **3.4** | **4.7** | **under 3** | **3.6** | **68** | **6.4** | **4.0** |
 
-In the last run home's machine lost a quarter of its time to other tenants. Over the 8 s or more for which `bench` judges each event, its p99 was 1.7 to 2.6 ms, against 167 to 270
-before. Over the one second, the target of 5 ms is missed.
+In the last two runs home's machine lost a quarter of its time to other tenants. Over the 8 s or more for which `bench` judges each event, their p99 was 1.1 to 2.6 ms, against 167 to 270
+before. Over the one second, the target of 5 ms is met only in some runs, and not for a new index.
 
 The reads straight after their own write are 0.3 to 0.6% of this traffic and always wait for a seal, so they use up half of the 1%.
 
@@ -61,10 +62,11 @@ words that a new column cannot affect it would avoid the proof, but `*`, whole r
 A plan used to be dropped for any new index on a column that it read, with all its results. It now goes only if it would use that index.
 
 A process's first migration was still several times as slow as its later ones, and in real life most are the first. We guessed that the compiled code of reads, which had never met a new catalog, was
-thrown away. The rehearsal at a cache's start now has catalogs that change nothing, and the first fell from 47 ms to 11, in one run each.
+thrown away. The rehearsal at a cache's start now has catalogs that change nothing, and the first fell from 47 ms to 11 and 3.4.
 
 ## What is left
 
 - At home the first reading and the first patch run cold code, and that gap between seals is about 100 ms.
 - For some seconds after a default or a constraint is dropped, the pool cannot rule out that code came and went between two looks. The writes that straddle any change then count for all
-  tables, which accounts for the 26 to 39 ms above, as far as one probed run shows.
+  tables, which accounts for the 26 to 68 ms above, as far as one probed run shows.
+- While home builds the new index, each seal waits behind its batches. In one run Raft then took 27 ms at the median, against 2 to 3.

@@ -80,7 +80,8 @@ a site 80 ms away with 1% loss, and runs of 20 s in turn:
 | **After** | **3.8 / 9.4** | **0.09%** |
 
 Later the network had slowed to 4.3 ms, with a p99 of 11, and home's machine lost a quarter of its time under load. The same pair then gave 12.7 / 39.7 and 10.4 / 29.7, with 0.35 and 0.31% of reads over 5 ms. At 3,000 writes a second,
-which filled the pool under both builds, they gave 18.2 / 58 and 11.0 / 31. These are the steps of the good run:
+which filled the pool under both builds, they gave 18.2 / 58 and 11.0 / 31. A last run of the new build, with the network quick again, gave 4.6 / 12.1 and 0.13%.
+These are the steps of the first run:
 
 | step, in µs | p50 | p99 |
 |---|---|---|
