@@ -207,7 +207,7 @@ the median second had 4.0, 4.0 and 4.4 ms for low, low with preemption, and norm
 | p99 in ms, at so many reads a second | 8,000 | 12,000 | 16,000 | 20,000 |
 |---|---|---|---|---|
 | RocksDB, at 92468ef7 | 8.0 | | 12.1 | |
-| **blocks** | **2.7** | 2.9 | **4.6** | 9.0 |
+| **blocks** | **2.7** | 2.9 | **4.4, 4.6, 5.0** | 9.0 |
 | every row in memory | | | 1.7 | |
 
 No read went home in any of these. At 16,000 the blocks take some 0.8 of a core more than rows in memory do: most of it in the searches' ranges, and the rest in the misses and the collector.
