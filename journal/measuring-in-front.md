@@ -86,3 +86,47 @@ The first three were reasoned about. With keepalives, the same faults and seed l
 fault, and all three home nodes losing power cost 15 s without a commit. The judge objected to one duplicate key, which `READ COMMITTED` allows, and was mended.
 
 The first run also showed 18 plain reads that got `08007` when they lost PostgreSQL. We believe that with the mirror out, the nodes had no catalog by which to prove that those only read.
+
+## Three home nodes and two sites again
+
+Most changes were timed with one home node and one site. So main was also run every twenty minutes on three home nodes and two sites of two caches, at 36,000
+reads a second each. Steal was sampled only on the larger site below, where it was 0 to 4%.
+
+| build | p99 in ms, 80 and 250 ms away | over 5 ms | after its own write, p99 | a migration's worst seconds | twelve bulk updates | cold, reads failed |
+|---|---|---|---|---|---|---|
+| d173436e | 1.3, 1.6 | 0.28%, 0.25% | 33 to 36 | 31 to 67 | 235,000 reads failed | 485,000 |
+| 1027cc2c | 3.8, 1.0 | 0.59%, 0.28% | 18 | 18 to 74 | none; 16,000 writes unsent | 333,000 |
+| 47da4895 | 1.7, 1.2 | 0.25%, 0.53% | 12 to 13 | the run broke off, below | see below | 380,000 |
+| 0268bd24, twice | | | | 5 to 38 | | |
+| 1e3abeaf | 1.7 to 2.2, 1.3 to 1.9 | 0.17 to 0.26% | 11 to 15 | 7 to 58 | none; worst second 471 ms | 518,000 |
+
+A cold start under the full load has not improved. The link needs some ten seconds for the rows, and a generator that does not slow down runs out of connections after five.
+
+### A migration that stopped the pool
+
+At 47da4895, and again at 73739799, writes fell from 3,000 a second to about 50 after a column with a default had been dropped. Five seconds later every site gave the leader up, with `08007`
+for all that was under way, though its seals had gone on and reads had stayed local. Our first guess was that PostgreSQL's disk had stalled under an index build. It had not.
+
+A wall-clock profile put 35% of 75 s of the pool's thread in choosing a borrower. Three sound changes had met. A transaction that overlaps such a migration [makes its connection
+private](what-a-reply-waits-for.md). The search for a waiter who fits an idle connection had been widened to 2,048, and ran twice. And comparing two logins [had become
+dearer](managed-services.md). Each arrival set off that search, against connections that fitted nobody. The thread fell behind, looks timed out, and a transaction without a look is private too.
+
+All that happens in one turn of the loop now shares one search, which skips private connections unless their owner waits. The two were not timed apart. In three runs since, writes did not dip.
+No test covers it, since it is a matter of speed; `bench --scenario migrate` at 3,000 writes a second on separate machines shows it.
+
+The run after the one that broke off reported 10,907 wrong answers. The sites' generators had gone on booking after their hub had died, while the next hub was already reading its
+starting state, so its model lacked those bookings. Every sample that we read had fewer free rooms than the model. `postgres verify` found all 33M rows equal, and four hotels that had been flagged were the same at all
+four caches as in PostgreSQL. Runs that follow each other have to wait for every generator.
+
+### One site at full size
+
+The site had six machines, generators included, 250 ms away, with 133M rows, 240,000 reads and 3,000 writes a second, no tokens, and large packets. The mirror's first copy took 297 s.
+
+| build | run | |
+|---|---|---|
+| 1027cc2c | Empty, with a ramp of 60 s | None failed. Reads were local from 32 s, and p99 was then 5.4 ms. |
+| 47da4895, TLS | All six killed and started | It answered after 7 s, all from the site. But it can serve only about 280,000 a second, and 40 s later the backlog still stood. |
+| 1e3abeaf, TLS | 60 s, steady | p99 3.7 ms, p99.9 9.9 ms, and 18.5M answers right. |
+| The same | Migrations, and a steady run after them | One machine managed only 28,000 to 37,000 of its 40,000 a second, and its clients queued for 5 s. |
+
+That machine's profile had the same shape as before, so we suspect its host, but did not show it. The scenario also drops its index 40 s after it begins to build it, which is too soon for 73M rows.
