@@ -129,4 +129,21 @@ The site had six machines, generators included, 250 ms away, with 133M rows, 240
 | 1e3abeaf, TLS | 60 s, steady | p99 3.7 ms, p99.9 9.9 ms, and 18.5M answers right. |
 | The same | Migrations, and a steady run after them | One machine managed only 28,000 to 37,000 of its 40,000 a second, and its clients queued for 5 s. |
 
-That machine's profile had the same shape as before, so we suspect its host, but did not show it. The scenario also drops its index 40 s after it begins to build it, which is too soon for 73M rows.
+That machine's profile had the same shape as before, so we suspect its host, but did not show it. With the new index dropped the site's p99 was 5.0 ms, and with it made again 7.6, and no machine fell behind in either. The scenario also drops its index 40 s after it begins to build it, which is too soon for 73M rows.
+
+## The rate on three workloads
+
+73739799 and 0f23840 ran in turn, one measurement at a time, on four cores of a machine that did nothing else. No answer was wrong, though most of the standby's could only be called in doubt, as it gives no labels.
+
+| reads a second with p99 under 5 ms | a cache | against | |
+|---|---|---|---|
+| Travel | 117,318, 114,569, 134,174 | 0f23840: 14,099, 16,315, 15,474 | 7.6x |
+| Tracker | 130,920, 137,717, 145,078 | a standby: 42,108, 46,654, 33,395 | 3.3x |
+| Brokerage | 133,862, 145,111, 131,499 | a standby: 55,984, 50,420, 55,928 | 2.4x |
+
+The travel figure was 90,800 before, but that run had a neighbour, so the two do not measure a gain. The standby ran only with 32 connections, which may not be its best.
+
+Four times a standby is missed where the standby's own reads are cheap. On the brokerage it would leave 18 µs for a read, of which [the kernel takes 12](cost-of-a-routed-read.md).
+At half of each system's own rate, the cache's p99.9 was 2.8 to 4.2 ms, and the standby's 0.9 to 1.2, and once 7.3.
+
+The case of a write's cost gave 1.74, 2.03 and 2.11 times a direct write on three machines at 1e3abeaf. That is within the earlier range of 1.55 to 2.28, but the overlapping heartbeats may have raised it.
