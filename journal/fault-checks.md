@@ -170,3 +170,20 @@ These are still open:
 - A read-only transaction at `REPEATABLE READ` got `40001` 44 times, when it had to move to PostgreSQL after its rows had changed.
 - If the database is named `tidemark`, a restarted cache that has not yet heard from home takes it for the built-in one, and gives that one's errors.
 - One run with `--wide --migrate`, at four times the machine's capacity, served only 15% of its reads in the site. It was not repeated.
+
+## After drafts, convoys and shorter seals
+
+Someone who had not written those changes ran `tidemark check` and clients of their own on machines of 8 cores, some thirty times on six builds. The clients covered what no check had: a
+promotion with the old primary alive, a restore, rights that change under pooled connections, large transactions under faults, and power cuts of caches with disks.
+The last six runs were on 1e3abeaf. Two were `check --migrate`, with 40 faults and 208,000 statements, and the four others judged 165,000 reads and a mirror of drafted rows. None had a wrong row, and
+`postgres verify` found the mirror equal wherever it was run.
+
+| Found | What became of it |
+|---|---|
+| A later statement of an open transaction got its error 5.5 s after it was sent, when home was killed | Mended in 22d0a399. The same seed then passed. |
+| A restarted cache ended a session with `57P03`, which the manual does not list for that | Mended in 642bf773. |
+| Two stale reads just after `DISCARD ALL` | The client was wrong, since that statement clears the token. |
+| One prepared read of another database gave a row from a schema that its present role may not use | PostgreSQL gave the row, and checks that right only as it parses. A probe found no plan carrying it from one session to another. Why this read had it was not shown. |
+
+**The 5 s bound is still broken in one case.** A lone home node was paused for 3 s and killed 1.7 s after it woke, during migrations. Six reads of 45,628 had then been waiting for 4.7 s, and
+got `72000` after 5.6 s, since a site takes 1.2 s of silence to give home up. The other clients also saw a few replies after 5.2 to 6.5 s under migrations. We did not find out whether those had waited for PostgreSQL's locks.
