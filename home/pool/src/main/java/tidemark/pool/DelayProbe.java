@@ -1,7 +1,6 @@
 package tidemark.pool;
 
 import java.sql.SQLException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -30,9 +29,7 @@ final class DelayProbe implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final PostgresUrl url;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("probe").daemon().factory());
+  private final ScheduledExecutorService thread;
   private @Nullable Link link;
   private double bestNanos;
   private boolean wasUsed;
@@ -40,6 +37,7 @@ final class DelayProbe implements AutoCloseable {
   DelayProbe(Scheduler scheduler, PostgresUrl url) {
     this.scheduler = scheduler;
     this.url = url;
+    thread = url.machine().newThreads("probe", 1);
     var _ = thread.scheduleWithFixedDelay(this::disconnectIfUnused, 1, 1, TimeUnit.MINUTES);
   }
 

@@ -1,20 +1,15 @@
 package tidemark.pool;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -35,15 +30,11 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.transport.loop.EventLoopScheduler;
-import tidemark.transport.loop.SocketTypes;
 
 /** Opens connections, to the first of the URL's hosts that is the primary. */
 final class Dialler {
   private static final Logger LOG = LoggerFactory.getLogger(Dialler.class);
-  private static final int CONNECT_MILLIS = 1_500;
   private static final long LOGIN_NANOS = 10 * Scheduler.SECONDS;
-  private static final int SILENCE_MILLIS = 4_000;
   private static final int SSL_REQUEST = 80877103;
   private static final int PROTOCOL = 3 << 16;
 
@@ -53,13 +44,13 @@ final class Dialler {
 
   private static final AttributeKey<PostgresUrl.Host> HOST = AttributeKey.valueOf("host");
 
-  private final EventLoopScheduler scheduler;
+  private final PoolThread scheduler;
   private final PostgresUrl url;
   private final Tls tls;
   private final boolean requiresPassword;
 
   /** For what would hold up the pool's thread: name look-ups, files and password hashes. */
-  private final Executor slowWork = task -> Thread.ofVirtual().start(task);
+  private final Executor slowWork;
 
   /** Where the last attempt succeeded, and so where the next starts. */
   private int firstHost;
@@ -68,11 +59,12 @@ final class Dialler {
    * @param requiresPassword whether to refuse a login that PostgreSQL would take on trust. It only
    *     sees this node's address, so that would let in anyone who can reach a site.
    */
-  Dialler(EventLoopScheduler scheduler, PostgresUrl url, boolean requiresPassword) {
+  Dialler(PoolThread scheduler, PostgresUrl url, boolean requiresPassword) {
     this.scheduler = scheduler;
     this.url = url;
     this.requiresPassword = requiresPassword;
     tls = new Tls(url);
+    slowWork = task -> url.machine().start("pool-dialler", task);
   }
 
   void dial(PostgresLogin login, Reply<ServerConnection> reply) {
@@ -107,7 +99,8 @@ final class Dialler {
 
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
   void cancel(ServerConnection target, Runnable then) {
-    connect(target.channel.remoteAddress())
+    scheduler
+        .connect(target.channel.remoteAddress())
         .addListener(
             (ChannelFuture connected) -> {
               Channel channel = connected.channel();
@@ -115,25 +108,6 @@ final class Dialler {
               ServerConnection.closeSoon(scheduler, channel);
               scheduler.guarded(() -> new Cancellation(target, channel).start());
             });
-  }
-
-  private ChannelFuture connect(SocketAddress address) {
-    Bootstrap socket =
-        new Bootstrap()
-            .group(scheduler.eventLoop())
-            .channel(SocketTypes.TCP)
-            .handler(new ChannelInboundHandlerAdapter())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true);
-    if (SocketTypes.EPOLL) {
-      // No TCP_USER_TIMEOUT: it would also end a COPY that PostgreSQL is slow to read.
-      socket
-          .option(EpollChannelOption.TCP_KEEPIDLE, 1)
-          .option(EpollChannelOption.TCP_KEEPINTVL, 1)
-          .option(EpollChannelOption.TCP_KEEPCNT, SILENCE_MILLIS / 1_000 - 1);
-    }
-    return socket.connect(address);
   }
 
   private static FramedMessage untyped(Consumer<ByteWriter> body) {
@@ -225,9 +199,10 @@ final class Dialler {
       }
       scheduler.schedule(LOGIN_NANOS, () -> tryNextHost(unreachable("it did not answer")));
       slowly(
-          () -> new InetSocketAddress(InetAddress.getByName(host.name()), host.port()),
+          () -> new InetSocketAddress(scheduler.resolve(host.name()), host.port()),
           address ->
-              connect(address)
+              scheduler
+                  .connect(address)
                   .addListener((ChannelFuture done) -> scheduler.guarded(() -> onConnect(done))));
     }
 

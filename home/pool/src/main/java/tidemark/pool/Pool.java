@@ -30,7 +30,6 @@ import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.Statements;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.transport.loop.EventLoopScheduler;
 
 /** Lends a bounded number of connections, in the order that its {@link Queue} decides. */
 final class Pool {
@@ -70,7 +69,7 @@ final class Pool {
     void refuse(SqlException reason);
   }
 
-  final EventLoopScheduler scheduler;
+  final PoolThread scheduler;
   final Dialler dialler;
   final Timeline timeline;
   final Watches watches;
@@ -117,7 +116,7 @@ final class Pool {
    * @param fixedSize 0 for half of PostgreSQL's {@code max_connections}
    */
   Pool(
-      EventLoopScheduler scheduler,
+      PoolThread scheduler,
       Dialler dialler,
       Timeline timeline,
       ReadLimit readLimit,

@@ -1,15 +1,10 @@
 package tidemark.pool;
 
-import java.security.SecureRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
-import tidemark.net.Peer;
-import tidemark.passthrough.tunnel.HomeEnd;
-import tidemark.passthrough.tunnel.Stream;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -22,10 +17,7 @@ public final class PoolServer implements AutoCloseable {
   private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
 
   private final EventLoopScheduler own = new EventLoopScheduler("pool");
-  private final DelayProbe probe;
-  private final Pool pool;
-  private final RoleWatch roles;
-  private final HomeEnd tunnel;
+  private final PoolService service;
 
   /**
    * @param network gives the network for a thread
@@ -39,34 +31,33 @@ public final class PoolServer implements AutoCloseable {
       int size,
       boolean requiresPassword,
       Metrics metrics) {
-    probe = new DelayProbe(own, url);
-    ReadLimit readLimit = own.call(() -> new ReadLimit(own, probe::measure, timeline::lagNanos));
-    Dialler dialler = new Dialler(own, url, requiresPassword);
-    pool = own.call(() -> new Pool(own, dialler, timeline, readLimit, url, size, metrics));
-    roles = own.call(() -> new RoleWatch(own, url));
-    LoginChecks checks = own.call(() -> new LoginChecks(pool, roles));
-    Convoys convoys = own.call(() -> new Convoys(pool, readLimit, metrics));
-    BiFunction<Peer, Stream, Stream.Listener> accept =
-        (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
-    tunnel =
+    service =
         own.call(
-            () -> new HomeEnd(own, network.apply(own), new SecureRandom(), pool.queue, accept));
+            () ->
+                new PoolService(
+                    new PoolLoop(own),
+                    network.apply(own),
+                    url,
+                    timeline,
+                    size,
+                    requiresPassword,
+                    metrics));
   }
 
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */
   @Override
   public void close() {
-    own.execute(tunnel::leave);
+    own.execute(service.tunnel::leave);
     long startNanos = own.nowNanos();
     LockSupport.parkNanos(NEWS_NANOS);
-    while (own.call(pool::isBusy) && own.nowNanos() - startNanos < DRAIN_NANOS) {
+    while (own.call(service.pool::isBusy) && own.nowNanos() - startNanos < DRAIN_NANOS) {
       LockSupport.parkNanos(STEP_NANOS);
     }
-    own.execute(pool::closeAll);
+    own.execute(service.pool::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
-    pool.watches.close();
-    roles.close();
-    probe.close();
+    service.pool.watches.close();
+    service.roles.close();
+    service.probe.close();
   }
 }

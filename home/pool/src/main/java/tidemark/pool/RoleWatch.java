@@ -1,6 +1,5 @@
 package tidemark.pool;
 
-import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,8 +31,8 @@ final class RoleWatch implements AutoCloseable {
   private Set<String> watched = Set.of();
   private Set<String> mayLogIn = Set.of();
   private Map<String, String> verifiers = Map.of();
-  private long mark = new SecureRandom().nextLong(1, 1L << 62);
-  private long allChanged = mark + 1;
+  private long mark;
+  private long allChanged;
   private long lookedNanos;
   private long askedNanos;
   private boolean isWanted;
@@ -46,6 +45,8 @@ final class RoleWatch implements AutoCloseable {
   RoleWatch(Scheduler scheduler, PostgresUrl url) {
     this.scheduler = scheduler;
     this.url = url;
+    mark = url.machine().random().nextLong(1, 1L << 62);
+    allChanged = mark + 1;
     scheduler.repeat(LOOK_NANOS, this::tick);
   }
 
@@ -104,8 +105,9 @@ final class RoleWatch implements AutoCloseable {
     isLooking = true;
     List<Runnable> tasks = List.copyOf(awaitingLook);
     awaitingLook.clear();
-    Thread.ofVirtual()
+    url.machine()
         .start(
+            "pool-roles",
             () -> {
               RoleReader.Look look = look();
               scheduler.execute(

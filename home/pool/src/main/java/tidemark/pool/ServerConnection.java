@@ -25,7 +25,6 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Splitter;
-import tidemark.transport.loop.EventLoopScheduler;
 
 /** One connection to PostgreSQL, and what the last session to use it has left there. */
 final class ServerConnection extends ChannelInboundHandlerAdapter {
@@ -72,7 +71,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** Until when only its last session may have it. */
   long reservedNanos;
 
-  private final EventLoopScheduler scheduler;
+  private final PoolThread scheduler;
   private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES);
   private Listener listener;
   private byte[] key = {};
@@ -85,8 +84,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private boolean hasEnded;
   private boolean isClosed;
 
-  ServerConnection(
-      EventLoopScheduler scheduler, Channel channel, PostgresLogin login, Listener listener) {
+  ServerConnection(PoolThread scheduler, Channel channel, PostgresLogin login, Listener listener) {
     this.scheduler = scheduler;
     this.channel = channel;
     this.login = login;

@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import tidemark.core.Scheduler;
 import tidemark.pool.effects.Lookout;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.transport.loop.EventLoopScheduler;
 
 /** A {@link CatalogWatch} for each database that sessions use. */
 final class Watches implements AutoCloseable {
@@ -34,11 +33,11 @@ final class Watches implements AutoCloseable {
   /** For the databases beyond the limit. It never looks. */
   private final CatalogWatch blind;
 
-  Watches(EventLoopScheduler scheduler, PostgresUrl url, Consumer<String> complain) {
+  Watches(PoolThread scheduler, PostgresUrl url, Consumer<String> complain) {
     this.scheduler = scheduler;
     this.url = url;
-    othersThread = scheduler.newWorkers("pool-lookout-others", 1);
-    Executor thread = scheduler.newWorkers("pool-lookout", 1);
+    othersThread = scheduler.newWorker("pool-lookout-others");
+    Executor thread = scheduler.newWorker("pool-lookout");
     mirrored = new CatalogWatch(scheduler, thread, new Lookout(url), IDLE_NANOS, 0, complain);
     blind = watch(url.database());
     blind.rest(Long.MAX_VALUE);

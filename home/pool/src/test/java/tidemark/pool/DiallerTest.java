@@ -192,7 +192,7 @@ class DiallerTest {
     String url =
         "postgresql://tidemark@%s:%d/postgres?%s"
             .formatted(host, port, parameters.replace("$", folder.toString()));
-    return new Dialler(scheduler, PostgresUrl.parse(url, _ -> null), true);
+    return new Dialler(new PoolLoop(scheduler), PostgresUrl.parse(url, _ -> null), true);
   }
 
   private static String logIn(Dialler dialler, String role, String password) throws Exception {

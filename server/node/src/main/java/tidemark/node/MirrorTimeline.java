@@ -18,7 +18,7 @@ import tidemark.postgres.connect.Positions;
 import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
-final class MirrorTimeline implements Timeline, CommitLog.LogListener {
+public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private static final long TIMING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
@@ -41,7 +41,7 @@ final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private volatile @Nullable Origin origin;
 
   /** Call it on the scheduler's thread. */
-  MirrorTimeline(
+  public MirrorTimeline(
       Positions positions,
       Scheduler scheduler,
       Database database,

@@ -114,7 +114,7 @@ public final class Lookout implements AutoCloseable {
       sign = seen.sign;
     }
     xmin = seen.xmin;
-    maybeSettle(System.nanoTime());
+    maybeSettle(url.machine().nowNanos());
     return new Look(server, seen.position, graph, settled, blindSpots);
   }
 

@@ -39,24 +39,26 @@ public final class Survey {
   private volatile Catalog published = Catalog.EMPTY;
 
   private volatile boolean isReading;
-  private long readNanos = System.nanoTime() - PERIOD_NANOS;
-  private long zonesReadNanos = System.nanoTime();
+  private long readNanos;
+  private long zonesReadNanos;
 
   public Survey(PostgresUrl url) {
     this.url = url;
+    zonesReadNanos = url.machine().nowNanos();
+    readNanos = zonesReadNanos - PERIOD_NANOS;
   }
 
   /**
    * Starts a reading if one is due. Gives whether a catalog made now might differ from the last.
    */
   public boolean poll(ServerCatalog server) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = url.machine().nowNanos();
     if (nowNanos - readNanos >= PERIOD_NANOS && !isReading) {
       boolean readsZones = nowNanos - zonesReadNanos >= ZONES_PERIOD_NANOS;
       zonesReadNanos = readsZones ? nowNanos : zonesReadNanos;
       readNanos = nowNanos;
       isReading = true;
-      Thread.ofVirtual().name("postgres-survey").start(() -> read(server, readsZones));
+      url.machine().start("postgres-survey", () -> read(server, readsZones));
     }
     return hasNews.get() && hasNews.getAndSet(false);
   }

@@ -2,10 +2,10 @@ package tidemark.postgres.connect;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -18,7 +18,7 @@ public final class HostWatch implements AutoCloseable {
   private static final Duration STANDBY_PERIOD = Duration.ofMillis(20);
 
   private static final Duration PERIOD = Duration.ofMillis(250);
-  private static final long FIRST_LOOK_SECONDS = 3;
+  private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
   /** The control file's timeline would trail a promotion by a checkpoint. */
   private static final String TIMELINE =
@@ -28,19 +28,19 @@ public final class HostWatch implements AutoCloseable {
       """;
 
   private final PostgresUrl url;
-  private final List<Thread> threads = new ArrayList<>();
-  private final CountDownLatch unseen;
+  private final ScheduledExecutorService threads;
+  private final AtomicInteger unseen;
+  private final CompletableFuture<Boolean> allSeen = new CompletableFuture<>();
 
   /** Returns once it has asked every host, so that an old primary is not used even at first. */
   public HostWatch(PostgresUrl url) {
     this.url = url;
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
-    unseen = new CountDownLatch(hosts.size());
-    for (Host host : hosts) {
-      threads.add(Thread.ofPlatform().name("postgres-watch").daemon().start(() -> watch(host)));
-    }
+    unseen = new AtomicInteger(hosts.size());
+    threads = url.machine().newThreads("postgres-watch", hosts.size());
+    hosts.forEach(host -> threads.execute(() -> watch(host)));
     try {
-      var _ = unseen.await(FIRST_LOOK_SECONDS, TimeUnit.SECONDS);
+      url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -48,7 +48,7 @@ public final class HostWatch implements AutoCloseable {
 
   private void watch(Host host) {
     boolean isFirst = true;
-    Standby standby = url.succession().newStandby();
+    Standby standby = url.succession().newStandby(url.machine());
     try {
       while (true) {
         try (Link link = Link.openUnguarded(url, host)) {
@@ -71,7 +71,7 @@ public final class HostWatch implements AutoCloseable {
           noteLook(isFirst);
           isFirst = false;
         }
-        Thread.sleep(PERIOD);
+        url.machine().sleep(PERIOD);
       }
     } catch (InterruptedException _) {
       standby.endLook(false);
@@ -88,13 +88,13 @@ public final class HostWatch implements AutoCloseable {
   }
 
   private void noteLook(boolean isFirst) {
-    if (isFirst) {
-      unseen.countDown();
+    if (isFirst && unseen.decrementAndGet() == 0) {
+      allSeen.complete(true);
     }
   }
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
+    threads.shutdownNow();
   }
 }

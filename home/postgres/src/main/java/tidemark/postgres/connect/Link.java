@@ -11,12 +11,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -151,7 +149,7 @@ public final class Link implements AutoCloseable {
     String address =
         "jdbc:postgresql://%s/%s"
             .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
-    return new Link(Objects.requireNonNull(new Driver().connect(address, properties)), url);
+    return new Link(url.machine().connect(address, properties), url);
   }
 
   private static void translate(String parameter, String value, Properties properties) {
@@ -261,7 +259,7 @@ public final class Link implements AutoCloseable {
     siblings.forEach(Link::close);
     if (isWaiting) {
       isWaiting = false;
-      Thread.ofVirtual().start(this::cancelAndClose);
+      url.machine().start("postgres-cancel", this::cancelAndClose);
       return;
     }
     try {

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import tidemark.core.Reply;
@@ -21,8 +20,7 @@ public final class Positions {
   private record Question(InetSocketAddress server, Reply<Long> reply) {}
 
   private final PostgresUrl url;
-  private final Executor reader =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("positions").daemon().factory());
+  private final Executor reader;
 
   /** Guarded by this. */
   private final ArrayDeque<Question> waiting = new ArrayDeque<>();
@@ -33,6 +31,7 @@ public final class Positions {
 
   public Positions(PostgresUrl url) {
     this.url = url;
+    reader = url.machine().newThreads("positions", 1);
   }
 
   /** Asks the server that a session is on, since a former primary may still be answering. */
@@ -81,17 +80,7 @@ public final class Positions {
             .filter(host -> host.port() == server.getPort())
             .filter(host -> host.name().equalsIgnoreCase(server.getHostString()))
             .toList();
-    link =
-        Link.open(
-            hosts.isEmpty()
-                ? url
-                : new PostgresUrl(
-                    hosts,
-                    url.database(),
-                    url.user(),
-                    url.password(),
-                    url.parameters(),
-                    url.succession()));
+    link = Link.open(hosts.isEmpty() ? url : url.at(hosts));
     linked = server;
     return positionAt(link);
   }

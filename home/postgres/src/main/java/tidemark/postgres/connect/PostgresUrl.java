@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param password null to look in the password file
  * @param parameters those after the question mark that the other fields do not hold
  * @param succession shared by all who connect through this URL
+ * @param machine where they run
  */
 public record PostgresUrl(
     List<Host> hosts,
@@ -29,7 +30,8 @@ public record PostgresUrl(
     String user,
     @Nullable String password,
     Map<String, String> parameters,
-    Succession succession) {
+    Succession succession,
+    Machine machine) {
   /** An IPv6 address keeps its brackets. */
   public record Host(String name, int port) {
     @Override
@@ -97,12 +99,18 @@ public record PostgresUrl(
     String user = take(given, "user", System.getProperty("user.name"));
     String database = take(given, "dbname", user);
     String password = given.remove("password");
-    return new PostgresUrl(hosts, database, user, password, Map.copyOf(given), new Succession());
+    return new PostgresUrl(
+        hosts, database, user, password, Map.copyOf(given), new Succession(), new RealMachine());
   }
 
   /** Another database on the same server. */
   public PostgresUrl ofDatabase(String name) {
-    return new PostgresUrl(hosts, name, user, password, parameters, succession);
+    return new PostgresUrl(hosts, name, user, password, parameters, succession, machine);
+  }
+
+  /** The same database, at only these hosts. */
+  public PostgresUrl at(List<Host> others) {
+    return new PostgresUrl(others, database, user, password, parameters, succession, machine);
   }
 
   public String sslMode() {

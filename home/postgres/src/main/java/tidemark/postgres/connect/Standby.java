@@ -11,26 +11,33 @@ final class Standby {
   /** One that takes longer counts as out of reach, until it answers. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final Machine machine;
+  private CompletableFuture<Boolean> asked = new CompletableFuture<>();
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
   private List<CompletableFuture<Boolean>> served = List.of();
   private boolean isStandby;
   private boolean isLooking;
   private long beganNanos;
 
+  Standby(Machine machine) {
+    this.machine = machine;
+  }
+
   /** Completes once the {@link Succession} has had a look that began after this call. */
   synchronized CompletableFuture<Boolean> ask() {
-    if (!isStandby || (isLooking && System.nanoTime() - beganNanos > PATIENCE_NANOS)) {
+    if (!isStandby || (isLooking && machine.nowNanos() - beganNanos > PATIENCE_NANOS)) {
       return CompletableFuture.completedFuture(false);
     }
     CompletableFuture<Boolean> question = new CompletableFuture<>();
     waiting.add(question);
-    notifyAll();
+    asked.complete(true);
     return question.completeOnTimeout(false, 2 * PATIENCE_NANOS, TimeUnit.NANOSECONDS);
   }
 
   synchronized void beginLook() {
     isLooking = true;
-    beganNanos = System.nanoTime();
+    beganNanos = machine.nowNanos();
+    asked = new CompletableFuture<>();
     served = waiting;
     waiting = new ArrayList<>();
   }
@@ -46,10 +53,11 @@ final class Standby {
   }
 
   /** Until the next look is due or is asked for. */
-  @SuppressWarnings("WaitNotInLoop") // An early look does no harm.
-  synchronized void rest(Duration period) throws InterruptedException {
-    if (waiting.isEmpty()) {
-      wait(period.toMillis());
+  void rest(Duration period) throws InterruptedException {
+    CompletableFuture<Boolean> question;
+    synchronized (this) {
+      question = asked;
     }
+    machine.await(question, period);
   }
 }

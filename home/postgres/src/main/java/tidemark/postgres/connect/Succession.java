@@ -34,8 +34,8 @@ public final class Succession {
 
   private final List<Standby> standbys = new CopyOnWriteArrayList<>();
 
-  Standby newStandby() {
-    Standby standby = new Standby();
+  Standby newStandby(Machine machine) {
+    Standby standby = new Standby(machine);
     standbys.add(standby);
     return standby;
   }

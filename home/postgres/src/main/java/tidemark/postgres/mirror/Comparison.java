@@ -149,7 +149,7 @@ final class Comparison extends Reading {
   /**
    * On the sealer's thread, puts right the rows that were reported, and gives how many differed.
    */
-  synchronized int settle(MirroredTable table, BulkBudget budget) {
+  synchronized int settle(MirroredTable table, BulkBudget budget, long nowNanos) {
     long before = correctedRows;
     for (Report report : List.copyOf(waiting)) {
       Draft draft = report.window.drafts.isEmpty() ? report.draft : null;
@@ -159,7 +159,7 @@ final class Comparison extends Reading {
       if (draft != null && table.delta().accepts(draft)) {
         correctAtOnce(table, report, draft);
       } else {
-        correctOneByOne(table, report, budget);
+        correctOneByOne(table, report, budget, nowNanos);
       }
       waiting.remove(report);
       notifyAll();
@@ -183,10 +183,11 @@ final class Comparison extends Reading {
     correctedRows += report.rows.size() - touched.size();
   }
 
-  private void correctOneByOne(MirroredTable table, Report report, BulkBudget budget) {
+  private void correctOneByOne(
+      MirroredTable table, Report report, BulkBudget budget, long nowNanos) {
     Delta rows = report.rows;
     table.delta().expect(rows.size());
-    boolean isListed = budget.admits(rows.size(), rows.bytes(), System.nanoTime());
+    boolean isListed = budget.admits(rows.size(), rows.bytes(), nowNanos);
     rows.forEach(
         (key, read) -> {
           if (correct(table, key, read, report.window.unwritten(key))) {

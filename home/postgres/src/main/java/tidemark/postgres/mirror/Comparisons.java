@@ -80,7 +80,7 @@ final class Comparisons {
       table.setHorizon(null);
       return Outcome.NOTHING;
     }
-    int rows = comparison.settle(table, budget);
+    int rows = comparison.settle(table, budget, copier.nowNanos());
     counters.repairedRows().add(rows);
     if (doubt == null || doubt.wasWrong()) {
       counters.wrongRows().add(rows);

@@ -2,13 +2,12 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -50,10 +49,10 @@ final class Copier implements AutoCloseable {
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;
-  private final ScheduledThreadPoolExecutor workers = threads("postgres-copier-", WORKERS);
+  private final ScheduledExecutorService workers;
 
   /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
-  private final ScheduledThreadPoolExecutor haulers = threads("postgres-hauler-", HAULERS);
+  private final ScheduledExecutorService haulers;
 
   private final AtomicInteger hauling = new AtomicInteger();
 
@@ -69,15 +68,14 @@ final class Copier implements AutoCloseable {
     this.intake = intake;
     this.demands = demands;
     this.copiedRows = copiedRows;
+    workers = url.machine().newThreads("postgres-copier", WORKERS);
+    haulers = url.machine().newThreads("postgres-hauler", HAULERS);
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
   }
 
-  private static ScheduledThreadPoolExecutor threads(String name, int count) {
-    return new ScheduledThreadPoolExecutor(
-        count,
-        Thread.ofPlatform().name(name, 1).daemon().factory(),
-        new ThreadPoolExecutor.DiscardPolicy());
+  long nowNanos() {
+    return url.machine().nowNanos();
   }
 
   synchronized void copy(MirroredTable table) {
@@ -107,16 +105,17 @@ final class Copier implements AutoCloseable {
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
   void awaitSeal(Reading reading, boolean isUrgent, boolean isLocked)
       throws SQLException, InterruptedException {
-    BlockingQueue<Boolean> outcome = new ArrayBlockingQueue<>(1);
     while (true) {
-      demands.add(isUrgent, Reply.of(_ -> outcome.add(true), _ -> outcome.add(false)));
-      if (outcome.take()) {
+      CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+      demands.add(isUrgent, Reply.of(_ -> outcome.complete(true), _ -> outcome.complete(false)));
+      url.machine().await(outcome, ChronoUnit.FOREVER.getDuration());
+      if (outcome.join()) {
         return;
       }
       if (isLocked || reading.isAbandoned()) {
         throw new SQLException("the stream is behind", Link.LOCKED);
       }
-      Thread.sleep(STALL_PAUSE);
+      url.machine().sleep(STALL_PAUSE);
     }
   }
 

@@ -54,7 +54,7 @@ final class Findings implements AutoCloseable {
     if (rows.size() == 0) {
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = copier.nowNanos();
     intake.awaitRoomToCopy();
     boolean isBulk = !comparison.trustsStore() && rows.size() >= MIN_DRAFTED_ROWS;
     try (Draft draft = isBulk ? intake.draft(table) : null) {
@@ -65,7 +65,7 @@ final class Findings implements AutoCloseable {
       comparison.report(window, rows, draft);
     }
     rows = new Delta(table);
-    sealNanos += System.nanoTime() - startNanos;
+    sealNanos += copier.nowNanos() - startNanos;
   }
 
   /** How long its reports have taken. */

@@ -2,28 +2,26 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.postgres.admin.Keeper;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
-import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.Machine;
 import tidemark.postgres.seal.Demands;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Sealer;
 import tidemark.postgres.stream.Anchor;
-import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
@@ -52,11 +50,11 @@ final class Following implements Upstream.Follower {
   private final MirrorSettings settings;
   private final Intake intake;
   private final Mirror.Counters counters;
-  private final Keeper keeper;
+  private final Machine machine;
+  private final Feed feed;
   private final String streamName;
-  private final Demands demands = new Demands(System::nanoTime);
-  private final Thread thread =
-      Thread.ofPlatform().name("postgres-sealer").daemon().unstarted(this::run);
+  private final Demands demands;
+  private final ScheduledExecutorService thread;
   private volatile @Nullable Link control;
   private volatile @Nullable Tables tables;
   private volatile @Nullable String trouble = "connecting";
@@ -80,21 +78,25 @@ final class Following implements Upstream.Follower {
 
   private int fruitlessStreams;
   private long wrongRows;
-  private long wrongUntilNanos = System.nanoTime();
-  private long confirmedNanos = System.nanoTime();
+  private long wrongUntilNanos;
+  private long confirmedNanos;
 
-  Following(MirrorSettings settings, Intake intake, Mirror.Counters counters) {
+  Following(MirrorSettings settings, Intake intake, Feed feed, Mirror.Counters counters) {
     this.settings = settings;
     this.intake = intake;
     this.counters = counters;
     wrongRows = counters.wrongRows().sum();
-    keeper = new Keeper(settings.url(), settings.filter());
+    this.feed = feed;
+    machine = settings.url().machine();
+    demands = new Demands(machine::nowNanos);
+    thread = machine.newThreads("postgres-sealer", 1);
+    wrongUntilNanos = machine.nowNanos();
+    confirmedNanos = wrongUntilNanos;
     streamName = Requirements.streamName(intake.lineage());
   }
 
   void start() {
-    keeper.start();
-    thread.start();
+    thread.execute(this::run);
   }
 
   @Override
@@ -119,8 +121,8 @@ final class Following implements Upstream.Follower {
   public void stop(SqlException why) {
     isStopped = true;
     demands.end(why);
-    keeper.close();
-    thread.interrupt();
+    feed.close();
+    thread.shutdownNow();
     Link link = control;
     if (link != null) {
       link.close();
@@ -136,7 +138,7 @@ final class Following implements Upstream.Follower {
             why,
             demands.lagNanos() / Scheduler.MILLIS,
             wasWrong(),
-            keeper.usage(),
+            feed.usage(),
             current == null ? List.of() : current.status());
   }
 
@@ -144,9 +146,9 @@ final class Following implements Upstream.Follower {
     long rows = counters.wrongRows().sum();
     if (rows != wrongRows) {
       wrongRows = rows;
-      wrongUntilNanos = System.nanoTime() + WRONG_SHOWN.toNanos();
+      wrongUntilNanos = machine.nowNanos() + WRONG_SHOWN.toNanos();
     }
-    return System.nanoTime() - wrongUntilNanos < 0;
+    return machine.nowNanos() - wrongUntilNanos < 0;
   }
 
   @Nullable Verification verify() {
@@ -169,7 +171,7 @@ final class Following implements Upstream.Follower {
         } catch (RuntimeException | OutOfMemoryError e) {
           report(e.toString(), e);
         }
-        Thread.sleep(RETRY_PAUSE);
+        machine.sleep(RETRY_PAUSE);
       }
     } catch (InterruptedException | SqlException _) {
       // The tenure is over.
@@ -184,13 +186,12 @@ final class Following implements Upstream.Follower {
   }
 
   private void follow(Link link) throws SQLException, InterruptedException {
-    List<Lack> lacks = Requirements.toFollow(link);
+    List<Lack> lacks = feed.lacks(link);
     if (!lacks.isEmpty()) {
       standAside(link);
       throw new SQLException(lacks.getFirst().toString());
     }
-    CatalogReader catalog = new CatalogReader(link, settings.filter());
-    ServerCatalog server = catalog.read();
+    ServerCatalog server = feed.readCatalog(link);
     Slot slot = Slot.of(link);
     Slot.State state = takeOver(slot);
     ResumePoint place = ResumePoint.decode(intake.position());
@@ -220,14 +221,7 @@ final class Following implements Upstream.Follower {
       control = link;
     }
     int fruitlessBefore = fruitlessStreams;
-    try (ChangeStream stream =
-            ChangeStream.open(
-                settings.url(),
-                streamName,
-                slot.name(),
-                anchor == null ? 0 : anchor.position(),
-                settings.limits(),
-                keeper::rest);
+    try (Feed.Stream stream = feed.open(link, slot, anchor == null ? 0 : anchor.position());
         Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows());
         Foreworks foreworks =
             new Foreworks(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
@@ -243,11 +237,9 @@ final class Following implements Upstream.Follower {
               settings.limits().heldBytes(),
               counters);
       tables = current;
-      ServerSource source =
-          new ServerSource(link, slot, stream, catalog, keeper, counters.fingerprints());
       setEmpty(false);
       Sealer sealer =
-          new Sealer(source, new StoreTarget(source, current, intake, counters), demands);
+          new Sealer(stream, new StoreTarget(stream, current, intake, counters), demands);
       fruitlessStreams++;
       if (sealer.rejoin()) {
         isNewest = true;
@@ -274,7 +266,6 @@ final class Following implements Upstream.Follower {
       startOver(Link.describe(e));
     } finally {
       keepHorizons();
-      keeper.rest(Set.of());
     }
   }
 
@@ -328,7 +319,7 @@ final class Following implements Upstream.Follower {
     tables = null;
     long walOffset =
         intake.position().length == 0
-            ? ResumePoint.firstOffset(Instant.now())
+            ? ResumePoint.firstOffset(machine.now())
             : ResumePoint.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog old = intake.catalog();

@@ -6,6 +6,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.postgres.admin.Requirements;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Upstream;
 
@@ -81,7 +82,13 @@ public final class Mirror implements Upstream {
 
   @Override
   public Follower follow(Intake intake) {
-    Following started = new Following(settings, intake, counters);
+    return follow(
+        intake,
+        new ServerFeed(settings, Requirements.streamName(intake.lineage()), counters.fingerprints));
+  }
+
+  public Follower follow(Intake intake, Feed feed) {
+    Following started = new Following(settings, intake, feed, counters);
     following = started;
     started.start();
     return started;

@@ -32,11 +32,12 @@ final class SelfCheck {
   private final AtomicReference<@Nullable Verification> asked = new AtomicReference<>();
   private @Nullable Verification awaited;
   private @Nullable Turn turn;
-  private long roundNanos = System.nanoTime() + FIRST_ROUND_NANOS;
+  private long roundNanos;
 
   SelfCheck(Copier copier, Comparisons comparisons) {
     this.copier = copier;
     this.comparisons = comparisons;
+    roundNanos = copier.nowNanos() + FIRST_ROUND_NANOS;
   }
 
   Verification verify() {
@@ -56,10 +57,10 @@ final class SelfCheck {
       endTurn();
       due.clear();
       all.stream().sorted(Comparator.comparing(MirroredTable::name)).forEach(due::add);
-    } else if (turn == null && due.isEmpty() && System.nanoTime() - roundNanos >= 0) {
+    } else if (turn == null && due.isEmpty() && copier.nowNanos() - roundNanos >= 0) {
       // A node that restarts often would otherwise never reach the last ones.
       List<MirroredTable> shuffled = new ArrayList<>(all);
-      Collections.shuffle(shuffled);
+      Collections.shuffle(shuffled, copier.url.machine().random());
       due.addAll(shuffled);
     }
     if (turn != null && conclude(turn, all)) {
@@ -113,7 +114,7 @@ final class SelfCheck {
       turn.table.endComparison();
     }
     turn = null;
-    roundNanos = System.nanoTime() + ROUND_PAUSE_NANOS;
+    roundNanos = copier.nowNanos() + ROUND_PAUSE_NANOS;
   }
 
   private void report(Finding finding) {

@@ -14,14 +14,14 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.seal.Demands;
-import tidemark.postgres.seal.SealSource;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.ChangeStream;
+import tidemark.postgres.stream.Preview;
 import tidemark.postgres.stream.Rollbacks;
 import tidemark.postgres.stream.StreamedCommit;
 
 /** A real server, through an ordinary connection, the heartbeats and the stream. */
-final class ServerSource implements SealSource {
+final class ServerSource implements Feed.Stream {
   private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
   private static final long WATCH_NANOS = 250 * Scheduler.MILLIS;
 
@@ -126,17 +126,20 @@ final class ServerSource implements SealSource {
    * The time of a seal, since 1970. A commit before its heartbeat may have read the clock later.
    * One that a subscription made bears another server's time, so none counts beyond our last look.
    */
-  long takeMicros() {
+  @Override
+  public long takeMicros() {
     long micros = latestCommitMicros + POSTGRES_EPOCH_MICROS;
     latestCommitMicros = 0;
     return Math.min(micros, tripwires.micros());
   }
 
-  Set<Tripwires.Stir> takeStirs() {
+  @Override
+  public Set<Tripwires.Stir> takeStirs() {
     return tripwires.takeStirs();
   }
 
-  ServerCatalog readChangedCatalog() throws SQLException {
+  @Override
+  public ServerCatalog readChangedCatalog() throws SQLException {
     keeper.nudge();
     long beganNanos = System.nanoTime();
     ServerCatalog server = catalog.read();
@@ -147,5 +150,21 @@ final class ServerSource implements SealSource {
   @Override
   public void confirm(Anchor anchor) {
     stream.confirm(anchor);
+  }
+
+  @Override
+  public @Nullable Preview pollPreview() {
+    return stream.pollPreview();
+  }
+
+  @Override
+  public long horizon() {
+    return stream.horizon();
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+    keeper.rest(Set.of());
   }
 }

@@ -13,7 +13,7 @@ import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
 
 /** Takes the seals of one connection into the store. */
-record StoreTarget(ServerSource source, Tables tables, Intake intake, Mirror.Counters counters)
+record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Counters counters)
     implements Target {
   @Override
   public Fingerprint fingerprint() {

@@ -124,7 +124,7 @@ final class TableCheck {
   }
 
   private void divide(Link link, List<Leaf> wanted) throws SQLException {
-    long startNanos = System.nanoTime();
+    long startNanos = copier.nowNanos();
     Horizon known = horizon;
     if (known != null && !known.holds(link, footing)) {
       horizon = null;
@@ -136,7 +136,7 @@ final class TableCheck {
       ranges = all.size();
     }
     copier.later(
-        restNanos(System.nanoTime() - startNanos, 0),
+        restNanos(copier.nowNanos() - startNanos, 0),
         () -> runAll(this::nextRange, () -> afterSeal(this::sweep)));
   }
 
@@ -208,7 +208,7 @@ final class TableCheck {
   }
 
   private void sweep(Link link, Stretch stretch) throws SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = copier.nowNanos();
     List<RowKey> unseen = new ArrayList<>();
     List<Stretch> rest = new ArrayList<>();
     int[] count = {0};
@@ -230,7 +230,7 @@ final class TableCheck {
             return rest.isEmpty();
           });
     }
-    homeNanos = System.nanoTime() - startNanos;
+    homeNanos = copier.nowNanos() - startNanos;
     lookUp(link, unseen, /* reportsAll= */ false);
     synchronized (this) {
       unswept.addAll(rest);
@@ -297,7 +297,7 @@ final class TableCheck {
             link,
             selection,
             (pieces, isLocked) -> {
-              long startNanos = System.nanoTime();
+              long startNanos = copier.nowNanos();
               try (Intake.Head head = intake.head()) {
                 for (Delta piece : pieces) {
                   head.forEachRow(
@@ -312,7 +312,7 @@ final class TableCheck {
                       });
                 }
               }
-              homeNanos = System.nanoTime() - startNanos;
+              homeNanos = copier.nowNanos() - startNanos;
               findings.reportIfMany(isLocked);
             });
     comparison.onCompared(count);
@@ -363,9 +363,9 @@ final class TableCheck {
         link -> {
           homeNanos = 0;
           sealNanos = 0;
-          long startNanos = System.nanoTime();
+          long startNanos = copier.nowNanos();
           step.run(link);
-          long queryNanos = System.nanoTime() - startNanos - homeNanos - sealNanos;
+          long queryNanos = copier.nowNanos() - startNanos - homeNanos - sealNanos;
           copier.later(restNanos(queryNanos, homeNanos), next);
         };
     if (isUrgent && ranges > RANGES_PER_STEP) {

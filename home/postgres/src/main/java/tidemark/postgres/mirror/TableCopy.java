@@ -155,7 +155,11 @@ final class TableCopy {
       isParked =
           last.stream().mapToLong(Delta::bytes).sum() < MAX_PARKED_BYTES && PARKED.tryAcquire();
       if (isParked) {
-        Thread.ofVirtual().start(() -> storeParked(window, last, () -> onStored.accept(count)));
+        copier
+            .url
+            .machine()
+            .start(
+                "postgres-parked", () -> storeParked(window, last, () -> onStored.accept(count)));
       } else {
         store(window, last, false);
         onStored.accept(count);

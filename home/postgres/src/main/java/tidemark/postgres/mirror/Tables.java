@@ -90,7 +90,7 @@ final class Tables {
   /** By table. One that has been altered is tried again at once. */
   private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
 
-  private final BulkBudget bulkBudget = new BulkBudget(System.nanoTime());
+  private final BulkBudget bulkBudget;
   private final Comparisons comparisons;
   private final SelfCheck selfCheck;
   private final Judgements judgements = new Judgements();
@@ -102,9 +102,9 @@ final class Tables {
   /** The tables that the catalog may show as they were after the heartbeat of the coming seal. */
   private final Set<Long> aheadOfStream = new HashSet<>();
 
-  private long joinedNanos = System.nanoTime() - JOIN_SPACING_NANOS;
-  private long raisedNanos = System.nanoTime() - HORIZON_SPACING_NANOS;
-  private long scansReadNanos = System.nanoTime();
+  private long joinedNanos;
+  private long raisedNanos;
+  private long scansReadNanos;
   private long bytes;
 
   Tables(
@@ -118,6 +118,10 @@ final class Tables {
       long maxBytes,
       Mirror.Counters counters)
       throws SQLException {
+    scansReadNanos = copier.nowNanos();
+    joinedNanos = scansReadNanos - JOIN_SPACING_NANOS;
+    raisedNanos = scansReadNanos - HORIZON_SPACING_NANOS;
+    bulkBudget = new BulkBudget(scansReadNanos);
     comparisons = new Comparisons(copier, bulkBudget, counters, maxBytes);
     selfCheck = new SelfCheck(copier, comparisons);
     this.intake = intake;
@@ -219,7 +223,7 @@ final class Tables {
         giveUpChanges(table, "one transaction has changed too much of it");
       }
     }
-    boolean isListed = bulkBudget.admits(commit, System.nanoTime());
+    boolean isListed = bulkBudget.admits(commit, copier.nowNanos());
     List<Change> undrafted =
         foreworks.onCommit(
             commit,
@@ -318,10 +322,10 @@ final class Tables {
   }
 
   private void noticeReadIndexes() {
-    if (System.nanoTime() - scansReadNanos < SCANS_PERIOD_NANOS) {
+    if (copier.nowNanos() - scansReadNanos < SCANS_PERIOD_NANOS) {
       return;
     }
-    scansReadNanos = System.nanoTime();
+    scansReadNanos = copier.nowNanos();
     List<MirroredTable> tables = all.stream().filter(MirroredTable::hasUnreadIndexes).toList();
     UnreadIndexes latest =
         new UnreadIndexes(link, tables.stream().map(table -> table.stored().source()).toList());
@@ -330,10 +334,10 @@ final class Tables {
 
   private void raiseHorizons() {
     long xid = horizonXid.getAsLong();
-    if (xid == 0 || System.nanoTime() - raisedNanos < HORIZON_SPACING_NANOS) {
+    if (xid == 0 || copier.nowNanos() - raisedNanos < HORIZON_SPACING_NANOS) {
       return;
     }
-    raisedNanos = System.nanoTime();
+    raisedNanos = copier.nowNanos();
     for (MirroredTable table : all) {
       if (table.isServed()) {
         table.setHorizon(new Horizon(xid, table.kept().footing(), serverRun));
@@ -354,7 +358,7 @@ final class Tables {
   }
 
   private void settleCopies() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = copier.nowNanos();
     boolean mayJoin = nowNanos - joinedNanos >= JOIN_SPACING_NANOS;
     for (MirroredTable table : concerned()) {
       SqlException failure = table.isCopied() ? null : table.failure();
@@ -436,7 +440,7 @@ final class Tables {
   private void startCopies() {
     Map<Long, Followable> wanted = followable();
     wanted.keySet().removeAll(aheadOfStream);
-    long nowNanos = System.nanoTime();
+    long nowNanos = copier.nowNanos();
     for (MirroredTable table : all) {
       wanted.remove(table.oid());
       Setback setback = setbacks.get(table.oid());
@@ -495,7 +499,7 @@ final class Tables {
             table.stored().source().shape(),
             cause.getMessage(),
             pauseNanos,
-            System.nanoTime() + pauseNanos));
+            copier.nowNanos() + pauseNanos));
     drop(table, cause.getMessage());
   }
 

@@ -59,10 +59,14 @@ public final class Demands {
 
   /** Returns when somebody has asked urgently since the last {@link #take}, or the time is up. */
   public synchronized void await(long nanos) throws InterruptedException {
-    long untilNanos = System.nanoTime() + nanos;
-    while (!isHurried && untilNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, untilNanos - System.nanoTime());
+    long untilNanos = clock.getAsLong() + nanos;
+    while (!isHurried && untilNanos - clock.getAsLong() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, untilNanos - clock.getAsLong());
     }
+  }
+
+  public synchronized boolean isHurried() {
+    return isHurried;
   }
 
   /** Names all who have asked so far, for {@link #answer}. */

@@ -72,7 +72,8 @@ class InstallationTest extends MirrorTest {
                 plain.user(),
                 plain.password(),
                 Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()),
-                plain.succession());
+                plain.succession(),
+                plain.machine());
     assertThrows(SQLException.class, () -> Link.open(at.apply("localhost")));
     configure("ssl", "on");
     assertThrows(SQLException.class, () -> Link.open(at.apply("127.0.0.1")));

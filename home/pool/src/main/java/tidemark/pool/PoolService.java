@@ -1,0 +1,41 @@
+package tidemark.pool;
+
+import java.util.function.BiFunction;
+import tidemark.core.Metrics;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.passthrough.tunnel.Stream;
+import tidemark.postgres.connect.PostgresUrl;
+
+/** The pool, and all that serves the sites' streams from it. Make it on the pool's thread. */
+public final class PoolService {
+  final DelayProbe probe;
+  final Pool pool;
+  final RoleWatch roles;
+  final HomeEnd tunnel;
+
+  /**
+   * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
+   * @param requiresPassword whether to refuse roles that PostgreSQL lets in without one
+   */
+  public PoolService(
+      PoolThread thread,
+      Network network,
+      PostgresUrl url,
+      Timeline timeline,
+      int size,
+      boolean requiresPassword,
+      Metrics metrics) {
+    probe = new DelayProbe(thread, url);
+    ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
+    Dialler dialler = new Dialler(thread, url, requiresPassword);
+    pool = new Pool(thread, dialler, timeline, readLimit, url, size, metrics);
+    roles = new RoleWatch(thread, url);
+    LoginChecks checks = new LoginChecks(pool, roles);
+    Convoys convoys = new Convoys(pool, readLimit, metrics);
+    BiFunction<Peer, Stream, Stream.Listener> accept =
+        (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
+    tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue, accept);
+  }
+}

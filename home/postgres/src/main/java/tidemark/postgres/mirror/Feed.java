@@ -1,0 +1,52 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.seal.SealSource;
+import tidemark.postgres.stream.Preview;
+
+/**
+ * What the tables are fed with during one tenure: PostgreSQL's catalog, its publication and its
+ * stream. The simulator makes these from its model.
+ */
+public interface Feed {
+  /** One connection to the slot, with its heartbeats. */
+  interface Stream extends SealSource, AutoCloseable {
+    ServerCatalog readChangedCatalog() throws SQLException;
+
+    /** The time of a seal, since 1970. */
+    long takeMicros();
+
+    Set<Tripwires.Stir> takeStirs();
+
+    /** The next large transaction to have begun, or null. */
+    @Nullable Preview pollPreview();
+
+    /** Every transaction with an earlier id has ended before the last commit polled; or 0. */
+    long horizon();
+
+    @Override
+    void close();
+  }
+
+  /** What keeps the server from being followed. */
+  List<Lack> lacks(Link link) throws SQLException;
+
+  ServerCatalog readCatalog(Link link) throws SQLException;
+
+  /** Takes the link of the last {@link #readCatalog}. Position 0 is wherever the slot stands. */
+  Stream open(Link link, Slot slot, long position) throws SQLException;
+
+  /** Any thread may call it. */
+  Slot.Usage usage();
+
+  /** Any thread may call it. */
+  void close();
+}

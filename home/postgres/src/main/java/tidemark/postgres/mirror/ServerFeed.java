@@ -1,0 +1,66 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.admin.Keeper;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.stream.ChangeStream;
+
+/** A real server's feed. */
+final class ServerFeed implements Feed {
+  private final MirrorSettings settings;
+  private final String streamName;
+  private final LongAdder looks;
+  private final Keeper keeper;
+  private @Nullable CatalogReader catalog;
+
+  ServerFeed(MirrorSettings settings, String streamName, LongAdder looks) {
+    this.settings = settings;
+    this.streamName = streamName;
+    this.looks = looks;
+    keeper = new Keeper(settings.url(), settings.filter());
+    keeper.start();
+  }
+
+  @Override
+  public List<Lack> lacks(Link link) throws SQLException {
+    return Requirements.toFollow(link);
+  }
+
+  @Override
+  public ServerCatalog readCatalog(Link link) throws SQLException {
+    catalog = new CatalogReader(link, settings.filter());
+    return catalog.read();
+  }
+
+  @Override
+  public Stream open(Link link, Slot slot, long position) throws SQLException {
+    ChangeStream stream =
+        ChangeStream.open(
+            settings.url(), streamName, slot.name(), position, settings.limits(), keeper::rest);
+    try {
+      return new ServerSource(link, slot, stream, Objects.requireNonNull(catalog), keeper, looks);
+    } catch (SQLException | RuntimeException e) {
+      stream.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Slot.Usage usage() {
+    return keeper.usage();
+  }
+
+  @Override
+  public void close() {
+    keeper.close();
+  }
+}
