@@ -66,3 +66,19 @@ steps. It also does so before it returns to an old portal, because one such prog
 
 After these, 260 new programs ran on each of 15 and 18. Only seed 9096 differed, on both: a `Describe` of a cursor that had
 moved to PostgreSQL lacks its columns' tables. The comparison excuses that for a `FETCH` only, and it is not mended.
+
+## What it could not see
+
+A reading of the routing found five faults that hundreds of clean programs had missed. Each was then shown against PostgreSQL, or by a test that failed first.
+
+| Fault | Cause | Mended by |
+|---|---|---|
+| After `set_config('role', 'guest', true)` in PostgreSQL, the site went on reading with the login's rights. | The pool took a local change of `role` for no effect at all, since a role does not change how a statement parses. | Any local setting is now an effect of its own. |
+| The same call in a convoy changed the role of the other sessions' reads. | The same. | The same. |
+| A pipeline set the default isolation level and then began a transaction, which the site read as `READ COMMITTED`. | It used the settings from before the pipeline. | A bare `BEGIN` is followed only if nothing went before it. |
+| A description ignored a search path that a column's default had set, and could be kept for others. | It went by the statement's words. | It goes by the pool's proof, as reads do. |
+| The site confirmed a `COMMIT` by itself after a view had locked rows or sent a notification. | It went by the statement's words. | The pool says whether the end matters. This one was found by reading, and tested only afterwards. |
+
+The generator was blind to all of this twice over. Its site was 2 ms away, and a site within 5 ms answers nothing inside a transaction that PostgreSQL has.
+And its schema had an operator and a domain that set the tenant. Those can run in any statement, so the pool proved nothing of any, and no convoy, imprint or
+read in a transaction was ever tried. The site is now 6 ms away, and only the programs that use those two objects have them.

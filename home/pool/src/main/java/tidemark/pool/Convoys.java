@@ -100,7 +100,6 @@ final class Convoys {
     return FORBIDDEN.stream().noneMatch(reach::has)
         && Set.of().equals(reach.written())
         && reach.settings().isEmpty()
-        && reach.localSettings().isEmpty()
         && !statement.needsValues()
         && !(read.form() == LoneRead.Form.BIND && statement.mayFixTime());
   }

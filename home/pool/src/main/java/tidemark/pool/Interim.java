@@ -16,10 +16,14 @@ final class Interim {
   private static final List<Effect> UNFOLLOWED =
       List.of(
           Effect.CHANGES_SETTINGS,
+          Effect.SETS_LOCALLY,
           Effect.CHANGES_MEANINGS,
           Effect.HOLDS,
           Effect.RUNS_UNREAD_CODE,
           Effect.RUNS_PREPARED);
+
+  private static final List<Effect> FELT_AT_END =
+      List.of(Effect.LOCKS, Effect.ACTS, Effect.ADVANCES_SEQUENCES, Effect.RUNS_ROUTINES);
 
   private Interim() {}
 
@@ -34,8 +38,7 @@ final class Interim {
     if (written == null
         || transcript.code.has(Effect.CHANGES_SETTINGS)
         || UNFOLLOWED.stream().anyMatch(reach::has)
-        || !reach.settings().isEmpty()
-        || !reach.localSettings().isEmpty()) {
+        || !reach.settings().isEmpty()) {
       then.accept(null);
       return;
     }
@@ -48,7 +51,9 @@ final class Interim {
                 then.accept(null);
               } else {
                 long token = pool.tokenOf(SessionSql.position(look.position()));
-                then.accept(new Note.SoFar(token, written, reach.has(Effect.RUNS_ROUTINES)));
+                boolean endMatters =
+                    !written.isEmpty() || FELT_AT_END.stream().anyMatch(reach::has);
+                then.accept(new Note.SoFar(token, written, endMatters));
               }
             });
   }

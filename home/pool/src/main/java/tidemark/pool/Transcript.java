@@ -176,7 +176,9 @@ final class Transcript {
   /** Whether a text, which has not been added, is proved to leave the database as it is. */
   boolean wouldOnlyRead(String sql, CatalogGraph graph) {
     Reach reach = graph.reachOf(read(sql).code());
-    return Set.of().equals(reach.written()) && !reach.has(Effect.ADVANCES_SEQUENCES);
+    return Set.of().equals(reach.written())
+        && !reach.has(Effect.ADVANCES_SEQUENCES)
+        && !reach.has(Effect.ACTS);
   }
 
   private Statement read(String sql) {

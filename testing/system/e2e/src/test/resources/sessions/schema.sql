@@ -30,11 +30,11 @@ CREATE PROCEDURE put_and_commit(text) LANGUAGE plpgsql AS $$
   BEGIN PERFORM set_config('app.tenant', $1, false); INSERT INTO public.event (what) VALUES ('procedure'); COMMIT; PERFORM 1 / (random() * 0)::int; END $$;
 CREATE FUNCTION other.upper(text) RETURNS text LANGUAGE sql STABLE AS $$ SELECT set_config('app.tenant', $1, false) $$;
 CREATE FUNCTION enter(text) RETURNS boolean LANGUAGE sql STABLE AS $$ SELECT set_config('app.tenant', $1, false) IS NOT NULL $$;
-CREATE OPERATOR === (FUNCTION = enter, RIGHTARG = text);
-CREATE DOMAIN tenancy AS text CHECK (public.enter(VALUE));
 CREATE VIEW enter_a AS SELECT set_config('app.tenant', 'a', false) AS tenant;
 CREATE VIEW enter_b AS SELECT enter('b') AS tenant;
 CREATE TABLE by_default (id int PRIMARY KEY, tenant text DEFAULT set_config('app.tenant', 'b', false));
+CREATE TABLE by_path (path text DEFAULT set_config('search_path', 'other, public', true));
+CREATE FUNCTION become_guest() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET LOCAL ROLE guest; END $$;
 CREATE TABLE by_check (tenant text PRIMARY KEY CHECK (enter(tenant)));
 CREATE TABLE by_rule (tenant text PRIMARY KEY);
 CREATE RULE enter AS ON INSERT TO by_rule DO INSTEAD SELECT set_config('app.tenant', NEW.tenant, false);

@@ -168,9 +168,9 @@ public sealed interface Note {
    *
    * @param token covers all that the transaction has seen or waited for
    * @param written as {@link Doings} names them
-   * @param ranRoutines whether it may have called one of the user's
+   * @param endMatters whether its end may fail, free a lock or show anything to others
    */
-  record SoFar(long token, Set<String> written, boolean ranRoutines) implements Note {}
+  record SoFar(long token, Set<String> written, boolean endMatters) implements Note {}
 
   /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
   record Covered(long token) implements Note {}
@@ -258,7 +258,7 @@ public sealed interface Note {
           out.int8('y')
               .varLong(soFar.token)
               .list(soFar.written, (name, to) -> to.string(name))
-              .bool(soFar.ranRoutines);
+              .bool(soFar.endMatters);
       case Covered covered -> out.int8('v').varLong(covered.token);
       case Seen seen -> out.int8('V').varLong(seen.token);
       case Presume presume -> out.int8('P').string(presume.sql);

@@ -122,6 +122,9 @@ public final class Code {
 
   /** Notes that it sets a setting, whose name is in lower case. */
   void set(String name, boolean isLocal) {
+    if (isLocal) {
+      effects.add(Effect.SETS_LOCALLY);
+    }
     if (name.contains(ANY_NAME)) {
       effects.add(isLocal ? Effect.RUNS_UNREAD_CODE : Effect.HIDES_STATE);
     } else if (name.equals("seed")) {

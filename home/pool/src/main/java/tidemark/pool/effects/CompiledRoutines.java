@@ -5,14 +5,16 @@ import java.util.regex.Pattern;
 
 /** What the routines do that have no source to read: PostgreSQL's own, and those of extensions. */
 final class CompiledRoutines {
-  /** These are volatile, but change no table's rows and leave nothing in the session. */
+  /** These are volatile, but change nothing and leave nothing in the session. */
   private static final Pattern HARMLESS =
       Pattern.compile(
           "random(_normal)?|gen_random_uuid|uuidv\\d|clock_timestamp|timeofday|array_(shuffle|sample)"
-              + "|pg_sleep.*|pg_notify|pg_(try_)?advisory_xact_lock.*|lo_.*|loread|lowrite|system"
-              + "|bernoulli|pg_current_.*|pg_is_in_recovery|pg_.*_size|(pg_xact|txid)_status"
-              + "|current_query|RI_FKey_.*|unique_key_recheck|tsvector_update_trigger.*"
-              + "|suppress_redundant_updates_trigger");
+              + "|pg_sleep.*|system|bernoulli|pg_current_.*|pg_is_in_recovery|pg_.*_size"
+              + "|(pg_xact|txid)_status|current_query|RI_FKey_.*|unique_key_recheck"
+              + "|tsvector_update_trigger.*|suppress_redundant_updates_trigger");
+
+  private static final Pattern LOCKS = Pattern.compile("pg_(try_)?advisory_xact_lock.*");
+  private static final Pattern ACTS = Pattern.compile("pg_notify|lo_.*|loread|lowrite");
 
   private static final Pattern OF_TRANSACTION = Pattern.compile("current_setting|(pg|txid)_.*");
 
@@ -57,7 +59,20 @@ final class CompiledRoutines {
         if (RUNS_SQL.matcher(name).matches()) {
           yield Code.of(Effect.RUNS_UNREAD_CODE);
         }
-        yield isVolatile && !HARMLESS.matcher(name).matches() ? Code.of(Effect.HOLDS) : new Code();
+        if (LOCKS.matcher(name).matches()) {
+          yield Code.of(Effect.LOCKS);
+        }
+        if (!isVolatile || HARMLESS.matcher(name).matches()) {
+          yield new Code();
+        }
+        Code code = new Code();
+        if (!ACTS.matcher(name).matches()) {
+          code.effects.add(Effect.HOLDS);
+        }
+        if (!name.contains("advisory")) {
+          code.effects.add(Effect.ACTS);
+        }
+        yield code;
       }
     };
   }

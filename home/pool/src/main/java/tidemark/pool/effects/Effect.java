@@ -13,6 +13,14 @@ public enum Effect {
   /** For a while at least, it changes a setting on which the meaning of a statement can depend. */
   CHANGES_MEANINGS,
 
+  /** It changes any setting, the role included, until its transaction ends. */
+  SETS_LOCALLY,
+  /** It takes a lock that a mere read does not, until its transaction ends. */
+  LOCKS,
+  /**
+   * Others can see what it does besides changing rows, as with a notification or a large object.
+   */
+  ACTS,
   /** It leaves a lock, a cursor, a temporary object, a prepared statement or a listener. */
   HOLDS,
 

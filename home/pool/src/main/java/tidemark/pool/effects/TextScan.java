@@ -18,21 +18,21 @@ final class TextScan {
   /** What these do shows in the rest of their words. */
   private static final Set<String> TRANSPARENT =
       words(
-          "; ( abort begin call delete end explain fetch insert lock merge move notify release"
+          "; ( abort begin call delete end explain fetch insert merge move release"
               + " return savepoint select show start table update values with");
 
   /** In PL/pgSQL any other word may begin an assignment, or one of its own statements. */
   private static final Set<String> COMMANDS =
       words(
           "alter analyse analyze cluster comment copy create deallocate discard do drop grant import"
-              + " listen load prepare reassign refresh reindex reset revoke security set truncate"
-              + " unlisten");
+              + " listen load lock notify prepare reassign refresh reindex reset revoke security set"
+              + " truncate unlisten");
 
   private static final Set<String> MUTATIONS = words("insert update delete merge");
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
-  private static final Set<String> BEFORE_LOCKING_UPDATE = words("for key on");
+  private static final Set<String> BEFORE_LOCKING = words("for key on");
   private static final Set<String> NOT_EXECUTED = words("function procedure on");
   private static final Set<String> OF_STATE =
       words(
@@ -128,6 +128,8 @@ final class TextScan {
       case "listen", "prepare" -> code.effects.add(Effect.HOLDS);
       case "close", "deallocate", "unlisten" -> code.effects.add(Effect.RELEASES);
       case "load" -> code.effects.add(Effect.HIDES_STATE);
+      case "lock" -> code.effects.add(Effect.LOCKS);
+      case "notify" -> code.effects.add(Effect.ACTS);
       case "execute" -> {}
       case "copy" -> {
         if (!statement.at(1).is("(") && statement.has("from")) {
@@ -246,10 +248,13 @@ final class TextScan {
       case "update" -> {
         if (before.equals("do")) {
           targets.forEach(target -> code.use(Use.CHANGE, target));
-        } else if (!BEFORE_LOCKING_UPDATE.contains(before) && !tokens.at(at + 1).is("set")) {
+        } else if (BEFORE_LOCKING.contains(before)) {
+          code.effects.add(Effect.LOCKS);
+        } else if (!tokens.at(at + 1).is("set")) {
           takeTarget(at + 1, Use.CHANGE);
         }
       }
+      case "share" -> addIf(BEFORE_LOCKING.contains(before), Effect.LOCKS);
       case "default" -> targets.forEach(target -> code.use(Use.INSERT, target));
       // It may follow EXPLAIN.
       case "create" -> define();

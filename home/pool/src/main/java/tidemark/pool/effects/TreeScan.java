@@ -48,6 +48,9 @@ final class TreeScan {
         default -> takeCall(Long.parseLong(value), tree, field.end(), code);
       }
     }
+    if (tree.contains("{ROWMARKCLAUSE")) {
+      code.effects.add(Effect.LOCKS);
+    }
     if (named.contains("pg_settings")) {
       code.effects.add(Effect.NEEDS_OWN_TRANSACTION);
     }

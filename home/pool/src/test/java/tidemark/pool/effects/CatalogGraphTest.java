@@ -49,6 +49,10 @@ record CatalogGraphTest(Path programs) {
       CREATE TRIGGER enter AFTER INSERT ON visit FOR EACH ROW EXECUTE FUNCTION enter();
       CREATE VIEW moving AS SELECT set_config('App.View', 'a', false);
       CREATE VIEW leader AS SELECT pg_try_advisory_lock(1);
+      CREATE VIEW claimed AS SELECT * FROM log FOR SHARE;
+      CREATE VIEW ringing AS SELECT pg_notify('a', 'b')::text;
+      CREATE VIEW mode AS SELECT setting FROM pg_settings;
+      CREATE FUNCTION humble() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL ROLE a; END';
       CREATE VIEW simple AS SELECT * FROM plain;
       CREATE TABLE defaulted (t text DEFAULT set_config('app.default', 'a', false));
       CREATE TABLE guarded (t text);
@@ -122,7 +126,17 @@ record CatalogGraphTest(Path programs) {
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT twice(n), random(), now() FROM simple FOR UPDATE | ``
+          SELECT twice(n), random(), now() FROM simple | ``
+          SELECT 1 FROM plain FOR KEY SHARE | locks
+          TABLE claimed | locks
+          LOCK plain | locks
+          SELECT pg_advisory_xact_lock(1) | locks
+          TABLE ringing | acts
+          NOTIFY a | acts
+          SELECT lo_creat(-1) | acts
+          SELECT pg_switch_wal() | acts holds
+          SELECT set_config('role', 'a', true) | sets_locally
+          SELECT humble() | sets_locally
           BEGIN; UPDATE ONLY public."plain" SET n = 1_0; COMMIT | plain
           UPDATE plain SET id = DEFAULT | advances_sequences plain
           INSERT INTO counted DEFAULT VALUES | advances_sequences counted
@@ -131,7 +145,7 @@ record CatalogGraphTest(Path programs) {
           WITH d AS (DELETE FROM parent) SELECT 1 | child parent writes_indirectly
           COPY split_0 FROM STDIN | split
           COPY split TO STDOUT | ``
-          UPDATE stamped SET at = NULL | stamped writes_indirectly
+          UPDATE stamped SET at = NULL | locks stamped writes_indirectly
           SELECT * FROM visit | ``
           INSERT INTO visit VALUES ('a') | app.région log visit writes_indirectly
           UPDATE simple SET n = 1 | plain writes_indirectly
@@ -144,7 +158,7 @@ record CatalogGraphTest(Path programs) {
           SELECT total(1) | app.sum
           SELECT tenant() | folds_state
           SELECT note('x') | log writes_indirectly
-          SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id
+          SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id sets_locally
           SELECT set_config('timezone', 'UTC', false) | changes_settings
           UPDATE pg_settings SET setting = '1' | advances_sequences changes_settings writes_anything
           DO $$ BEGIN RESET app.x; END $$ | app.x changes_settings holds writes_anything
@@ -158,6 +172,26 @@ record CatalogGraphTest(Path programs) {
           """)
   void aStatementReachesWhatTheCatalogHasItRun(String sql, String reach) throws SQLException {
     assertEquals(reach, reachOf(sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT twice(n), now(), lower('A') FROM pg_catalog.generate_series(1, 2), simple | false
+          SELECT random() | true
+          SELECT current_setting('transaction_read_only') | true
+          SELECT txid_current_if_assigned() | true
+          SELECT * FROM pg_locks | true
+          TABLE mode | true
+          SELECT tenant() | true
+          """)
+  void whatCouldTellThatItSharesATransactionNeedsItsOwn(String sql, boolean needs)
+      throws SQLException {
+    Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
+    assertEquals(needs, reach.has(Effect.NEEDS_OWN_TRANSACTION));
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.passage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.routing.state.KeptAnswers;
@@ -14,7 +15,6 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.catalog.Origin;
 
 /**
  * Spares a session the trip in which it has a statement described before it sends the values. Many
@@ -27,9 +27,6 @@ public final class Descriptions {
   private record Asked(KeptAnswers.Question question, LogSight sight, ByteWriter replies) {}
 
   private final Routing routing;
-
-  /** The settings in PostgreSQL's transaction; null once it may have changed them, or a table. */
-  private @Nullable PostgresSettings settings;
 
   private @Nullable Asked asked;
   private KeptAnswers.@Nullable Question lastAnswered;
@@ -67,37 +64,25 @@ public final class Descriptions {
         NO_VALUES);
   }
 
-  /** Before a session with no transaction in PostgreSQL sends its next group. */
-  void begin(State state, boolean hasTemporaries) {
-    settings = hasTemporaries || state.status == 'E' ? null : state.settings;
+  /** The settings under which PostgreSQL would parse a statement now; null if it is not known. */
+  private static @Nullable PostgresSettings settingsIn(State state, Passage passage) {
+    if (state.status == 'E'
+        || passage.hasTemporaries()
+        || (passage.isInTransaction() && !passage.transaction.keepsMeanings())) {
+      return null;
+    }
+    return Objects.requireNonNullElse(passage.transaction.localSettings(), state.settings);
   }
 
-  /**
-   * Notes what is about to be sent.
-   *
-   * @param isFirst whether the next replies will be to this
-   */
-  void onSend(List<WaitingMessage> group, boolean isFirst) {
-    PostgresSettings known = settings;
-    if (isFirst) {
-      asked = null;
-    }
-    if (isFirst && known != null && known.readsAsWeDo && isAskedBy(group)) {
+  /** Notes what is about to be sent, if the next replies will be to it. */
+  void onSend(List<WaitingMessage> group, State state, Passage passage) {
+    PostgresSettings known = settingsIn(state, passage);
+    asked = null;
+    if (known != null && known.readsAsWeDo && isAskedBy(group)) {
       LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
         asked = new Asked(question(group, known), sight, new ByteWriter());
       }
-    }
-  }
-
-  /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
-  void onRun(@Nullable Text text) {
-    Origin origin = routing.origin();
-    if (text == null
-        || origin == null
-        || !text.traits().keepsMeanings
-        || text.traits().routines.stream().anyMatch(origin.definitions().routines()::containsKey)) {
-      settings = null;
     }
   }
 
@@ -134,13 +119,8 @@ public final class Descriptions {
    */
   public KeptAnswers.@Nullable Answer find(
       List<WaitingMessage> group, State state, @Nullable LogSight sight, Passage passage) {
-    PostgresSettings known = passage.isInTransaction() ? settings : state.settings;
-    if (known == null
-        || sight == null
-        || !sight.isFloorProved()
-        || state.status == 'E'
-        || passage.hasTemporaries()
-        || passage.owesToken()) {
+    PostgresSettings known = settingsIn(state, passage);
+    if (known == null || sight == null || !sight.isFloorProved() || passage.owesToken()) {
       throw missing();
     }
     KeptAnswers.Question question = question(group, known);

@@ -172,13 +172,15 @@ public final class Passage implements Pipe.Listener {
       reckoning.writes.clear();
       reckoning.presumptions.clear();
       recorder.begin(state, !isFallback && !hasTemporaries);
-      descriptions.begin(state, hasTemporaries);
+
       transaction.begin(
           state, client.routing.leastTripNanos > FAR_NANOS && !hasTemporaries, client.routing);
     }
-    sentNanos = isBusy() ? sentNanos : client.routing.nowNanos();
+    if (!isBusy()) {
+      sentNanos = client.routing.nowNanos();
+      descriptions.onSend(requests, state, this);
+    }
     transaction.onNews(null);
-    descriptions.onSend(requests, !isBusy());
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
       Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
@@ -211,7 +213,7 @@ public final class Passage implements Pipe.Listener {
       }
       outbound.handOverPortal(request, state);
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
-        descriptions.onRun(outbound.textOf(request));
+
         reckoning.writes.add(request, client.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
         Note presume =

@@ -3,7 +3,6 @@ package tidemark.frontend.routing.passage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -17,7 +16,6 @@ import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.SteadyFunctions;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -33,11 +31,6 @@ import tidemark.sql.syntax.Statement;
  * from the one to the other is therefore the same in the snapshot as in the site.
  */
 public final class RemoteTransaction {
-  /** Besides the steady ones, these leave nothing for a commit to do. */
-  private static final Set<String> IDLE_FUNCTIONS =
-      Set.of("random", "gen_random_uuid", "clock_timestamp", "current_setting", "version");
-
-  private static final Pattern MAY_LOCK = Pattern.compile("(?i)\\bshare\\b");
 
   /** Whether all that was sent is known to leave the settings and the isolation level alone. */
   private boolean isFollowed;
@@ -55,7 +48,9 @@ public final class RemoteTransaction {
   private boolean hasQueried;
 
   private boolean hasSnapshot;
-  private boolean hasOnlyRead;
+
+  /** Whether anything has been sent, which may have changed the default isolation level. */
+  private boolean hasSent;
 
   /** Null unless it came with the last reply. */
   private Note.@Nullable SoFar soFar;
@@ -80,7 +75,7 @@ public final class RemoteTransaction {
     isFollowed = isWanted && state.status != 'E' && keepsSettings;
     localSettings = outcomes == null ? null : state.settings;
     isolation = state.status == 'I' ? null : state.isolation;
-    hasOnlyRead = true;
+    hasSent = false;
   }
 
   /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
@@ -91,18 +86,13 @@ public final class RemoteTransaction {
     }
     Traits traits = text.traits();
     hasQueried |= isolation != null && traits.isData;
-    hasOnlyRead =
-        hasOnlyRead
-            && !traits.writes
-            && traits.routines.stream()
-                .allMatch(
-                    name -> SteadyFunctions.NAMES.contains(name) || IDLE_FUNCTIONS.contains(name))
-            && !MAY_LOCK.matcher(text.sql).find();
+
     try {
       isFollowed = (traits.isData && traits.statementEnds.size() == 1) || follow(text, settings);
     } catch (SqlException _) {
       isFollowed = false;
     }
+    hasSent = true;
   }
 
   private boolean follow(Text text, PostgresSettings settings) {
@@ -112,6 +102,9 @@ public final class RemoteTransaction {
       Phrase phrase = text.phrase(i);
       if (statement instanceof Statement.Begin begin && isolation == null) {
         Statement.Isolation level = begin.modes().isolation();
+        if (level == null && (hasSent || i > 0)) {
+          return false;
+        }
         isolation = level == null ? settings.isolation : PostgresSettings.nameOf(level);
       } else if (phrase == null
           ? !(statement instanceof Statement.Plannable && text.traits().isData)
@@ -126,7 +119,7 @@ public final class RemoteTransaction {
 
   /** Whether a {@link Note.SoFar} would be of use after what has been sent. */
   boolean wantsNews() {
-    return isFollowed && isolation != null && !isolation.equals("serializable");
+    return isFollowed && isolation != null;
   }
 
   void onFailed() {
@@ -139,13 +132,22 @@ public final class RemoteTransaction {
     writtenVersion = 0;
   }
 
+  /** Whether home has proved that it has changed no setting and no name. */
+  boolean keepsMeanings() {
+    return soFar != null && wantsNews();
+  }
+
   /** Null unless the site may answer in it, under settings that are not the session's. */
   public @Nullable PostgresSettings localSettings() {
-    return soFar != null && isFollowed ? localSettings : null;
+    return keepsMeanings() ? localSettings : null;
   }
 
   public boolean allowsReads() {
-    return soFar != null && wantsNews() && (hasSnapshot || !hasOneSnapshot());
+    return keepsMeanings() && !isSerializable() && (hasSnapshot || !hasOneSnapshot());
+  }
+
+  private boolean isSerializable() {
+    return "serializable".equals(isolation);
   }
 
   private boolean hasOneSnapshot() {
@@ -182,10 +184,6 @@ public final class RemoteTransaction {
 
   /** Whether its end cannot fail, and changes nothing that a client could wait for. */
   boolean endsUnnoticed() {
-    return soFar != null
-        && wantsNews()
-        && hasOnlyRead
-        && soFar.written().isEmpty()
-        && !soFar.ranRoutines();
+    return soFar != null && wantsNews() && !isSerializable() && !soFar.endMatters();
   }
 }

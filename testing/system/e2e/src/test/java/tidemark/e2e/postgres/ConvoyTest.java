@@ -33,6 +33,7 @@ class ConvoyTest {
       CREATE UNLOGGED TABLE item AS SELECT g AS id, 'item ' || g AS name, to_timestamp(g) AS made
         FROM generate_series(1, 100) g;
       CREATE UNLOGGED TABLE locked AS SELECT 1 AS id;
+      GRANT SELECT ON locked TO PUBLIC;
       CREATE UNLOGGED TABLE widened AS SELECT 1 AS id;
       CREATE VIEW shown AS SELECT false AS locks FROM locked;
       CREATE VIEW mode AS SELECT current_setting('transaction_read_only') FROM item WHERE id = 1;
@@ -126,6 +127,16 @@ class ConvoyTest {
         Client.of(query("SELECT setting FROM pg_settings, locked WHERE name = 'lock_timeout'")),
         Client.of(query("SELECT id FROM locked; SELECT 2")),
         Client.of(made));
+  }
+
+  @Test
+  void aRoleThatOneReadTakesIsNotTheNextOnes() throws Exception {
+    Client who = Client.of(query("SELECT current_user FROM locked"));
+    compare(
+        2,
+        who,
+        Client.of(query("SELECT set_config('role', 'pg_database_owner', true) FROM locked")),
+        who);
   }
 
   @Test

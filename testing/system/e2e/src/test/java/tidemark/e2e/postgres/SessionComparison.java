@@ -20,6 +20,10 @@ import tidemark.harness.Session;
 /** Runs a program straight on PostgreSQL, and then through a site with a pool of two. */
 final class SessionComparison implements AutoCloseable {
   private static final int POOL_SIZE = 2;
+
+  /** A nearer site would answer nothing in a transaction that has gone to PostgreSQL. */
+  private static final int ROUND_TRIP_MILLIS = 6;
+
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /** What a session that has ended must give up. A site's reads take no locks on tables. */
@@ -29,6 +33,15 @@ final class SessionComparison implements AutoCloseable {
         SELECT concat(mode, CASE WHEN locktype = 'advisory' THEN objid END) AS lock
         FROM pg_locks JOIN pg_stat_activity USING (pid)
         WHERE usename IN ('web', 'clerk') AND locktype IN ('advisory', 'transactionid')) AS held""";
+
+  /**
+   * While these exist, any statement may change a setting, and the pool proves little of any. So
+   * only the programs that use them have them.
+   */
+  private static final String PERVASIVE =
+      """
+      CREATE OPERATOR === (FUNCTION = enter, RIGHTARG = text);
+      CREATE DOMAIN tenancy AS text CHECK (public.enter(VALUE))""";
 
   /** The steps up to the first that differs, and what each side saw of that one. */
   record Difference(List<SessionStep> steps, List<String> direct, List<String> site) {
@@ -61,11 +74,12 @@ final class SessionComparison implements AutoCloseable {
   private int runs;
   private boolean needsSequences;
   private boolean isSchemaChanged;
+  private boolean hasPervasive;
   int stepsCompared;
   int readsInSite;
 
   SessionComparison(Path dir, Path programs) throws Exception {
-    fronted = Fronted.start(dir, programs, "", 2, POOL_SIZE, "");
+    fronted = Fronted.start(dir, programs, "", ROUND_TRIP_MILLIS, POOL_SIZE, "");
     fronted.trustEveryone();
     admin = fronted.admin();
     // It would change plans, and take locks, at times of its own.
@@ -82,6 +96,10 @@ final class SessionComparison implements AutoCloseable {
   Optional<Difference> compare(List<SessionStep> program) throws Exception {
     runs++;
     needsSequences = program.toString().matches(".*(lastval|currval).*");
+    if (hasPervasive != program.toString().matches(".*(===|tenancy).*")) {
+      hasPervasive = !hasPervasive;
+      administer(hasPervasive ? PERVASIVE : "DROP OPERATOR === (NONE, text); DROP DOMAIN tenancy");
+    }
     List<SessionStep> steps = new ArrayList<>();
     List<List<String>> expected = new ArrayList<>();
     try (Run direct = new Run(fronted.server().port())) {

@@ -49,6 +49,8 @@ class SessionDetailsTest {
             CREATE FUNCTION noise() RETURNS float8 LANGUAGE plpgsql AS 'BEGIN RETURN random(); END';
             CREATE VIEW eastward AS SELECT set_config('timezone', 'Asia/Tokyo', true);
             CREATE TABLE trip (zone text CHECK (set_config('timezone', zone, true) <> ''));
+            CREATE VIEW claimed AS SELECT * FROM moment FOR UPDATE;
+            CREATE VIEW ringing AS SELECT pg_notify('nobody', '')::text;
             CREATE TABLE fee (id int PRIMARY KEY);
             CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
               'BEGIN UPDATE account SET balance = balance - 1 WHERE id = 1; RETURN NEW; END';
@@ -580,6 +582,19 @@ class SessionDetailsTest {
       assertEquals(before + 3, passedThrough());
       String open = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
       Eventually.expect("PostgreSQL to end it", () -> fronted.direct(open).equals("0"));
+    }
+  }
+
+  @Test
+  void theEndOfATransactionThatLockedOrNotifiedThroughAViewWaitsForPostgres() throws Exception {
+    try (RawClient client = far()) {
+      for (String view : List.of("claimed", "ringing")) {
+        double before = passedThrough();
+        client.run("BEGIN");
+        client.run("SELECT * FROM " + view);
+        client.run("COMMIT");
+        assertEquals(before + 2, passedThrough(), view);
+      }
     }
   }
 
