@@ -170,6 +170,7 @@ public final class Repeats {
         || precedent.settings() != client.state.settings
         || precedent.verdict() != call.statement.verdict
         || precedent.verdict().catalogVersion != catalog.version()
+        || (call.describes && call.statement.resultType == 0) // A run notes what is told.
         || call.bind.heldBytes() > MAX_BIND_BYTES) {
       return null;
     }

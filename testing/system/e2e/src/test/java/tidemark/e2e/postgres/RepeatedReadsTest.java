@@ -37,6 +37,8 @@ class RepeatedReadsTest {
             """
             CREATE TABLE note (id int PRIMARY KEY, at timestamptz, body text);
             INSERT INTO note VALUES (1, '2024-01-01Z', 'a'), (3, NULL, repeat('long', 50000));
+            CREATE TABLE counter (id int PRIMARY KEY, n varchar(10));
+            INSERT INTO counter VALUES (1, 'one');
             CREATE SCHEMA other;
             CREATE TABLE other.note (LIKE note INCLUDING ALL);
             """);
@@ -104,6 +106,29 @@ class RepeatedReadsTest {
     assertSameRead("1");
     assertSame(RawClient.query("ROLLBACK; RESET ALL"));
     assertSameRead("1");
+  }
+
+  @Test
+  void typesThatARepeatHasToldMayNotChange() throws Exception {
+    FramedMessage bind = RawClient.bind("", "t", "1");
+    assertSame(RawClient.parse("t", "SELECT n FROM counter WHERE id = $1"), SYNC);
+    Eventually.expect(
+        "the site to answer",
+        () -> {
+          assertSame(bind, EXECUTE, SYNC);
+          return far.parameters.get("tidemark.source").equals("node");
+        });
+    assertSame(bind, DESCRIBE, EXECUTE, SYNC);
+    try (RawClient writer = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      writer.run("ALTER TABLE counter ALTER n TYPE varchar(20)");
+      Eventually.expect(
+          "the site to serve the new column",
+          () -> {
+            writer.run("SELECT n FROM counter WHERE id = 1");
+            return writer.parameters.get("tidemark.source").equals("node");
+          });
+    }
+    assertSame(bind, EXECUTE, SYNC);
   }
 
   @Test
