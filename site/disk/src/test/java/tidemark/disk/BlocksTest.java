@@ -141,7 +141,7 @@ class BlocksTest {
     return all;
   }
 
-  @RepeatedTest(6)
+  @RepeatedTest(10)
   void anyMixOfSlicesChangesAndDropsReadsRightBothWays(RepetitionInfo repetition) {
     random = new SplittableRandom(repetition.getCurrentRepetition());
     for (long id = 0; id < IDS; id += 2) {
