@@ -126,6 +126,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
 - [Replaying real applications' migrations](replaying-migrations.md)
+- [Deploying from the manual alone](reading-the-manual.md)
 
 ## The workings in detail
 
