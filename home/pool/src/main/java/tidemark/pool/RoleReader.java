@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tidemark.postgres.admin.VerifierFunction;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -30,9 +31,11 @@ final class RoleReader {
         current_setting('track_counts')::boolean
           AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login'),
         has_column_privilege('pg_authid', 'rolname', 'SELECT')
-          AND has_column_privilege('pg_authid', 'rolpassword', 'SELECT')
+          AND has_column_privilege('pg_authid', 'rolpassword', 'SELECT'),
+        coalesce(%s, 0)
       FROM pg_database d WHERE datname = current_database()
-      """;
+      """
+          .formatted(VerifierFunction.OWNER);
 
   /**
    * The backend looks up its own role whenever it checks a right. Before PostgreSQL 16 it also
@@ -74,7 +77,16 @@ final class RoleReader {
       Set<String> mayLogIn,
       Map<String, String> verifiers) {}
 
-  private record Server(String stamp, boolean showsEverything, boolean showsVerifiers) {}
+  /**
+   * @param functionOwner of the {@link VerifierFunction}, whom each call looks up; 0 if there is
+   *     none
+   */
+  private record Server(
+      String stamp, boolean showsEverything, boolean showsVerifiers, long functionOwner) {
+    static Server read(ResultSet row) throws SQLException {
+      return new Server(row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getLong(4));
+    }
+  }
 
   private record Role(
       String name,
@@ -99,7 +111,7 @@ final class RoleReader {
   }
 
   private final Link link;
-  private Server server = new Server("", false, false);
+  private Server server = new Server("", false, false, 0);
   private Map<String, String> stamps = Map.of();
 
   /** The roles for which a scan has been seen, which shows that the method works here. */
@@ -111,12 +123,13 @@ final class RoleReader {
 
   Look look() throws SQLException {
     Server before = server;
-    server =
-        link.one(SERVER, row -> new Server(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
+    server = link.one(SERVER, Server::read);
     List<Role> roles = link.list(ROLES, Role::read);
     List<Map.Entry<String, String>> verifiers =
-        server.showsVerifiers
-            ? link.list(VERIFIERS, row -> Map.entry(row.getString(1), row.getString(2)))
+        server.showsVerifiers || server.functionOwner != 0
+            ? link.list(
+                server.showsVerifiers ? VERIFIERS : "SELECT * FROM " + VerifierFunction.CALL,
+                row -> Map.entry(row.getString(1), row.getString(2)))
             : List.of();
     Set<String> changed = new HashSet<>(stamps.keySet());
     Map<String, String> found = new HashMap<>();
@@ -127,7 +140,7 @@ final class RoleReader {
       if (role.wasScanned || !role.stamp.equals(stamps.get(role.name))) {
         spreading.add(role);
       }
-      if (role.isOurs) {
+      if (role.isOurs || role.oid == server.functionOwner) {
         proved.remove(role.name);
       } else if (role.wasScanned) {
         proved.add(role.name);

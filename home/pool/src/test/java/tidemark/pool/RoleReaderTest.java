@@ -2,14 +2,20 @@ package tidemark.pool;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidemark.postgres.admin.Installation;
+import tidemark.postgres.admin.VerifierFunction;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
@@ -53,6 +59,41 @@ class RoleReaderTest {
         RoleReader.Look blind = reader.look();
         assertTrue(blind.allChanged());
         assertEquals(Set.of(), blind.watched());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("tidemark.testkit.Postgres#versions")
+  void aSuperusersSetUpShowsHomeTheVerifiersOfOrdinaryRoles(Path programs) throws Exception {
+    try (Postgres server = Postgres.startLogical(programs);
+        Link admin = open(server, "tidemark")) {
+      admin.execute(
+          """
+          CREATE ROLE home LOGIN PASSWORD 'home'; GRANT CREATE ON DATABASE postgres TO home;
+          CREATE ROLE ann LOGIN PASSWORD 'home'; CREATE ROLE boss LOGIN SUPERUSER PASSWORD 'b';
+          SET password_encryption = md5; CREATE ROLE old LOGIN PASSWORD 'o'; RESET ALL""");
+      try (Link link = open(server, "home");
+          Link ann = open(server, "ann")) {
+        RoleReader reader = new RoleReader(link);
+        Installation.setUp(link, TableFilter.ALL, _ -> {});
+        assertEquals(Map.of(), reader.look().verifiers());
+
+        Installation.setUp(admin, TableFilter.ALL, _ -> {});
+        Installation.setUp(admin, TableFilter.ALL, done -> fail(done));
+        RoleReader.Look look = reader.look();
+        assertEquals(Set.of("home", "ann"), look.verifiers().keySet());
+        assertFalse(look.watched().contains("tidemark"));
+        assertThrows(SQLException.class, () -> ann.execute("SELECT " + VerifierFunction.CALL));
+        assertChanged(reader);
+        admin.execute("ALTER ROLE ann PASSWORD 'new'");
+        assertChanged(reader, "ann");
+
+        admin.execute("ALTER FUNCTION %s OWNER TO ann".formatted(VerifierFunction.CALL));
+        assertEquals(Map.of(), reader.look().verifiers());
+        assertFalse(Installation.remove(link, _ -> {}));
+        assertTrue(Installation.remove(admin, _ -> {}));
+        assertTrue(Installation.remove(link, done -> fail(done)));
       }
     }
   }

@@ -79,8 +79,9 @@ public final class PostgresCommand {
   void remove(@Mixin Target target) throws SQLException, InterruptedException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
-      Installation.remove(link, System.out::println);
-      System.out.printf("Nothing of Tidemark's is left in %s%n", url);
+      if (Installation.remove(link, System.out::println)) {
+        System.out.printf("Nothing of Tidemark's is left in %s%n", url);
+      }
     }
   }
 

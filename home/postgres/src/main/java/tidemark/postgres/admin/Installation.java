@@ -46,6 +46,7 @@ public final class Installation {
         }
       }
     }
+    VerifierFunction.make(link, report);
   }
 
   private static void attempt(Link link, Step step, Consumer<String> report) throws SQLException {
@@ -61,7 +62,8 @@ public final class Installation {
     }
   }
 
-  public static void remove(Link link, Consumer<String> report)
+  /** Gives whether nothing is left. */
+  public static boolean remove(Link link, Consumer<String> report)
       throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
     Slot.State state = slot.state();
@@ -82,6 +84,7 @@ public final class Installation {
       insist(link, step);
       report.accept("done: " + step.purpose());
     }
+    return VerifierFunction.drop(link, report);
   }
 
   private static void insist(Link link, Step step) throws SQLException, InterruptedException {

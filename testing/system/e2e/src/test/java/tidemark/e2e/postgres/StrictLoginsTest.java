@@ -6,16 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.harness.StatusPage;
 import tidemark.testkit.Postgres;
 
-/** Clients that will not send a password in clear, at a node whose home may read verifiers. */
+/** Clients that will not send a password in clear, once a superuser has run the set-up. */
 class StrictLoginsTest {
   private static final String BOUND = "&channelBinding=require";
 
@@ -27,7 +29,13 @@ class StrictLoginsTest {
   static void start() throws Exception {
     server = Postgres.startLogical(Postgres.versions().getLast());
     direct("CREATE ROLE ann LOGIN PASSWORD 'sécret'; CREATE ROLE bob LOGIN PASSWORD 'old'");
-    home = LoneHome.start(dir, "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres");
+    direct(
+        "CREATE ROLE home LOGIN REPLICATION PASSWORD 'h'; GRANT CREATE ON DATABASE postgres TO home");
+    String url = "postgresql://%s@127.0.0.1:" + server.port() + "/postgres";
+    for (String role : List.of("home:h", "tidemark")) {
+      Programs.run(Programs.tidemark("postgres", "setup", url.formatted(role))).requireSuccess();
+    }
+    home = LoneHome.start(dir, url.formatted("home:h"));
     Eventually.expect("the node to take logins", () -> roleAfter("ann", "sécret", "") != null);
   }
 

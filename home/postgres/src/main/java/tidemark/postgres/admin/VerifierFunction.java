@@ -1,0 +1,74 @@
+package tidemark.postgres.admin;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Lets home's role read the SCRAM verifiers of ordinary roles, so that sites can check a password
+ * without being sent it. Unlike a grant on {@code pg_authid}, it shows nothing of a superuser, and
+ * no MD5 hash, which is as good as the password.
+ */
+public final class VerifierFunction {
+  // A schema named like a role would come first on that role's search path.
+  private static final String SCHEMA = "tidemark_logins";
+
+  public static final String CALL = SCHEMA + ".scram_verifiers()";
+
+  /** Its owner, if the current role may call it, and only a superuser can have written it. */
+  public static final String OWNER =
+      """
+      (SELECT proowner FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        JOIN pg_roles r ON r.oid = proowner AND r.oid = nspowner
+        WHERE nspname = '%s' AND proname = 'scram_verifiers' AND pronargs = 0 AND prosecdef
+          AND rolsuper AND has_schema_privilege(n.oid, 'USAGE')
+          AND has_function_privilege(p.oid, 'EXECUTE'))"""
+          .formatted(SCHEMA);
+
+  /** Home runs as the publication's owner. A superuser needs no function. */
+  private static final String CALLER =
+      """
+      SELECT rolname FROM pg_publication JOIN pg_roles r ON r.oid = pubowner
+      WHERE pubname = ? AND NOT rolsuper AND current_setting('is_superuser')::boolean
+        AND to_regnamespace('%s') IS NULL"""
+          .formatted(SCHEMA);
+
+  private static final String DEFINITION =
+      """
+      CREATE SCHEMA %1$s;
+      CREATE FUNCTION %2$s RETURNS TABLE (role name, verifier text)
+        LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+          SELECT rolname, rolpassword FROM pg_authid
+          WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$') $$;
+      REVOKE ALL ON FUNCTION %2$s FROM PUBLIC;
+      GRANT USAGE ON SCHEMA %1$s TO %3$s;
+      GRANT EXECUTE ON FUNCTION %2$s TO %3$s""";
+
+  private VerifierFunction() {}
+
+  /** Does nothing unless the link is a superuser's. */
+  static void make(Link link, Consumer<String> report) throws SQLException {
+    for (String role : link.list(CALLER, row -> row.getString(1), ServerCatalog.PUBLICATION)) {
+      link.transact(DEFINITION.formatted(SCHEMA, CALL, Link.quote(role)));
+      report.accept("done: let %s read SCRAM verifiers, through %s".formatted(role, CALL));
+    }
+  }
+
+  /** Gives false if it is still there, since only its owner may drop it. */
+  static boolean drop(Link link, Consumer<String> report) throws SQLException {
+    List<Boolean> mayDrop =
+        link.list(
+            "SELECT pg_has_role(nspowner, 'USAGE') FROM pg_namespace WHERE nspname = ?",
+            row -> row.getBoolean(1),
+            SCHEMA);
+    if (mayDrop.contains(true)) {
+      link.transact("DROP FUNCTION IF EXISTS %s; DROP SCHEMA %s".formatted(CALL, SCHEMA));
+      report.accept("done: drop " + CALL);
+    } else if (mayDrop.contains(false)) {
+      report.accept("left for a superuser: DROP SCHEMA %s CASCADE".formatted(SCHEMA));
+    }
+    return !mayDrop.contains(false);
+  }
+}
