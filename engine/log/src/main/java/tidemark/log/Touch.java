@@ -26,7 +26,7 @@ public record Touch(long commitTs, int table) implements LogRecord {
   }
 
   /** Whether an id still stands for something, given which indexes exist. */
-  static boolean stands(int id, Predicate<Integer> exists) {
+  public static boolean stands(int id, Predicate<Integer> exists) {
     return id == CATALOG || id >= SOME_TABLES || exists.test(id & ~Footprint.DEFINITION);
   }
 }

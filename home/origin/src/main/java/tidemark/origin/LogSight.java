@@ -3,6 +3,7 @@ package tidemark.origin;
 import java.util.List;
 import java.util.UUID;
 import tidemark.log.LogPoint;
+import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
 
 /**
@@ -21,7 +22,13 @@ public record LogSight(
     return point.redefinedTs();
   }
 
+  /** The log forgets a table that has gone, so only the catalog tells of that. */
   public boolean isUntouchedSince(List<Integer> tables, long ts) {
+    for (int table : tables) {
+      if (!Touch.stands(table, id -> catalog.tableOfIndex(id) != null)) {
+        return false;
+      }
+    }
     return point.isUntouchedSince(tables, ts);
   }
 

@@ -52,6 +52,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     if (origin == null) {
       throw Refusal.because("the site has no catalog yet");
     }
+    if (!origin.definitions().roles().containsKey(viewer.role())) {
+      throw Refusal.because("the site does not know the role " + viewer.role() + " yet");
+    }
     List<String> path = viewer.searchPath();
     if (path.contains("information_schema")) {
       throw Refusal.because("its search path has information_schema");

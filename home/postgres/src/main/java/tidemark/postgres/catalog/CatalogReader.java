@@ -71,11 +71,11 @@ public final class CatalogReader {
       """
           .formatted(USER_RELATIONS);
 
-  /** With the version of the routines and types, it covers all that belongs to no table. */
+  /** With the version of the routines and types, it covers all that is no table's or role's. */
   private static final String GROUND =
       "SELECT %s || %s"
           .formatted(
-              Fingerprint.SMALL_CATALOGS,
+              Fingerprint.SMALL_BUT_ROLES,
               Fingerprint.hashOf(
                   "xmin FROM pg_rewrite WHERE oid >= 16384",
                   "xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')",
@@ -230,7 +230,7 @@ public final class CatalogReader {
         readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
         new Fingerprint(describedIds, sighting.get().hash()),
-        ground.get() + " " + code.version(),
+        ground.get() + " " + RoutineReader.withoutTables(code.version()),
         sighting.get().snapshot(),
         StoredQueries.NONE);
   }
@@ -451,7 +451,9 @@ public final class CatalogReader {
               AND (rolinherit OR current_setting('server_version_num')::int >= 160000)
           ORDER BY 1), ARRAY(
           SELECT roleid::int8 FROM pg_auth_members m WHERE member = r.oid
-            AND coalesce((to_jsonb(m) -> 'set_option')::bool, true) ORDER BY 1)
+            AND coalesce((to_jsonb(m) -> 'set_option')::bool, true) ORDER BY 1), concat(rolinherit, ARRAY(
+          SELECT xmin FROM pg_auth_members m WHERE member = r.oid AND NOT
+            to_jsonb(m) @> '{"inherit_option": false, "set_option": false}' ORDER BY roleid))
         FROM pg_roles r
         """,
         row ->
@@ -462,7 +464,8 @@ public final class CatalogReader {
                 row.getBoolean(4),
                 row.getBoolean(5),
                 ids(row, 6),
-                ids(row, 7)));
+                ids(row, 7),
+                row.getString(8)));
   }
 
   /** A provider of labels, such as an extension that masks columns, may change any answer. */

@@ -22,8 +22,7 @@ public record Fingerprint(String relations, String hash) {
   /** Those that users have made, other than arrays and the rows of relations. */
   static final String OWN_TYPES = "pg_type WHERE typrelid = 0 AND typelem = 0 AND oid >= 16384";
 
-  /** Those that {@link Tripwires} cannot watch. */
-  static final String SMALL_CATALOGS =
+  static final String SMALL_BUT_ROLES =
       hashOf(
           "xmin FROM pg_enum",
           "xmin FROM pg_cast WHERE oid >= 16384",
@@ -38,10 +37,16 @@ public record Fingerprint(String relations, String hash) {
           "xmin FROM pg_db_role_setting",
           "pg_conf_load_time()",
           "xmin FROM pg_database WHERE datname = current_database()",
-          "xmin FROM pg_auth_members",
           "ARRAY[xmin, xmax] FROM pg_publication",
-          "xmin FROM pg_publication_namespace",
-          """
+          "xmin FROM pg_publication_namespace");
+
+  /** Those that {@link Tripwires} cannot watch. */
+  static final String SMALL_CATALOGS =
+      SMALL_BUT_ROLES
+          + " || "
+          + hashOf(
+              "xmin FROM pg_auth_members",
+              """
           hashnameextended(rolname, oid::int8 * 16 + rolsuper::int * 8 + rolinherit::int * 4
             + rolcanlogin::int * 2 + rolbypassrls::int) FROM pg_roles
           """);

@@ -174,7 +174,7 @@ final class RoutineReader {
   static final String VERSION =
       "SELECT "
           + Fingerprint.hashOf(
-              "xmin FROM pg_type",
+              "xmin FROM pg_type WHERE typrelid = 0 AND typinput <> 'array_in'::regproc",
               "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
               "xmin FROM pg_operator WHERE oid >= 16384",
               "xmin FROM pg_cast WHERE oid >= 16384",
@@ -187,7 +187,9 @@ final class RoutineReader {
                 SELECT (SELECT coalesce((SELECT typrelid FROM pg_type WHERE oid = t.typelem), typrelid)
                   FROM pg_type t WHERE oid = refobjid)
                 FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))
-              """);
+              """)
+          + " || '/' || "
+          + Fingerprint.hashOf("xmin FROM pg_type");
 
   private final Supplier<List<Name>> typeNames;
   private final Supplier<List<Name>> candidates;
@@ -212,6 +214,11 @@ final class RoutineReader {
                         : new Routine(false, texts(row, 3), texts(row, 4))));
     plainTypes =
         section.list(batch, PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2)));
+  }
+
+  /** The part of a version that stays the same as tables come and go. */
+  static String withoutTables(String version) {
+    return version.substring(0, version.indexOf('/'));
   }
 
   List<Name> typeNames() {

@@ -25,8 +25,8 @@ import tidemark.sql.catalog.Definitions.Routine;
  * @param hasUserCasts between such types
  * @param sources what all of the users' routines do, by name
  * @param publication Tidemark's, if it exists
- * @param ground differs once anything has changed but the definitions of existing tables, on whose
- *     rows' types nothing else depends
+ * @param ground differs once anything has changed but roles, and tables on whose rows' types
+ *     nothing else depends
  * @param snapshot one that saw every change of the catalog that this has
  */
 public record ServerCatalog(
@@ -199,7 +199,7 @@ public record ServerCatalog(
 
   /**
    * It has the rights of the roles that it {@code inherits}, may set those that it {@code becomes},
-   * and so on upward.
+   * and so on upward. Its {@code version} changes even if a membership is taken and given back.
    */
   public record Role(
       long oid,
@@ -208,7 +208,8 @@ public record ServerCatalog(
       boolean canLogIn,
       boolean bypassesPolicies,
       List<Long> inherits,
-      List<Long> becomes) {}
+      List<Long> becomes,
+      String version) {}
 
   /**
    * A publication.

@@ -8,23 +8,40 @@ import java.util.Set;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.Translation;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Footprint;
 
 /**
- * Works out which of the answers that sites keep from PostgreSQL a seal has to end. If tables have
- * only been altered, those are the ones that depend on these tables. Anything else ends them all,
- * as does a new connection.
+ * Works out which of the answers that sites keep from PostgreSQL a seal has to end. A table that is
+ * altered, or stops or starts being served, ends those that depend on it. A role that is made or
+ * dropped ends none. Anything else ends them all, as does a new connection.
  */
 final class Redefinitions {
+  private static final int MAX_DROPPED_ROLES = 10_000;
+
   private final Set<Long> altered = new HashSet<>();
+
+  /** Answers go by a role's name, so another role of that name must not meet them. */
+  private final Set<String> droppedRoles = new HashSet<>();
+
   private boolean isWide = true;
 
   /** Takes one reading of the catalog, and the one before it by the same reader. */
   @SuppressWarnings("ReferenceEquality") // A table that was altered and put back is another object.
   void add(ServerCatalog earlier, ServerCatalog later) {
     isWide |= !earlier.ground().equals(later.ground());
+    for (Role role : earlier.roles().values()) {
+      Role now = later.roles().get(role.oid());
+      if (now == null) {
+        droppedRoles.add(role.name());
+      }
+      isWide |= now != null && !now.equals(role);
+    }
+    isWide |=
+        droppedRoles.size() > MAX_DROPPED_ROLES
+            || later.roles().values().stream().map(Role::name).anyMatch(droppedRoles::contains);
     for (Relation table : later.tables().values()) {
       if (table != earlier.tables().get(table.oid())) {
         for (Relation each = table; each != null; each = later.tables().get(each.parent())) {
@@ -37,12 +54,16 @@ final class Redefinitions {
   /** The ids for the {@link Touch}es of a seal that takes the sites from one catalog to another. */
   List<Integer> take(Catalog before, Catalog after, List<MirroredTable> tables) {
     List<Integer> ids = new ArrayList<>(List.of(Touch.SOME_TABLES));
-    if (isWide || !Translation.servedIn(before).equals(Translation.servedIn(after))) {
+    if (isWide) {
       ids.add(Touch.CATALOG);
+      droppedRoles.clear();
     } else {
+      Set<Integer> servedBefore = Translation.servedIn(before);
+      Set<Integer> servedAfter = Translation.servedIn(after);
       for (MirroredTable table : tables) {
         int id = table.table().primaryKey().id();
         if (altered.contains(table.oid())
+            || servedBefore.contains(id) != servedAfter.contains(id)
             || !Objects.equals(before.tableOfIndex(id), after.tableOfIndex(id))) {
           ids.addAll(List.of(id, id | Footprint.DEFINITION));
         }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
@@ -114,8 +115,17 @@ class KeptAnswersTest {
     }
   }
 
-  @Test
-  void anAnswerOutlastsMigrationsOfOtherTables() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job DROP IF EXISTS note, ADD note text",
+        "DROP TABLE IF EXISTS passing; CREATE TABLE passing (id serial PRIMARY KEY, body text)",
+        "TRUNCATE job",
+        """
+        DO $$BEGIN EXECUTE format('CREATE ROLE %I IN ROLE app', gen_random_uuid());
+          DROP ROLE IF EXISTS leaving; END$$"""
+      })
+  void anAnswerOutlastsChangesOfOtherTablesAndRoles(String change) throws Exception {
     String sql = "SELECT same(n) FROM item WHERE id = 1";
     try (RawClient far = far();
         RawClient direct = direct()) {
@@ -123,7 +133,7 @@ class KeptAnswersTest {
           "an answer from before a migration",
           () -> {
             fronted.awaitLocal(sql);
-            direct.run("ALTER TABLE job DROP IF EXISTS note, ADD note text");
+            fronted.direct(change);
             catchUp(far);
             assertEquals(direct.run(sql), far.run(sql));
             return far.parameters.get("tidemark.source").equals("node");
@@ -147,6 +157,35 @@ class KeptAnswersTest {
     } finally {
       try (RawClient direct = direct()) {
         direct.run("GRANT SELECT ON altered TO app");
+      }
+    }
+  }
+
+  @Test
+  void anAnswerEndsWithItsTableOrItsRole() throws Exception {
+    String sql = "SELECT same(count(*)) FROM twice";
+    String make = "CREATE TABLE twice (id int PRIMARY KEY); INSERT INTO twice VALUES ";
+    try (RawClient direct = direct();
+        RawClient far = far()) {
+      for (String change :
+          List.of(make + "(1)", "DROP TABLE twice; " + make + "(1), (2)", "TRUNCATE twice")) {
+        direct.run(change);
+        catchUp(far);
+        fronted.awaitLocal("SELECT count(*) FROM twice");
+        fronted.awaitLocal(sql);
+        assertEquals(direct.run(sql), far.run(sql), change);
+      }
+      for (String rights : List.of("IN ROLE app", "")) {
+        fronted.direct("CREATE ROLE reused LOGIN " + rights);
+        try (RawClient farAsIt = new RawClient(fronted.port(Fronted.FAR), "reused");
+            RawClient directAsIt = new RawClient(fronted.server().port(), "reused")) {
+          catchUp(farAsIt);
+          for (int i = 0; i < 3; i++) {
+            assertEquals(directAsIt.run(sql), farAsIt.run(sql), rights);
+          }
+          fronted.direct("DROP ROLE reused");
+          catchUp(far);
+        }
       }
     }
   }
